@@ -23,7 +23,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [O2](O2-a-leave-strands-tasks.md) | A leave or a move left tasks half done for good. | fixed | |
 | [U2](U2-restore-from-a-backup-without-the-region.md) | A restore from a backup that lacked the lost region gave all its actors up. | fixed | |
 | [O1](O1-letters-of-a-fresh-name-were-dropped.md) | After a restore into a new cluster, the letters of a name that the backup lacked were dropped. | fixed | |
-| [U4](U4-old-disk-and-old-jar.md) | A node that came back with an old disk and an old jar confirmed updates that were then dropped. A region that is cut off through both releases still can. | **partly fixed** | `LongAbsentBuildTest` |
+| [U4](U4-old-disk-and-old-jar.md) | A node that came back with an old disk and an old jar, or a region that was cut off through two releases, confirmed updates that were then dropped. | fixed | |
 | [U6](U6-a-new-build-merged-a-set.md) | A change that the schema check admitted merged the elements of a set. | fixed | |
 | [U9](U9-half-an-emoji-was-stored-as-a-question-mark.md) | A string that ended in half an emoji was stored with a `?` in its place. | fixed | |
 | [W7](W7-half-an-emoji-in-a-key.md) | Half an emoji in a key named another actor or another call. | fixed | |
@@ -46,6 +46,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E8](E8-a-cancelled-reminder-fires.md) | A cancelled reminder fired. | fixed | |
 | [E9](E9-a-deletion-is-forgotten.md) | A deletion that fell due during a ban was forgotten. | fixed | |
 | [X10](X10-a-player-uses-up-a-tasks-key.md) | A player could use up a task's idempotency key, and skip its charge. | fixed | |
+| [X60](X60-a-player-skips-a-tasks-charge.md) | A player could have a task run without one of its updates, and so skip its charge. | fixed | |
 | [U5](U5-typescript-client-changed-region.md) | The TypeScript client changed region by itself, and an update was applied twice. | fixed | |
 | [W5](W5-java-client-changed-region.md) | A Java client moved to the region of a stray seed. | fixed | |
 | [W11](W11-patient-client-applied-twice.md) | A patient client retried an update after its outcome was forgotten. | fixed | |
@@ -83,15 +84,16 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
 | [S7](S7-old-disk-beside-a-bad-one.md) | An old disk beside an empty, damaged or old one lost in silence what the laggard lacked. | **partly fixed** | `SilentLossesTest` |
-| [S6](S6-gone-beside-an-old-disk.md) | Declaring a node gone could put a single-instance actor in two regions. | **partly fixed** | What is left is [S43](S43-the-witness-is-not-heard.md). |
+| [S6](S6-gone-beside-an-old-disk.md) | Declaring a node gone could put a single-instance actor in two regions. | fixed | |
 | [S5](S5-old-disks-and-a-move.md) | Disks from before a move went on without the node that the group moved to, and deleted its replica. | **partly fixed** | `SilentLossesTest` |
 | [S20](S20-sighting-beyond-every-log.md) | A group went on without an entry that one of its members knew to be committed. | fixed | |
-| [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does. | **partly fixed** | `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState`. What can be mended is [S43](S43-the-witness-is-not-heard.md). |
-| [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. With one region it may still not be. | **partly fixed** | What can be mended is [S43](S43-the-witness-is-not-heard.md). |
+| [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart. | **partly fixed** | `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState`. No fix of that is possible. |
+| [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. It still is not if it lacks only the last updates of a host that died with it. | **partly fixed** | `OnlyRegionGoesBackTest` |
 | [S40](S40-an-epoch-granted-again.md) | A running host took an epoch again from a store that had gone back, and served its old state. | fixed | |
 | [S41](S41-one-answer-vouched-for-every-shard.md) | After a restart, one shard's answer vouched for all, and an actor lived twice. | fixed | |
 | [S42](S42-an-old-store-calls-an-update-lost.md) | A region that had restarted on an old store called a confirmed update lost. | fixed | |
-| [S43](S43-the-witness-is-not-heard.md) | A store that goes back while its witness is not heard serves, and an actor can live twice. | **open, tried** | `UnheardWitnessTest` |
+| [S43](S43-the-witness-is-not-heard.md) | A store that went back while its witness was not heard served, and an actor lived twice. | fixed | |
+| [S70](S70-a-client-outlives-an-old-store.md) | A Java client never found some shards again after its region's store had been put back. | fixed | |
 | [S4](S4-two-nodes-at-one-address.md) | A node that was replaced at its address while it still ran made two majorities. | fixed | |
 | [S50](S50-a-late-acknowledgement-under-a-new-number.md) | A replaced node's late acknowledgement was counted under its new number. | fixed | |
 | [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that was put back after an unnoticed loss was overwritten, or served another history. | fixed | |
@@ -111,9 +113,9 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [O6](O6-two-heirs-created-one-actor.md) | After two losses in a row, an old hint made both heirs create the same actor. | fixed | |
 | [O7](O7-word-of-a-lost-leaver.md) | The word of a leaver that had since been lost made a second actor. | fixed | |
 | [O5](O5-a-leavers-old-outcome-replaces-a-newer-one.md) | A leaving region's old outcome replaced a newer one at its heir. | fixed | |
-| [M10](M10-two-hosts-serve-one-copy.md) | Two hosts of one region served the same copy. | **partly fixed** | What is left is [M52](M52-a-node-returns-to-a-replaced-coordinator.md). |
+| [M10](M10-two-hosts-serve-one-copy.md) | Two hosts of one region served the same copy. | fixed | |
 | [M50](M50-a-successor-misjudges-the-last-lease.md) | A new coordinator gave away shards whose last owner still had its lease. | fixed | |
-| [M52](M52-a-node-returns-to-a-replaced-coordinator.md) | A replaced coordinator gets its lease back from a node that missed the new assignment. | **open, not tried** | `TwoCopiesInOneRegionTest` |
+| [M52](M52-a-node-returns-to-a-replaced-coordinator.md) | A replaced coordinator got its lease back from a node that missed the new assignment. | fixed | |
 | [M53](M53-a-restarted-node-backs-a-replaced-coordinator.md) | A restarted node gave a replaced coordinator its lease back. | fixed | |
 | [M14](M14-old-view-called-current.md) | A copy showed an older prefix than before, or a long outdated one, and called it current. | fixed | |
 | [M40](M40-a-moved-sequencer-ends-staleness.md) | A copy that had been cut off called itself current on hearing that its sequencer had moved. | fixed | |
@@ -121,6 +123,9 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W21](W21-older-view-after-a-latest-query-threw.md) | After a `latest` query threw, its caller was shown an older view. | fixed | |
 | [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. | fixed | |
 | [M70](M70-a-stand-in-shows-an-overtaken-update.md) | A stand-in showed an update behind a later one of its client. | fixed | |
+| [W60](W60-a-tasks-version-is-not-remembered.md) | After a task of a shared actor, its caller was shown an older view. | fixed | |
+| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | **partly fixed** | What is left is [G61](G61-a-second-directory-runs-on.md). |
+| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks runs until its region is stopped. | **open, not tried** | `OldDirectoryTest` |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | fixed | `UnprovedPurityTest` |
 | [U40](U40-a-collection-that-changes-when-read.md) | A proved query changed a collection that changes when it is read. | fixed | `UnprovedPurityTest`, `QueryProofTest` |
@@ -164,25 +169,25 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [X21](X21-the-sweep-wakes-dormant-copies.md) | The sweep of archives woke dormant copies, whatever memory they needed. | fixed | |
 | [E3](E3-slow-calls-stall-the-region.md) | One client stalled a region with calls that keep the run limit. | fixed | |
 | [L10](L10-slow-updates-are-never-shed.md) | Updates of 250 ms were never shed, and nobody was served. | fixed | |
-| [E12](E12-a-ban-throws-away-accepted-work.md) | A ban threw away work that was already accepted. | **partly fixed** | What is left is [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md). |
-| [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md) | A ban for filling the heap set its player's sound letters aside. One that a later letter overtakes still is. | **partly fixed** | `BannedLettersTest` |
-| [E36](E36-a-banned-player-keeps-causing-stops.md) | A banned player could go on causing stops through new letters. Through a multi-instance actor he still can. | **partly fixed** | `AftermathTest` |
+| [E12](E12-a-ban-throws-away-accepted-work.md) | A ban threw away work that was already accepted. | fixed | |
+| [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md) | A ban for filling the heap set its player's sound letters aside. | fixed | |
+| [E36](E36-a-banned-player-keeps-causing-stops.md) | A banned player could go on causing stops through new letters. | fixed | |
 | [E35](E35-many-poisoned-backlogs-fill-a-loop.md) | The poisoned backlogs of many actors filled their sequencers' loop. | fixed | |
 | [E34](E34-a-leak-costs-a-second-node.md) | One player's leaking reminders cost two nodes. | fixed | |
 | [E37](E37-a-stop-strands-a-task.md) | One stop left a task part done for good. | fixed | |
-| [E11](E11-a-cut-limit-bans-honest-players.md) | Two calls of one player got a method banned for all. A sequencer can still reject a slow update in a burst of stops. | **partly fixed** | `QuarantineTest` |
-| [E13](E13-one-player-bans-a-method-for-all.md) | One player had a method banned for good through others' calls. Stops for memory can still close it for ten minutes. | **partly fixed** | `AftermathTest` |
+| [E11](E11-a-cut-limit-bans-honest-players.md) | Two calls of one player got a method banned for all. A service's slow call can still be rejected in a burst of stops. | **partly fixed** | `QuarantineTest` |
+| [E13](E13-one-player-bans-a-method-for-all.md) | One player had a method banned for good through others' calls. | fixed | |
 | [E18](E18-dead-letters-close-a-hub.md) | Letters to nowhere closed a hub to everybody. | fixed | |
 | [E22](E22-stops-that-earn-no-ban.md) | Stops in watches and interceptors earned no ban. | fixed | |
-| [E5](E5-blocking-work-that-spins.md) | Blocking work that spun stopped all other blocking work on its node, and every busy sequencer. | **partly fixed** | `BlockingRunTest` |
+| [E5](E5-blocking-work-that-spins.md) | Blocking work that spun stopped all other blocking work on its node, and every busy sequencer. | fixed | |
 | [E52](E52-work-that-gives-way-starves-new-work.md) | On busy cores, blocking work that gave way still starved new work. | fixed | |
 | [E10](E10-a-logged-memory-error-ends-nodes.md) | An `OutOfMemoryError` that the game logged ended node after node. | fixed | |
-| [T1](T1-a-blocked-letter-ends-every-node.md) | One letter that waited for a monitor ended every node, and again after a restart. On a machine that stalls it may still reach a second. | **partly fixed** | none |
+| [T1](T1-a-blocked-letter-ends-every-node.md) | One letter that waited for a monitor ended every node, and again after a restart. On a machine that stalls it may still reach a second. | **partly fixed** | `StuckLetterTest` |
 | [E53](E53-pardons-and-bans-cross.md) | A paused host made a pardoned ban last for ever. | fixed | |
-| [E54](E54-a-lost-pardon-leaves-a-ban.md) | A pardon that is lost leaves sound code banned. | **open, not tried** | `PardonTest` |
+| [E54](E54-a-lost-pardon-leaves-a-ban.md) | A pardon that was lost left sound code banned. | fixed | |
 | [E23](E23-synchronized-ends-a-node.md) | A wait to enter `synchronized` ended a node. In code that is not woven it still does. | **partly fixed** | `MonitorWaitTest.elsewhereItIsStoppedTooAndCostsNoNode` |
 | [E50](E50-a-check-in-a-handler-overflows-for-ever.md) | Endless recursion in a synchronized method never ended. | fixed | |
-| [E17](E17-a-slow-load-stalls-a-region.md) | A slow load held a loop until it lost its shards. That of a large state still can. | **partly fixed** | `GuardedTypeTest` |
+| [E17](E17-a-slow-load-stalls-a-region.md) | A slow load held a loop until it lost its shards. A large state that is slow to read still can. | **partly fixed** | `GuardedTypeTest` |
 | [E16](E16-a-task-on-another-thread.md) | A task that went on from another thread crashed shards. | fixed | |
 | [E15](E15-a-stop-skips-finally.md) | A stop skipped a `finally` block that calls the game's own code. | fixed | |
 | [E21](E21-runs-that-the-watchdog-misses.md) | The watchdog did not see two kinds of run. | fixed | |
@@ -211,7 +216,12 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [U15](U15-region-founded-again-on-its-old-schema.md) | A region that joined again took over its old PostgreSQL schema. | fixed | |
 | [X15](X15-connections-fail-replicas.md) | With few file descriptors, a stranger's connections made replicas fail. | fixed | |
 | [X12](X12-observer-reads-an-admins-path.md) | An observer could list the senders of dead letters. | fixed | |
-| [E24](E24-a-static-leak-names-nobody.md) | A leak into a static field ended a node, and no log named it. The log now does, and the node still ends. | **partly fixed** | none |
+| [X61](X61-a-retired-key-stayed-trusted.md) | A retired token key stayed trusted, if the new file could not be read at first. | fixed | |
+| [X62](X62-replacing-the-authority-cut-nodes-off.md) | Replacing the authority as the documents say cut off clients, commands and nodes. | fixed | |
+| [X63](X63-tern-certs-destroyed-keys.md) | `tern certs` destroyed keys without a word. | fixed | |
+| [G62](G62-a-lost-topology-stops-all-deployments.md) | After an accepted loss that took a topology, no new build could ever start. | fixed | |
+| [W61](W61-a-secured-gateway-sent-tasks-abroad.md) | In a secured cluster, a shared actor's task with no key ran in its sequencer's region. | fixed | |
+| [E24](E24-a-static-leak-names-nobody.md) | A leak into a static field ended a node, and no log named it. The log now does, and the node still ends. | **partly fixed** | `FullHeapTest` |
 | [K47](K47-an-unknown-type-blocks-a-leave.md) | A region could not finish leaving while it stored a type that a build lacked. | fixed | |
 | [O41](O41-a-dead-letter-of-an-unknown-type.md) | A dead letter of a type that the build lacked crashed its shard. | fixed | |
 
@@ -219,27 +229,32 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
-| [M11](M11-no-store-no-cold-copies.md) | A region whose own store was away refused every copy that was not in memory. It still refuses an actor that nobody has used. | **partly fixed** | `StandInTest` |
+| [M11](M11-no-store-no-cold-copies.md) | A region whose own store was away refused every copy that was not in memory. | fixed | |
 | [M38](M38-a-cut-off-region-misses-a-few-calls.md) | A cut-off region failed a few calls that it should have served. | fixed | |
-| [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refused every multi-instance update. It still does in its last seconds. | **partly fixed** | `ExceptionsAtCopiesTest` |
+| [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refused every multi-instance update. In its last seconds they now wait for their verdicts, and a few are refused. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [M13](M13-a-rejoined-region-refuses-updates.md) | A region that had joined again refused updates while its heir was out of reach. | fixed | |
-| [M34](M34-unsavable-update-keeps-others-out.md) | In a cut-off region, one update that cannot be saved comes to keep all others out. | **open, not tried** | `UnfitViewTest` |
-| [P-12](P-12-large-copies-keep-a-small-one-out.md) | In a cut-off region, a few large copies have a small one's updates refused. The scenario that showed it still does. | **partly fixed** | `./tern promises large` |
-| [P-14](P-14-a-read-is-refused-as-a-store-stalls.md) | As a region's store stalls, a tentative read of a seldom used actor can be refused. | **open, not tried** | `./tern promises store`, seen once |
+| [M34](M34-unsavable-update-keeps-others-out.md) | In a cut-off region, one update that cannot be saved comes to keep all others out. Half an emoji no longer does. | **partly fixed** | `UnfitViewTest` |
+| [P-12](P-12-large-copies-keep-a-small-one-out.md) | In a cut-off region, a few large copies had a small one's updates refused. | fixed | |
+| [P-14](P-14-a-read-is-refused-as-a-store-stalls.md) | As a region's store stalled, a tentative read of a seldom used actor was refused. | fixed | |
+| [M80](M80-a-late-shard-and-a-late-sequencer.md) | A tentative read timed out in a healthy region, after two waits in a row. | fixed | |
+| [M81](M81-a-late-answer-dates-an-update-too-early.md) | A lost update got no verdict, because its answer had come after a later one's. | fixed | |
 | [M35](M35-held-calls-wait-for-the-chores.md) | In a cut-off region with thousands of cold copies, calls ran out of time. | fixed | |
 | [M33](M33-mended-view-still-refuses.md) | A view that could be saved again went on refusing updates. | fixed | |
 | [L21](L21-the-throttle-refused-regions-that-kept-up.md) | The throttle refused regions that had kept up. | fixed | |
 | [L9](L9-late-answers-at-a-restart-and-in-a-flood.md) | Answers take over 2 s at a restarted node, and in a flood. | **partly fixed** | `LateCallsTest`, `./tern bugs L9` |
 | [U10](U10-a-slow-name-lookup-stops-a-loop.md) | A slow name lookup stopped a loop for 5 s. | fixed | |
 | [P-15](P-15-a-half-closed-client-loses-responses.md) | An HTTP client that shuts down its sending side lost its large responses. | fixed | |
-| [D22](D22-rejections-of-a-large-actor-are-late.md) | A flood of rejections at a large shared actor is answered late. | **open, not tried** | `./tern bugs D22` |
+| [D22](D22-rejections-of-a-large-actor-are-late.md) | A flood of rejections at a large shared actor was answered late. | fixed | |
 | [U43](U43-a-newer-caller-was-taken-for-an-older.md) | A caller that had dropped a component was rejected as too old. | fixed | |
 | [P-11](P-11-a-move-runs-out-of-time-behind-tasks.md) | A task that asked for a move ran out of time if its actor was running other tasks. | fixed | `TaskReplayTest`, `StoppingHostTest` |
 | [P-13](P-13-a-task-is-in-doubt-as-a-node-stops.md) | In a rolling upgrade, a task that asked for no move was in doubt as a node stopped. | fixed | `StoppingHostTest` |
 | [L5](L5-a-backlog-filled-the-commit-queue.md) | A draining backlog filled its loop's commit queue, so the home region's other actors failed. | fixed | |
 | [L22](L22-a-slow-stint-starved-the-others.md) | One slow actor starved the other stints of its loop. | fixed | |
 | [D20](D20-one-string-slowed-a-whole-view.md) | One unsavable update made each later rejection at a copy repeat all before it. | fixed | |
-| [M15](M15-a-dead-host-loses-answered-updates.md) | A host's death lost answered updates, though its store was well. On a crowded host it still can. | **partly fixed** | `ExceptionsAtCopiesTest` |
+| [M15](M15-a-dead-host-loses-answered-updates.md) | A host's death lost answered updates, though its store was well. | fixed | |
+| [L60](L60-a-slow-store-was-taken-for-overload.md) | A sequencer's slow store was taken for overload, and updates were refused. | fixed | |
+| [L61](L61-a-tentative-answer-waits-for-a-slow-disk.md) | A tentative answer waited up to a second for a slow disk. | fixed | |
+| [L62](L62-each-copy-waits-after-a-move.md) | After a shard had moved, the first call to each copy waited for another region. | fixed | |
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view showed an update as tentative whose caller had been told its verdict. | fixed | |
 | [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | fixed | |
 | [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. That is still so if no neighbour of its host remembers it. | **partly fixed** | `RepeatedKeyTest` |

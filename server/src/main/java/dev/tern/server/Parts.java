@@ -9,7 +9,7 @@ import dev.tern.core.cluster.NodeBuild;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Protocol;
-import dev.tern.core.quarantine.Quarantine;
+import dev.tern.core.quarantine.DistressCalls;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.NodeConfig.Role;
@@ -42,15 +42,20 @@ import org.jspecify.annotations.Nullable;
  * What runs on a node, by its roles.
  *
  * @param gateways the host loops, or on a node with none, one loop that only passes calls on
+ * @param httpLoops one beside each host loop, or that same lone one. They run no actor, so they can
+ *     refuse in time what a host is too busy to answer.
  */
 record Parts(
     List<HostLoop> hosts,
     IdentityAgent identity,
     @Nullable StoreNode store,
     List<Gateway> gateways,
+    List<Gateway> httpLoops,
     Endpoint storeLoop) {
   /** Not 0, or the region's hosts would take this node's gateway for one of them. */
   private static final int GATEWAY_ENDPOINT = 1001;
+
+  private static final int FIRST_HTTP_ENDPOINT = 2000;
 
   private static final long CATCH_UP_POLL_MS = 200;
 
@@ -103,15 +108,19 @@ record Parts(
     List<HostLoop> hosts = starting.stream().map(CompletableFuture::join).toList();
     List<Gateway> gateways =
         hosts.isEmpty()
-            ? List.of(startGateway(config, transport).join())
+            ? List.of(startGateway(config, transport))
             : hosts.stream().map(HostLoop::gateway).toList();
+    List<Gateway> httpLoops =
+        hosts.isEmpty()
+            ? gateways
+            : hosts.stream().map(it -> startHttpLoop(it, transport)).toList();
     loop.execute(() -> stalls.watchLoop("store", loop::schedule));
     for (HostLoop host : hosts) {
       Endpoint own = host.endpoint();
       own.execute(() -> stalls.watchLoop("host " + own.id(), own::schedule));
       stalls.watchHost(host.host().stats());
     }
-    return new Parts(hosts, identity, store, gateways, loop);
+    return new Parts(hosts, identity, store, gateways, httpLoops, loop);
   }
 
   private static void noteCatchUp(Endpoint loop, @Nullable StoreNode store, AtomicBoolean done) {
@@ -144,16 +153,22 @@ record Parts(
     }
   }
 
-  private static CompletableFuture<Gateway> startGateway(NodeConfig config, Transport transport) {
+  private static Gateway startGateway(NodeConfig config, Transport transport) {
     Endpoint loop = transport.endpoint(GATEWAY_ENDPOINT);
-    return loop.submit(
-        () -> {
-          Routes routes = new RemoteRoutes(loop, loop, config.seeds());
-          Caller caller =
-              new Caller(loop, loop, routes, CallerSettings.withinHost(), new Slumber(loop));
-          loop.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
-          return new Gateway(loop, caller, routes);
-        });
+    return loop.submit(() -> gateway(loop, new RemoteRoutes(loop, loop, config.seeds()))).join();
+  }
+
+  private static Gateway startHttpLoop(HostLoop host, Transport transport) {
+    Endpoint beside = host.endpoint();
+    Endpoint loop = transport.endpoint(FIRST_HTTP_ENDPOINT + beside.id());
+    Routes routes = beside.submit(() -> new MirroredRoutes(host.membership(), beside, loop)).join();
+    return loop.submit(() -> gateway(loop, routes)).join();
+  }
+
+  private static Gateway gateway(Endpoint loop, Routes routes) {
+    Caller caller = new Caller(loop, loop, routes, CallerSettings.withinHost(), new Slumber(loop));
+    loop.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
+    return new Gateway(loop, caller, routes);
   }
 
   /** Asks every host a question, each on its own loop. */
@@ -166,12 +181,19 @@ record Parts(
 
   /** Has the region ban a method whose run cannot be stopped. It waits for no host's loop. */
   void condemn(RunningMethod run) {
-    storeLoop.execute(() -> quarantine().condemn(storeLoop, storeLoop, run.actor(), run.method()));
+    storeLoop.execute(
+        () -> distressCalls().condemn(storeLoop, storeLoop, run.actor(), run.method()));
+  }
+
+  /** The same for a few seconds, while the run may yet end. */
+  void suspect(RunningMethod run) {
+    storeLoop.execute(
+        () -> distressCalls().suspect(storeLoop, storeLoop, run.actor(), run.method()));
   }
 
   /** Takes that back. */
   void pardon(RunningMethod run, StuckRuns stuck) {
-    stuck.free(run, storeLoop, () -> quarantine().pardon(storeLoop, run.actor(), run.method()));
+    stuck.free(run, storeLoop, () -> distressCalls().pardon(storeLoop, run.actor(), run.method()));
   }
 
   /** Bans the method on this node's hosts, which need know no other yet. */
@@ -182,17 +204,19 @@ record Parts(
     }
   }
 
-  private Quarantine quarantine() {
-    return hosts.getFirst().host().quarantine();
+  private DistressCalls distressCalls() {
+    return hosts.getFirst().host().quarantine().distressCalls();
   }
 
   /** Likewise for the caller of a run that may have left the heap full. False if none has run. */
   boolean blameLeak() {
-    if (hosts.stream().noneMatch(it -> it.host().quarantine().mayHaveLeaked())) {
+    if (hosts.stream().noneMatch(it -> it.host().quarantine().distressCalls().mayHaveLeaked())) {
       return false;
     }
     storeLoop.execute(
-        () -> hosts.forEach(it -> it.host().quarantine().blameLeak(storeLoop, storeLoop)));
+        () ->
+            hosts.forEach(
+                it -> it.host().quarantine().distressCalls().blameLeak(storeLoop, storeLoop)));
     return true;
   }
 

@@ -32,8 +32,9 @@ import org.jspecify.annotations.Nullable;
  * Answers for a copy that cannot be loaded, because the region's store is away.
  *
  * <p>The copy is known to have no journal. So the sequencer's state, which is no older than any
- * that the region has shown, is all that a view needs. Updates are kept in memory, and nothing is
- * written or submitted until the copy has been loaded and has judged them.
+ * that the region has shown, is all that a view needs. If none comes, and the region has never
+ * stored the copy, the empty actor will do. Updates are kept in memory, and nothing is written or
+ * submitted until the copy has been loaded and has judged them.
  */
 public final class StandIn {
   private static final int LOOKS_EVERY_MS = 100;
@@ -158,8 +159,10 @@ public final class StandIn {
       if (glimpse.sequencer().era() == copy.sequencer().era()) {
         pushed.catchUpWith(glimpse.version(), glimpse.position(), prefix.state());
       }
-      accepted.values().forEach(teller::adopt);
+    } else if (view != null) {
+      copy.follow();
     }
+    accepted.values().forEach(teller::adopt);
   }
 
   private boolean rebase(Glimpse next, byte[] state) {
@@ -219,6 +222,9 @@ public final class StandIn {
   }
 
   private void serveWaiting() {
+    if (view == null && !stuck && awaitedLongEnough() && neverShown()) {
+      view = StandInView.of(loop, prefix.instantiate(), List.of());
+    }
     if (view != null && shard.tenure().uncontested()) {
       List<Attempt> due = List.copyOf(waiting);
       waiting.clear();
@@ -230,6 +236,22 @@ public final class StandIn {
       waiting.forEach(it -> it.answer(NO_STATE));
     }
     waiting.removeIf(Attempt::answered);
+  }
+
+  private boolean awaitedLongEnough() {
+    long nowMs = loop.millis();
+    return firstGlanceAtMs != NOT_YET
+        && (nowMs - FIRST_GLIMPSE_WITHIN_MS >= firstGlanceAtMs
+            || (!waiting.isEmpty()
+                && waiting.getFirst().deadlineMs() - nowMs < 2 * LOOKS_EVERY_MS));
+  }
+
+  /** A region that has joined again may have shown the actor before it left. */
+  private boolean neverShown() {
+    Cluster cluster = shard.site().cluster();
+    return shard.meta().storedCopies().surelyLacks(copy.id())
+        && cluster.topology().previousIncarnation(cluster.region()) == 0
+        && !FirstContact.underWay(shard, 0);
   }
 
   private void serve(Attempt attempt) {
@@ -284,11 +306,14 @@ public final class StandIn {
     if (acceptedBytes > MOST_BYTES || view().full() || footprint.refusal() != null) {
       return FULL;
     }
+    if (shard.meta().copiesClosed()) {
+      return Receipts.LEAVING;
+    }
     Answer objection = journal.refusal() instanceof Answer it ? it : objection(attempt);
     if (objection != null) {
       return objection;
     }
-    Update update = Update.of(call, loop.wallMs());
+    Update update = attempt.toJournal(loop.wallMs());
     LiveState state = view().state();
     Answer outcome = state.unreadable();
     outcome = outcome != null ? outcome : state.refusalOfArguments(update);
@@ -340,13 +365,13 @@ public final class StandIn {
 
   private Answer.Tentative tentative(
       byte @Nullable [] result, @Nullable String objection, int count) {
-    long position = Objects.requireNonNull(glimpse).position() + count;
+    long position = (glimpse == null ? 0 : glimpse.position()) + count;
     return new Answer.Tentative(
         prefix.version(), result, objection, shard.epoch(), position, staleMs(), null);
   }
 
   private long staleMs() {
-    long ageMs = loop.millis() - glimpsedAtMs;
+    long ageMs = glimpse == null ? loop.wallMs() : loop.millis() - glimpsedAtMs;
     return ageMs < Cluster.OUTAGE_MS ? 0 : ageMs;
   }
 

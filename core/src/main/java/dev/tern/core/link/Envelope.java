@@ -89,6 +89,7 @@ public record Envelope(int from, int to, int shard, Postmark postmark, ShardMess
         it.id().write(begin(47, it, out));
         out.writeBoolean(it.atCopy()).writeVarLong(it.hopsLeft());
       }
+      case ShardMessage.Offences it -> out.writeByte(90).writeBytes(it.packed());
       case Moved it -> writeMoved(it, out.writeByte(3));
       case Pull it -> begin(4, it, out).writeVarLong(it.generation());
       case Handover it -> {
@@ -129,7 +130,7 @@ public record Envelope(int from, int to, int shard, Postmark postmark, ShardMess
         out.writeVarLong(it.subscription()).writeVarLong(it.version()).writeInt(it.checksum());
         out.writeList(it.steps(), Envelope::writeStep).writeVarLong(it.position());
         out.writeList(it.verdicts(), Envelope::writePage).writeVarLong(it.creditBytes());
-        out.writeBoolean(it.heavy());
+        out.writeBoolean(it.heavy()).writeVarLong(it.storeLagMs());
       }
       case ShardMessage.Glance it ->
           begin(50, it, out)
@@ -204,7 +205,8 @@ public record Envelope(int from, int to, int shard, Postmark postmark, ShardMess
               in.readVarLong(),
               in.readList(Input::readBytes),
               in.readVarInt(),
-              in.readBoolean());
+              in.readBoolean(),
+              in.readVarLong());
       case 13 -> new Unborn(ActorId.read(in));
       case 14 -> new Ahead(ActorId.read(in), in.readList(Input::readBytes));
       case 15 -> new FetchEstate(in.readLong(), in.readVarInt(), in.readBytes());
@@ -230,6 +232,7 @@ public record Envelope(int from, int to, int shard, Postmark postmark, ShardMess
               in.readBoolean() ? in.readBytes() : null,
               in.readVarLong(),
               in.readLong());
+      case 90 -> new ShardMessage.Offences(in.readBytes());
       default -> throw new Malformed("unknown kind of shard message");
     };
   }
