@@ -17,6 +17,7 @@ import java.security.CodeSigner;
 import java.security.CodeSource;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Enumeration;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.jar.JarFile;
@@ -121,11 +122,7 @@ public final class WeavingLoader extends URLClassLoader {
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    URL file = takenOver.findResource(fileOf(name));
-    if (file == null && findResource(fileOf(name)) instanceof URL own && !isShared(name)) {
-      file = own;
-    }
-    if (file == null) {
+    if (!(own(fileOf(name)) instanceof URL file)) {
       return super.loadClass(name, resolve);
     }
     synchronized (getClassLoadingLock(name)) {
@@ -133,14 +130,36 @@ public final class WeavingLoader extends URLClassLoader {
     }
   }
 
+  @Override
+  public @Nullable URL getResource(String path) {
+    return own(path) instanceof URL file ? file : super.getResource(path);
+  }
+
+  /** The node's providers do not fit a service of which the jars have their own version. */
+  @Override
+  public Enumeration<URL> getResources(String path) throws IOException {
+    boolean ownService =
+        path.startsWith(SERVICES) && ownInJars(fileOf(path.substring(SERVICES.length()))) != null;
+    return ownService ? findResources(path) : super.getResources(path);
+  }
+
+  /** Null unless the application has a class or resource that comes before the node's. */
+  private @Nullable URL own(String path) {
+    return takenOver.findResource(path) instanceof URL file ? file : ownInJars(path);
+  }
+
+  private @Nullable URL ownInJars(String path) {
+    return findResource(path) instanceof URL file && !isShared(path) ? file : null;
+  }
+
   /**
-   * Whether the node's own class comes before one in the jars: the JDK's, Tern's, and those of the
+   * Whether the node's own file comes before one in the jars: the JDK's, Tern's, and those of the
    * log. Of any other library the application gets its own version.
    */
-  private static boolean isShared(String name) {
-    return name.startsWith("dev.tern.")
-        || name.startsWith("org.slf4j.")
-        || ClassLoader.getPlatformClassLoader().getResource(fileOf(name)) != null;
+  private static boolean isShared(String path) {
+    return path.startsWith("dev/tern/")
+        || path.startsWith("org/slf4j/")
+        || ClassLoader.getPlatformClassLoader().getResource(path) != null;
   }
 
   @Override
