@@ -52,7 +52,7 @@ final class UnheardUpdateTest {
 
     Answer answer = scenario.call(scenario.inWest, payOut).getFirst();
 
-    assertThat(answer.toString()).contains(goesOn ? "Confirmed" : "part done");
+    assertThat(answer.toString()).contains(goesOn ? "Confirmed" : "over 16 minutes ago");
     assertThat(List.of(balance("crown"), balance("far"))).containsExactly(0L, 90L);
   }
 
