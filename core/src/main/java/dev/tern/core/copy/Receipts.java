@@ -11,6 +11,7 @@ import dev.tern.core.sequencer.Verdicts;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.Postmark;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import java.util.function.Consumer;
@@ -74,8 +75,13 @@ final class Receipts {
   /**
    * Whether a closed copy takes an update, which it then answers only with its verdict. The heir
    * would call a numbered one lost, if another attempt had got a receipt and was not journaled.
+   * And only the heir could keep an outcome for as long as a task may repeat its update.
    */
-  boolean canWithhold(CallMessage.Call call, long position) {
+  boolean canWithhold(Attempt attempt, long position) {
+    CallMessage.Call call = attempt.call();
+    if (call.id().awaited() || Postmark.isOn(attempt)) {
+      return false;
+    }
     boolean noEarlierReceipts =
         shard.epoch() == 1 || shard.meta().earlierReceiptCapS() <= ReceiptAge.writtenOffS(shard);
     boolean can = call.id().named() || (noEarlierReceipts && !call.repeated());
