@@ -23,3 +23,6 @@ Wire and disk format 4. A hold costs its receiver two more small writes and a me
 While a task has not heard, its key is remembered for up to a week, for every caller. A copy that cannot be loaded no longer takes such an update. Disk format 5.
 
 **Attacked** `OldTaskTest` resumes a task whose steps are in disk format 3. It passes, and pays twice if the task takes the new ids. By reading, no release comes before its answer is durable. Its other case resumes one of format 4, which left no hold.
+
+**Attacked again** Holds were read against sweeps, moves, leaves, restores and late attempts. Two ways to pay twice were found, and mended: [U70](U70-a-late-attempt-follows-a-release.md) and [U72](U72-a-closed-copy-took-a-tasks-update.md).
+The four changed cases are as strict, but one had come to accept any reason for a stranded task, and asks for the exact one again.

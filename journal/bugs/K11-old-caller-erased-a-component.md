@@ -31,3 +31,5 @@ A letter that would erase a value is rejected, and takes its fallback or becomes
 **Attacked** By reading: tasks that resume on another build, and dropped components. Nothing was found beyond what is left above.
 
 **Attacked again** The case of a task had been given up as impossible, and was mended as above. The rejection also struck newer callers: [U43](U43-a-newer-caller-was-taken-for-an-older.md). An empty string counted as no value, and could be erased to null; it now counts.
+
+**Attacked a third time** With the trials and the letters' fix taken out, 13 cases of `OlderCallTest` fail. The other three guard against rejecting too much. By reading, nothing was found beyond what is left above.

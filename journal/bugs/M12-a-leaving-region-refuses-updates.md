@@ -16,11 +16,12 @@ and the heir need not know of them. One that has no verdict when the region goes
 **Test** `ExceptionsAtCopiesTest#aLeavingRegionThatIsCutOffStillTakesTentativeUpdates`. It failed before, and passes. `LastUpdatesTest` holds the rest.
 The `regions` scenario of the check had broken R37 in every run, and then held it in 444 calls.
 
-**Left** Those answers take a round trip to the sequencer, so `ExceptionsAtCopiesTest#aLeavingRegionTakesTentativeUpdatesUntilItHasLeft` is still expected to fail. A closed copy refuses in three cases.
+**Left** Those answers take a round trip to the sequencer, so `ExceptionsAtCopiesTest#aLeavingRegionTakesTentativeUpdatesUntilItHasLeft` is still expected to fail. A closed copy refuses in four cases.
 
 - Its sequencer is out of reach, in a partition that began after the closing. No design avoids that: a region that has said that it holds nothing more, and then hears nothing, may have left already, and could never deliver an update.
 - The update is a numbered one, of a Java client or a socket, and is a retry, or the shard has moved in the last 20 minutes. It might be of an update that was answered and lost, whose receipt the heir would call lost.
 - It cannot be loaded, for the store is away.
+- The update is one of a task that has a key ([U72](U72-a-closed-copy-took-a-tasks-update.md)).
 
 **Cost** A leave ends a little later. A shard that an earlier release sealed stays closed.
 

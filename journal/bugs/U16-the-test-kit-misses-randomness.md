@@ -9,3 +9,5 @@
 **Test** `UnseenChanceTest`, whose case was marked as expected to fail. It is now two, so that neither cause hides the other.
 
 **Cost** None outside the test kit.
+
+**Attacked** Both cases fail without the fix. By reading, nothing was found.

@@ -9,5 +9,8 @@
 **Test** `WeavingLoaderTest`. The script that first showed it passed with the fix, and has been deleted. The tests of real processes that name an app now all load it from `host.apps`.
 
 **Cost** Libraries get the watchdog's checks locally too. A program that embeds a node no longer shares a class with its actors if `host.apps` has it as well.
+A thread's context class loader does not see the jars, now locally as in production. So give `ServiceLoader` a loader, and name a JDBC driver's class.
 
 **Limits** A library that is in no jar is missed only when an update first needs it, as in any Java program, locally and in production alike. `tern check` looks at what is stored, and does not see that.
+
+**Attacked** `WeavingLoaderTest` fails without the fix, and `RunawayCodeIT`, `HeapIT` and `DemoIT` pass with it. Resources had been left out: [U71](U71-a-library-got-the-nodes-resources.md).

@@ -14,3 +14,5 @@ If an actor stores any other, a query that may look into it, or compare it, is u
 So does one that calls `equals` or `contains` in such an actor. Actors must be compiled again to get the new proof.
 
 **Limits** The proof still takes a collection's other readers at their word. A class of the application's own whose `size()` changes what it holds would get past it; the JDK has none.
+
+**Attacked** Without the fix, five of the new cases of `QueryProofTest` fail. By reading, one way is left: a map in order of access that is itself a key or a member of a set is compared when that is looked up, and so can be reordered.

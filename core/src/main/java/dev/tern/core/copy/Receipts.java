@@ -74,8 +74,8 @@ final class Receipts {
 
   /**
    * Whether a closed copy takes an update, which it then answers only with its verdict. The heir
-   * would call a numbered one lost, if another attempt had got a receipt and was not journaled.
-   * And only the heir could keep an outcome for as long as a task may repeat its update.
+   * would call a numbered one lost, if another attempt had got a receipt and was not journaled. And
+   * only the heir could keep an outcome for as long as a task may repeat its update.
    */
   boolean canWithhold(Attempt attempt, long position) {
     CallMessage.Call call = attempt.call();

@@ -80,7 +80,8 @@ final class OldTaskTest {
     scenario.heal();
     scenario.world.runForMs(35 * 60_000);
 
-    assertThat(scenario.call(scenario.inWest, payOut).getFirst().toString()).contains("over 16 minutes ago");
+    assertThat(scenario.call(scenario.inWest, payOut).getFirst().toString())
+        .contains("over 16 minutes ago");
     assertThat(balance("far")).isEqualTo(90);
   }
 

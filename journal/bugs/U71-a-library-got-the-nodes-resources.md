@@ -1,0 +1,12 @@
+# U71. An application's own library was given the node's resources
+
+**Showed** By reading the fix of [U17](U17-libraries-load-differently.md), and then in a test. An application had its own version of a library that Tern has too. It got its own classes, but the node's resources and service providers.
+`ServiceLoader` then throws. The weaver too read the ancestors of the node's class, and not of the application's.
+
+**Cause** Only `loadClass` asked the jars first.
+
+**Fix** `WeavingLoader` looks for a resource by the same rule. For a service of which the jars have their own version, it lists only their providers.
+
+**Test** `WeavingLoaderTest#itsLibraryGetsItsOwnResources` and `#andNoneOfTheNodesProviders` failed before.
+
+**Cost** None.
