@@ -15,4 +15,5 @@ So does one that calls `equals` or `contains` in such an actor. Actors must be c
 
 **Limits** The proof still takes a collection's other readers at their word. A class of the application's own whose `size()` changes what it holds would get past it; the JDK has none.
 
-**Attacked** Without the fix, five of the new cases of `QueryProofTest` fail. By reading, one way is left: a map in order of access that is itself a key or a member of a set is compared when that is looked up, and so can be reordered.
+**Attacked** Without the fix, five of the new cases of `QueryProofTest` fail. One way was left: a map that is in a key, or is put into a set, is compared, and so can be reordered. Three more cases failed.
+An actor with a map of an unknown kind now has no query proved that makes a hashed set or map, and none at all if it stores records or collections as keys.

@@ -73,7 +73,7 @@ final class QueryProof {
   }
 
   private boolean holds(String query) {
-    if (classes.stream().anyMatch(this::hidesCode)) {
+    if (maps.anyMayBeInKey() || classes.stream().anyMatch(this::hidesCode)) {
       return false;
     }
     Deque<String> called = new ArrayDeque<>(CALLBACKS);

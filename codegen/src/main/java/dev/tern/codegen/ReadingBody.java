@@ -60,6 +60,9 @@ final class ReadingBody extends TreeScanner<Void, Void> {
   private static final Set<String> COMPARERS =
       words("equals contains containsAll containsValue indexOf distinct toSet");
 
+  /** Those that compare what is put into them. */
+  private static final Set<String> HASHED = words("Set Map LinkedHashSet LinkedHashMap");
+
   private static final Set<String> COLLECTIONS =
       words("ArrayList ArrayDeque LinkedHashMap LinkedHashSet TreeMap TreeSet");
 
@@ -190,7 +193,7 @@ final class ReadingBody extends TreeScanner<Void, Void> {
   private void call(Tree receiver, String name) {
     calls.accept(name);
     if (proof.maps().anyUnknown()) {
-      require(!COMPARERS.contains(name));
+      require(!COMPARERS.contains(name) && !HASHED.contains(receiver.toString()));
       require(!LOOKUPS.contains(name) || proof.maps().isKnown(fieldNamedBy(receiver)));
     }
     if (FILLERS.contains(name) && isVariable(receiver)) {
@@ -216,6 +219,7 @@ final class ReadingBody extends TreeScanner<Void, Void> {
   private void create(NewClassTree creation) {
     String type = SourceChecks.typeName(creation.getIdentifier());
     require(creation.getClassBody() == null);
+    require(!proof.maps().anyUnknown() || !HASHED.contains(type));
     require(COLLECTIONS.contains(type) || type.equals("Rejected") || proof.isPlainRecord(type));
     scan(creation.getArguments(), null);
   }

@@ -24,6 +24,7 @@ final class StoredMaps {
   private final Map<String, Boolean> known = new HashMap<>();
 
   private boolean anyUnknown;
+  private boolean anyCompoundKey;
 
   StoredMaps(Trees trees, Elements elements, List<StructModel> structs) {
     for (StructModel struct : structs) {
@@ -36,12 +37,18 @@ final class StoredMaps {
                     .anyMatch(it -> staysPlain(it, trees));
         known.merge(member.name(), plain, Boolean::logicalAnd);
         anyUnknown |= !plain || holdsUnsortedMap(member.type());
+        anyCompoundKey |= hasCompoundKey(member.type());
       }
     }
   }
 
   boolean anyUnknown() {
     return anyUnknown;
+  }
+
+  /** Whether one of an unknown kind may be in a key, which is compared when it is looked up. */
+  boolean anyMayBeInKey() {
+    return anyUnknown && anyCompoundKey;
   }
 
   /** Whether a lookup in a field of this name changes nothing. */
@@ -57,6 +64,25 @@ final class StoredMaps {
         && PLAIN.contains(SourceChecks.typeName(creation.getIdentifier()))
         && creation.getArguments().size() < 3
         && creation.getClassBody() == null;
+  }
+
+  private static boolean hasCompoundKey(ValueType type) {
+    return switch (type) {
+      case ValueType.OrNull(ValueType value) -> hasCompoundKey(value);
+      case ValueType.Maybe(ValueType value) -> hasCompoundKey(value);
+      case ValueType.Container(_, Family family, List<ValueType> parts) ->
+          ((family == Family.MAP || family == Family.SET) && isCompound(parts.getFirst()))
+              || parts.stream().anyMatch(StoredMaps::hasCompoundKey);
+      default -> false;
+    };
+  }
+
+  private static boolean isCompound(ValueType type) {
+    return switch (type) {
+      case ValueType.OrNull(ValueType value) -> isCompound(value);
+      case ValueType.Maybe _, ValueType.Container _, ValueType.Struct _ -> true;
+      default -> false;
+    };
   }
 
   private static boolean isUnsortedMap(ValueType type) {

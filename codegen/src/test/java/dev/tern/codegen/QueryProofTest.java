@@ -94,6 +94,9 @@ class QueryProofTest {
           Map<String, Long> books = new LinkedHashMap<>();   | return Map.of("", 1L).equals(books) ? 1 : 0; | false
           List<Map<String, Long>> books = new ArrayList<>(); | return books.get(0).get("");      | false
           record Shelf(Map<String, Long> books) {} Shelf top; | return top.books().getOrDefault("", 0L); | false
+          List<Map<String, Long>> books = new ArrayList<>(); | return new LinkedHashSet<>(books).size(); | false
+          List<Map<String, Long>> books = new ArrayList<>(); | return Set.copyOf(books).size();  | false
+          record Shelf(Map<String, Long> books) {} Shelf top; final Map<Shelf, Long> rents = new LinkedHashMap<>(); | return rents.get(top); | false
           """)
   void aLookupIsProvedOnlyInAMapThatCannotBeInOrderOfAccess(
       String state, String body, boolean proved) {
