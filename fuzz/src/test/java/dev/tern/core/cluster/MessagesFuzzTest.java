@@ -39,6 +39,7 @@ final class MessagesFuzzTest {
             0,
             0,
             0,
+            0,
             News.NONE,
             Collections.nCopies(1000, Assignment.NONE),
             ClusterMessage.Lease.NONE)
