@@ -1,15 +1,18 @@
 # M72. The seeds took a dormant copy for one that is surely in memory
 
-**This is a fault of the checker, and its fix excuses more than before.**
+**This is a fault of the checker.**
 
 **Showed** Seed 987287073244 of `calls` broke `CutOffRegionServes`. A region was cut off and its store was away, and an update of a copy that it had served 1.1 s before timed out.
 
 **Cause** The host was short of memory, so the idle copy had fallen dormant, with its journal only in the store. No design can show that journal, and [the promises](../../docs/promises.md#what-is-not-promised) say that such a copy is refused.
 The checker means to judge only copies that are surely in memory. It knew that they may be evicted, and not that they may fall dormant.
+The store had gone 0.4 s before the copy left memory, with no commit under way to show it. Had the host asked first, the store could as well have gone just after its answer.
 
-**Fix** In a run in which a copy fell dormant, one counts as in memory only while it is called at least once a second, since none falls dormant sooner. All else is judged as before.
-Tern was not changed. The store had gone 0.4 s before the copy left memory, with no commit under way to show it.
+**Fix** The record now asks the region's hosts whether the copy is dormant, or has yet to be read since it was, as a call begins and as it is first answered. Only such a call is excused, and only while that region's store is in trouble.
 
-**Test** The seed failed before and passed after, on the same code of Tern. Later changes have moved its path.
+**Test** `InvariantTest#aDormantCopyExcusesOnlyItsOwnCalls*`. The seed failed before and passed after, on the same code of Tern. Later changes have moved its path.
 
-**Cost** In such runs, a refusal of a copy that was idle for a second while its store is in trouble is no longer a failure.
+**Cost** None.
+
+**Attacked** The first fix excused every copy that had been idle for a second, in any run in which some copy fell dormant. That was less strict than it had to be, and was replaced by the above.
+Reading also showed that a copy fell dormant even if its store was known to be away. That was Tern's fault, and is [M73](M73-a-copy-falls-dormant-without-its-store.md).

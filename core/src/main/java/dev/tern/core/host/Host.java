@@ -194,6 +194,11 @@ public final class Host implements Tenant {
     return slots.serving().mapToLong(Tenancy::actorsInMemory).sum();
   }
 
+  /** Whether this host has a copy of the actor whose unfinished business is only in the store. */
+  public boolean copyOnlyInStore(ActorId actor) {
+    return slots.serving(actor.shard()) instanceof Tenancy it && it.copyOnlyInStore(actor);
+  }
+
   /** How many dead letters this host's actors hold. */
   public long deadLetters() {
     return slots.serving().mapToLong(it -> it.deadLetters().total()).sum();

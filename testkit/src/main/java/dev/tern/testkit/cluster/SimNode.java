@@ -203,6 +203,16 @@ public final class SimNode {
     }
   }
 
+  /** Drops every actor that is at rest from its memory. */
+  public void evictIdle() {
+    loops.forEach(it -> it.loop().execute(it.host()::evictIdle));
+  }
+
+  /** Whether its copy of an actor is dormant, or has yet to be read since it was. */
+  public boolean copyOnlyInStore(ActorId actor) {
+    return process.alive() && loops.stream().anyMatch(it -> it.host().copyOnlyInStore(actor));
+  }
+
   /** How many dead letters it would report. */
   public long deadLetters() {
     return process.alive() ? loops.stream().mapToLong(it -> it.host().deadLetters()).sum() : 0;

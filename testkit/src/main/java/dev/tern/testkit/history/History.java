@@ -29,9 +29,8 @@ public record History(
    *
    * @param stops whether runs of actor code were stopped, which brings pauses and bans
    * @param evictions whether memory was so short during the faults that actors were evicted
-   * @param dormancies whether it was so short that idle copies left it with work unfinished
    */
-  public record Strains(boolean stops, boolean evictions, boolean dormancies) {}
+  public record Strains(boolean stops, boolean evictions) {}
 
   private boolean mayHaveTwin(Operation operation) {
     Long nextNanos = twinsSentNanos.ceiling(operation.startNanos());

@@ -19,6 +19,7 @@ public final class Operation {
   private boolean attemptFailed;
   private long toldVersion;
   private boolean copyWasBehind;
+  private boolean copyWasDormant;
   private int stream;
 
   public Operation(Subject subject, Intent intent, String region, long startNanos) {
@@ -103,6 +104,15 @@ public final class Operation {
   /** Whether the last state that an attempt was given is older than its client had been told. */
   public boolean copyWasBehind() {
     return copyWasBehind;
+  }
+
+  /** Whether its region's copy was dormant when it began, or when it was first answered. */
+  public boolean copyWasDormant() {
+    return copyWasDormant;
+  }
+
+  public void markCopyDormant() {
+    copyWasDormant = true;
   }
 
   /** Whether some attempt was refused, in doubt or unanswered, whatever its client then heard. */

@@ -24,9 +24,6 @@ import java.util.concurrent.TimeUnit;
 final class CutOffRegionServes implements Invariant {
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-  /** A second, less what a call may take to reach its host. */
-  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(990);
-
   @Override
   public void check(ActorHistory actor, History history) {
     if (!actor.subject().multi()) {
@@ -105,24 +102,10 @@ final class CutOffRegionServes implements Invariant {
             .max()
             .orElse(0);
     return !operation.named()
+        && !operation.copyWasDormant()
         && !history.strains().evictions()
         && actor.operations().stream()
-            .filter(it -> wasLoadedFor(it, movedNanos, operation, history))
-            .anyMatch(it -> !history.strains().dormancies() || neverIdle(it, operation, actor));
-  }
-
-  /** Whether the copy was called too often between two calls to have fallen dormant. */
-  private static boolean neverIdle(Operation earlier, Operation later, ActorHistory actor) {
-    long calledNanos = earlier.startNanos();
-    for (Operation it : actor.operations()) {
-      if (it.region().equals(later.region())
-          && isLocal(it.intent())
-          && !it.byTask()
-          && it.startNanos() - calledNanos < IDLE_NANOS) {
-        calledNanos = Math.max(calledNanos, it.startNanos());
-      }
-    }
-    return later.startNanos() <= calledNanos;
+            .anyMatch(it -> wasLoadedFor(it, movedNanos, operation, history));
   }
 
   /** Whether an earlier call was served in the same epoch, by a copy that the store had given. */

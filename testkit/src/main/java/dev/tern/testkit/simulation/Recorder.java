@@ -4,6 +4,7 @@ import dev.tern.api.Instances;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Address;
@@ -169,16 +170,25 @@ final class Recorder {
     }
     byRequest.put(request, operation);
     bans.called(client, subject, request);
+    noteIfDormant(client, operation);
     streams.call(
         client,
         operation,
         request,
-        answer ->
-            hear(
-                operation,
-                asRefusalIfQuarantined(client, subject, request, answer),
-                sight(answer)));
+        answer -> {
+          noteIfDormant(client, operation);
+          hear(operation, asRefusalIfQuarantined(client, subject, request, answer), sight(answer));
+        });
     return operation;
+  }
+
+  private static void noteIfDormant(SimClient client, Operation operation) {
+    if (operation.subject().multi() && operation.heard().isEmpty()) {
+      ActorId actor = ActorId.of(MultiProbeType.INSTANCE.id(), operation.subject().key());
+      if (client.region().nodes().stream().anyMatch(it -> it.copyOnlyInStore(actor))) {
+        operation.markCopyDormant();
+      }
+    }
   }
 
   private Operation begin(SimClient client, Subject subject, Intent intent) {

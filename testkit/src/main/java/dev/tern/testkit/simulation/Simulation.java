@@ -67,7 +67,6 @@ public final class Simulation {
   private final StopDealer stops;
   final Nemesis nemesis;
   private boolean evicted;
-  private boolean fellDormant;
   private @Nullable Market market;
   private @Nullable TaskWorkload tasks;
 
@@ -145,7 +144,6 @@ public final class Simulation {
       boot();
       storm.run();
       evicted = cluster.count(Stats.Event.ACTOR_EVICTED) > 0;
-      fellDormant = cluster.count(Stats.Event.COPY_FELL_DORMANT) > 0;
       settle();
       auditMarket();
       check(readBack());
@@ -267,7 +265,7 @@ public final class Simulation {
         cluster.internet().twinsSentNanos(),
         grants(),
         cluster.internet().stalls(),
-        new History.Strains(hasStops(seed), evicted, fellDormant));
+        new History.Strains(hasStops(seed), evicted));
   }
 
   private List<EpochGrant> grants() {

@@ -192,6 +192,21 @@ final class InvariantTest {
   }
 
   @Test
+  void aDormantCopyExcusesOnlyItsOwnCallsAndOnlyWhileTheStoreIsAway() {
+    long lastServedNanos = nowNanos;
+    call("west", new Intent.Read(View.TENTATIVE), new Heard(0, REFUSED, null));
+    operations.getLast().markCopyDormant();
+    assertThat(broken(1L, 2L)).isEqualTo("CutOffRegionServes");
+
+    disturbances.add(new Disturbance(Disturbance.Kind.STORE, "west", lastServedNanos, 9000 * MS));
+    assertThat(broken(1L, 2L)).isEqualTo("nothing");
+
+    nowNanos += 2000 * MS;
+    call("west", new Intent.Read(View.TENTATIVE), new Heard(0, REFUSED, null));
+    assertThat(broken(1L, 2L)).isEqualTo("CutOffRegionServes");
+  }
+
+  @Test
   void aHealthyRegionThatPleadsOverloadWithNothingQueued() {
     Answer overloaded = new Answer.Refused(Answer.Cause.OVERLOADED, "full");
     call("west", new Intent.Read(View.TENTATIVE), new Heard(0, overloaded, null));
@@ -303,7 +318,7 @@ final class InvariantTest {
             twinsSentNanos,
             grants,
             stalls,
-            new History.Strains(false, false, false));
+            new History.Strains(false, false));
     try {
       Invariant.all().forEach(invariant -> invariant.check(actor, history));
       new WatchesAdvance(vigils).check(actor, history);
