@@ -97,13 +97,13 @@ final class Footprint {
     return memory.wantsBack(boundedBytes) && nowMs - calledAtMs >= idleMs;
   }
 
-  /** Null unless the copy is in the way, and is getting no verdicts. */
+  /** Null unless the copy is in the way, is getting no verdicts, and could be read again. */
   @Nullable Dormancy dormancy(long nowMs) {
     if (journal.resolved() != lastResolved) {
       lastResolved = journal.resolved();
       resolvedAtMs = nowMs;
     }
-    if (!inTheWay(nowMs)) {
+    if (!inTheWay(nowMs) || shard.storeTrouble() != null) {
       return null;
     }
     if (!journal.isEmpty() && !subscription.reachable()) {

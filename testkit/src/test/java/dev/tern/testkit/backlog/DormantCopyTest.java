@@ -3,6 +3,7 @@ package dev.tern.testkit.backlog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.shard.Stats;
@@ -11,9 +12,11 @@ import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The far region has so little memory that any idle copy of its falls dormant. */
@@ -49,6 +52,46 @@ final class DormantCopyTest {
     world.runForMs(60_000);
 
     assertThat(answers).last().isInstanceOf(Answer.Confirmed.class);
+  }
+
+  /** It could not be read again, and its calls would be refused. */
+  @Test
+  void noneFallsDormantWhileItsStoreIsKnownToBeAway() {
+    SimClient atHome = start("first", 1 << 30).connect(CallerSettings.defaults());
+    SimRegion region = start("away", 1 << 10);
+    SimClient away = region.connect(CallerSettings.defaults());
+    atHome.caller().call(VaultRef.Requests.enter(KEY), _ -> {});
+    world.runForMs(12_000);
+    away.caller().call(VaultRef.Requests.entries(KEY), _ -> {});
+    world.runForMs(2000);
+    cluster.links().add((from, to) -> !from.region().equals(to.region()));
+    world.runForMs(2000);
+    away.caller().call(VaultRef.Requests.enter(KEY), _ -> {});
+    world.runForMs(500);
+
+    SimProcess store = region.store().process();
+    cluster.links().add((from, to) -> from == store || to == store);
+    away.caller().call(VaultRef.Requests.enter(neighbour()), _ -> {});
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      away.caller().call(VaultRef.Requests.entries(KEY), answers::add);
+      world.runForMs(500);
+    }
+    world.runForMs(10_000);
+    away.caller().call(VaultRef.Requests.entries(KEY), answers::add);
+    world.runForMs(2500);
+
+    assertThat(answers).hasSize(11).hasOnlyElementsOfType(Answer.Tentative.class);
+  }
+
+  /** Another actor of the same shard, whose calls show that the store is away. */
+  private static String neighbour() {
+    int type = VaultType.INSTANCE.id();
+    return IntStream.iterate(0, it -> it + 1)
+        .mapToObj(it -> KEY + it)
+        .filter(it -> ActorId.of(type, it).shard() == ActorId.of(type, KEY).shard())
+        .findFirst()
+        .orElseThrow();
   }
 
   private static boolean isCut(String from, String to) {
