@@ -27,6 +27,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -147,13 +149,16 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   }
 
   /** The calls take most of the host's room for open ones. */
-  @Test
-  void anUpdateThatWasAnsweredInABurstOutlivesItsHost() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUpdateThatWasAnsweredInABurstOutlivesItsHost(boolean clientIsKnown) {
     String key = "k".repeat(Limits.KEY_BYTES);
     SimClient other = scenario.east.connect(CallerSettings.defaults());
     scenario.settled(other, MultiProbeRef.Requests.append(key, 0, 0));
-    // A client's first update writes a note, which would start a commit that takes the burst along.
-    scenario.settled(scenario.inEast, MultiProbeRef.Requests.append(key, 2, 0));
+    if (clientIsKnown) {
+      // Otherwise its first update writes a note, whose commit takes the burst along.
+      scenario.settled(scenario.inEast, MultiProbeRef.Requests.append(key, 2, 0));
+    }
     scenario.east.store().slowDown(90);
     List<Answer> heard = new ArrayList<>();
     Request idle = MultiProbeRef.Requests.append(key, 1, 0).withIfVersion(0);
