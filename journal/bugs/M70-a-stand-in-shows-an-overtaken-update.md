@@ -11,5 +11,8 @@ To refuse every stream for 20 minutes after a shard has moved would need no writ
 
 **Test** `StandInTest#aKeyThatWasOvertakenIsNotShownBehindTheLaterUpdate` failed before, and passes. It also has another client served meanwhile. The two seeds pass, but take other paths now.
 
-**Cost** While the store is away, a copy that is not in memory refuses a Java client that has updated it in about the last half hour, even with a new key. So it does a WebSocket that sent it several updates at once in that time.
+**Cost** While the store is away, a copy that is not in memory can refuse a Java client that has updated it in about the last half hour, even with a new key. So it can a WebSocket that sent it several updates at once in that time.
+That is now confined mostly to the 20 minutes after its shard has moved; see [M74](M74-a-stand-in-refuses-a-recent-client.md).
 Each such stream and actor costs a record of about 40 bytes, and a write every five minutes (disk format 5). The effect on throughput was not measured. Marks that an earlier release wrote have no notes, and last 20 minutes.
+
+**Attacked** A test showed that the refusal was wider than it need be (M74). By reading, no overtaken update gets past it, also at a stand-in that starts from the empty actor.

@@ -230,6 +230,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
 | [M11](M11-no-store-no-cold-copies.md) | A region whose own store was away refused every copy that was not in memory. | fixed | |
+| [M73](M73-a-copy-falls-dormant-without-its-store.md) | A copy fell dormant while its store was known to be away, and was then refused. | fixed | |
+| [M74](M74-a-stand-in-refuses-a-recent-client.md) | Without its store, a cold copy refused a client that had lately updated it. It still does just after its shard has moved. | **partly fixed** | `StandInTest` |
 | [M38](M38-a-cut-off-region-misses-a-few-calls.md) | A cut-off region failed a few calls that it should have served. | fixed | |
 | [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refused every multi-instance update. In its last seconds they now wait for their verdicts, and a few are refused. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [M13](M13-a-rejoined-region-refuses-updates.md) | A region that had joined again refused updates while its heir was out of reach. | fixed | |

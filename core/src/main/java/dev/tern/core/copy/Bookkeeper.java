@@ -111,6 +111,10 @@ final class Bookkeeper {
     return false;
   }
 
+  RecentClients recent() {
+    return recent;
+  }
+
   /** Whether a client may have an account that matters, though the copy has not been loaded. */
   boolean mayKnow(long client) {
     return recent.mayInclude(id, client);

@@ -329,14 +329,19 @@ public final class StandIn {
   /** A task numbers its calls anew in each run, and gives them no place in a stream. */
   private boolean surelyNew(CallMessage.Call call) {
     StreamPosition position = call.position();
-    if (position != null
-        && (marks.overtaken(position) || !StreamMarks.noneStored(shard, copy.id(), position))) {
+    if (position != null && mayBeOvertaken(position)) {
       return false;
     }
     return call.id().named()
         ? !shard.site().unjournaledKeys().include(call)
             && shard.memories().surelyAbsent(receipts.key(call.id()), Receipts.unheardOf(call))
         : position != null && !call.repeated() && !numbered.mayKnow(call.id().client());
+  }
+
+  private boolean mayBeOvertaken(StreamPosition position) {
+    return marks.overtaken(position)
+        || (numbered.recent().mayHaveOvertaken(position)
+            && !StreamMarks.noneStored(shard, copy.id(), position));
   }
 
   private Answer accept(

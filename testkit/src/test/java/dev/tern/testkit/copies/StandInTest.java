@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy has been evicted, and then its region's store goes away. */
 final class StandInTest {
@@ -95,6 +96,40 @@ final class StandInTest {
     ticker.client.caller().call(earlier, socket, answers::add);
     world.runForMs(2000);
     assertThat(answers).last().isInstanceOf(Answer.Rejected.class);
+  }
+
+  /** Its mark has a note still, but nothing that the shard has taken from it is as new. */
+  @Test
+  void aClientThatHasLatelyUpdatedTheActorIsServedUnlessItWasOvertaken() {
+    Request earlier = ticker.tick(true);
+    UpdateStream socket = ticker.client.caller().newStream();
+    socket.reserve(earlier);
+    ticker.client.caller().call(ticker.tick(true), socket, _ -> {});
+    ticker.call(ticker.client, ticker.tick(true));
+    world.runForMs(5000);
+    ticker.near.nodes().forEach(SimNode::evictIdle);
+    storeGoesAway();
+
+    assertThat(ticker.call(ticker.client, ticker.tick(true)).getFirst())
+        .isInstanceOf(Answer.Tentative.class);
+    ticker.client.caller().call(earlier, socket, _ -> {});
+    world.runForMs(2000);
+    assertThat(TickerCluster.valueOf(read(TickerRef.Requests.late(KEY)))).isZero();
+  }
+
+  /** The new owner knows that the client has a mark, and not how high it is. */
+  @Test
+  @ExpectedToFail("M74")
+  void soItIsAfterTheShardHasMoved() {
+    ticker.call(ticker.client, ticker.tick(true));
+    world.runForMs(3000);
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    world.runForMs(15_000);
+    storeGoesAway();
+
+    assertThat(ticker.call(ticker.client, ticker.tick(true)).getFirst())
+        .isInstanceOf(Answer.Tentative.class);
   }
 
   @Test
