@@ -22,3 +22,4 @@ it does what `RetentionTest#anIdempotencyKeyHoldsForFifteenMinutes*` does, and w
 **Cost** A write that is open while its caller's wall clock is set ahead by over four minutes is not retried, and may end in doubt. A node whose clock is set ahead by over a minute refuses tasks and single-instance updates for two seconds. It delays multi-instance updates by half a second, or refuses them for that long if they come to it over HTTP or a WebSocket.
 
 **Attacked** The argument holds for a proxy. It did not for a node that wakes with its wall clock right, since to refuse for a moment is harmless even if the clock was only set. A test showed such a node passing an old update on, and that was mended as far as promise 5 allows.
+The half second for multi-instance updates was attacked only by reading, which found nothing more.

@@ -27,3 +27,5 @@ A caller that was answered has the receipt, though. Asking for it rejects the up
 
 **Cost** Such a repeat is now rejected, where it was applied late, so its caller must use a new key. While the store is slow, each keyed HTTP update costs two small messages, of a new protocol in wire format 5.
 After a shard has moved, its first such update waits for a round trip within the region, or 250 ms if a host is silent. Notes take up to about 3 MiB on each loop.
+
+**Attacked** Only by reading, which found no wrong answer. The `store` scenario of the check then held R3.c, R3.d and R9 on real nodes, but it had shown this bug only once in seven runs.

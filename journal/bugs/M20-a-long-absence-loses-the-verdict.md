@@ -21,4 +21,5 @@ To keep every verdict for which nobody is known to wait would keep the whole bac
 **Cost** A client's last verdict is seldom acknowledged, so most accounts leave one small record for a week. None is kept while a host's key filters take over a sixteenth of `host.memory_mib`.
 So do the last keyed verdicts of each connection that ends. Those that are held take up to a quarter of the budget for tracks, and beyond that are not kept. A result of over a KiB is dropped.
 
-**Attacked** (before the part for keys) The first case, with its 25 minutes, is run again beside the longer one, and passes. By reading, no way to a wrong verdict was found. A client ends in doubt if its account closes into a full batch, or twice within one span.
+**Attacked** The first case, with its 25 minutes, is run again beside the longer one, and passes. By reading, no way to a wrong verdict was found for updates without a key. A client ends in doubt if its account closes into a full batch, or twice within one span.
+The part for keys was only read. Receipts name their key, so if an expired key is used again, the old receipt follows the new use. If that verdict goes unheard, it now does so for the week.

@@ -15,4 +15,4 @@ A load can also fail within an undo, or in the search for an update that cannot 
 **Cost** While an older node holds such a journal, that actor's tentative view and updates are refused in that region, until the update has its verdict or the node is upgraded. The `confirmed` view is served.
 They are also refused for as long as a load keeps failing within an undo, with the reason that is given for a stopped run. The log has the true one.
 
-**Attacked** The first part, only by reading, which found nothing.
+**Attacked** Both parts, only by reading, which found nothing.

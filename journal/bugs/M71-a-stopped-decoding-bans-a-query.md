@@ -9,3 +9,5 @@
 **Test** `StoppedRunTest#aQueryIsNotBlamedForADecodingThatIsStopped` failed before, with three convictions, and passes. The seed passes, but takes another path now.
 
 **Cost** None. A ban that a query has earned still ends its watches.
+
+**Attacked** Only by reading, which found nothing.
