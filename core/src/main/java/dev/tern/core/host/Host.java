@@ -196,7 +196,8 @@ public final class Host implements Tenant {
 
   /** Whether this host has a copy of the actor whose unfinished business is only in the store. */
   public boolean copyOnlyInStore(ActorId actor) {
-    return slots.serving(actor.shard()) instanceof Tenancy it && it.copyOnlyInStore(actor);
+    return slots.serving(actor.shard()) instanceof Tenancy it
+        && it.contents().copies().onlyInStore(actor);
   }
 
   /** How many dead letters this host's actors hold. */
