@@ -158,6 +158,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [X11](X11-receipt-blocks-a-leave.md) | One made-up receipt kept a region from finishing its leave. | fixed | |
 | [X4](X4-large-updates-end-nodes.md) | Large updates stalled a region and ended its nodes. | fixed | |
 | [L41](L41-default-loops-do-not-fit-the-heap.md) | A node refused the number of loops that Tern had chosen for it. | fixed | |
+| [K70](K70-a-new-node-opens-its-replicas-off-its-loop.md) | A new node opened its replicas off its loop, and never became ready. | fixed | |
 | [X6](X6-large-watches-fill-the-heap.md) | A burst of watches with large results ended a node. | fixed | |
 | [L30](L30-large-watched-values-keep-small-ones-out.md) | One client's large watched values ended everybody else's watches. | fixed | |
 | [M5](M5-players-use-up-accounts.md) | Two players could lock every new Java client out of a shared actor. | fixed | |

@@ -61,17 +61,14 @@ public final class StoreNode {
       run(folder, stamped, settings);
       return;
     }
-    var _ =
-        identity
-            .known()
-            .thenRun(
-                () -> {
-                  try {
-                    run(folder, stamped, settings);
-                  } catch (IOException | IdentityMismatch e) {
-                    identity.mismatch().complete("cannot use " + folder + ": " + e);
-                  }
-                });
+    identity.onAdopted(
+        () -> {
+          try {
+            run(folder, stamped, settings);
+          } catch (IOException | IdentityMismatch e) {
+            identity.mismatch().complete("cannot use " + folder + ": " + e);
+          }
+        });
   }
 
   private void run(Path folder, Network network, StoreSettings settings) throws IOException {

@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +56,25 @@ class FoundingIT {
     rig.awaitReady();
 
     nodes.forEach(node -> assertThat(found(node)).isEqualTo(new FoundingProgress.Founded(store)));
+  }
+
+  /** A thread that has run one dependent of a future goes on to run those that are left. */
+  @Test
+  void aNodesReplicasOpenOnItsLoopWhoeverElseWaitsForItsIdentity() {
+    nodes.forEach(node -> rig.startOnly(settings(node)));
+    StoreNode first = rig.store(nodes.getFirst());
+    CompletableFuture<Boolean> openedElsewhere = new CompletableFuture<>();
+    Executor whileTheLoopWaits =
+        dependent -> {
+          CompletableFuture.runAsync(dependent, Thread.ofPlatform()::start).join();
+          openedElsewhere.complete(!first.health().isEmpty());
+        };
+    var _ = first.identity().known().thenRunAsync(() -> {}, whileTheLoopWaits);
+
+    rig.eventually("a store", () -> found(nodes.getFirst()) instanceof FoundingProgress.Founded);
+
+    assertThat(Rig.await(openedElsewhere)).isFalse();
+    rig.awaitReady();
   }
 
   @Test
