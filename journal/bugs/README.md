@@ -160,6 +160,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [X11](X11-receipt-blocks-a-leave.md) | One made-up receipt kept a region from finishing its leave. | fixed | |
 | [X4](X4-large-updates-end-nodes.md) | Large updates stalled a region and ended its nodes. | fixed | |
 | [L41](L41-default-loops-do-not-fit-the-heap.md) | A node refused the number of loops that Tern had chosen for it. | fixed | |
+| [K70](K70-a-new-node-opens-its-replicas-off-its-loop.md) | A new node opened its replicas off its loop, and never became ready. | fixed | |
 | [X6](X6-large-watches-fill-the-heap.md) | A burst of watches with large results ended a node. | fixed | |
 | [L30](L30-large-watched-values-keep-small-ones-out.md) | One client's large watched values ended everybody else's watches. | fixed | |
 | [M5](M5-players-use-up-accounts.md) | Two players could lock every new Java client out of a shared actor. | fixed | |
@@ -232,6 +233,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
 | [M11](M11-no-store-no-cold-copies.md) | A region whose own store was away refused every copy that was not in memory. | fixed | |
+| [M73](M73-a-copy-falls-dormant-without-its-store.md) | A copy fell dormant while its store was known to be away, and was then refused. | fixed | |
+| [M74](M74-a-stand-in-refuses-a-recent-client.md) | Without its store, a cold copy refused a client that had lately updated it. It still does just after its shard has moved. | **partly fixed** | `StandInTest` |
 | [M38](M38-a-cut-off-region-misses-a-few-calls.md) | A cut-off region failed a few calls that it should have served. | fixed | |
 | [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refused every multi-instance update. In its last seconds they now wait for their verdicts, and a few are refused. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [M13](M13-a-rejoined-region-refuses-updates.md) | A region that had joined again refused updates while its heir was out of reach. | fixed | |
