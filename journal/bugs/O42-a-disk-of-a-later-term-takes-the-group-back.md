@@ -15,3 +15,6 @@ The guard is the place for this, since it hears every member, while the one vote
 
 **Cost** Each answer and vote request carries up to 256 terms of about 12 bytes. Wire format 5. A group that restarts with two histories now waits for an operator whichever is the further, and so does one in which two newer disks are put back beside a third that went on.
 Where a lineage is missing, as [S8](S8-a-newer-disk-is-put-back.md) lists, only the positions and terms are compared.
+
+**Attacked** The fix had brought [a wait that no operator could end](O63-a-power-cut-after-an-accepted-loss.md), which is mended. By reading, a deposed leader's last entries, a lagging lineage and a disk that has none are not taken for another history.
+The changes to `aGroupThatRestartsWithSuchADisk…`, `ReturningReplicaTest` and `RaftFuzzTest` only add a case or follow the wire format.

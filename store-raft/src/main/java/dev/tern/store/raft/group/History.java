@@ -25,10 +25,12 @@ record History(Position end, Position committed, Lineage lineage) {
    * What an operator has given up does not count.
    */
   boolean wouldUndo(History other, long term) {
-    if (!end.reaches(other.end) || Guard.predatesLoss(other.end, new Position(term, 0))) {
+    Position now = new Position(term, 0);
+    if (!end.reaches(other.end) || Guard.predatesLoss(other.end, now)) {
       return false;
     }
-    Position kept = other.committed;
+    // Its note of an entry that was given up lasts until it has noted a later one.
+    Position kept = Guard.predatesLoss(other.committed, now) ? Position.NONE : other.committed;
     long termThere = lineage.termAt(kept.index());
     boolean lacks = kept.contradicts(end) || (termThere != 0 && termThere != kept.term());
     return (lacks && !kept.equals(Position.NONE)) || lineage.forksFrom(other.lineage, end);

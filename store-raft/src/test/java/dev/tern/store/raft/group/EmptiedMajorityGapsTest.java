@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.store.raft.group.LocalGroup.Node;
 import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -49,6 +50,33 @@ class EmptiedMajorityGapsTest {
 
       group.assertNothingLost(group.nodes);
       assertThat(finds).as("the salvage was waited for").hasValueGreaterThan(200);
+    }
+  }
+
+  /** The note of what was committed lags by up to a second, so it still names what was given up. */
+  @Test
+  void aPowerCutJustAfterAnAcceptedLossNeedsNoOperator() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node survivor = group.start();
+      group.write(20);
+      group.assertNothingLost(group.nodes);
+      group.cutPower();
+      survivor.folder.flipBitIn(Ledger.entry(group.confirmed.get(5), 100));
+      group.confirmed.subList(5, group.confirmed.size()).clear();
+      for (Node other : group.others(survivor)) {
+        other.folder.wipe();
+      }
+      Path note = survivor.folder.path().resolve("committed");
+      byte[] lagging = Files.readAllBytes(note);
+      group.nodes.forEach(Node::start);
+      survivor.tell(replica -> replica.acceptLoss(30_000));
+      group.nodes.forEach(Node::awaitCaughtUp);
+
+      group.cutPower();
+      Files.write(note, lagging);
+      group.nodes.forEach(Node::start);
+
+      group.assertNothingLost(group.nodes);
     }
   }
 

@@ -40,6 +40,14 @@ class HistoryTest {
     assertThat(log(5, 8).wouldUndo(VOTER, 1_000_000_001)).isFalse();
   }
 
+  @Test
+  void norDoesItWhileTheNoteOfItOutlivesTheLoss() {
+    Position resumed = new Position(1_000_000_001, 7);
+    History survivor = new History(resumed, new Position(2, 20), Lineage.UNKNOWN);
+
+    assertThat(survivor.wouldUndo(survivor, resumed.term() + 1)).isFalse();
+  }
+
   private static History log(long term, long index, Term... terms) {
     return new History(new Position(term, index), Position.NONE, new Lineage(List.of(terms)));
   }

@@ -1,0 +1,12 @@
+# O63. A power cut just after an accepted loss left a group waiting for good
+
+**Showed** By reading, and then in a test. `tern accept-loss` gave up the entries after a damaged one, and the group went on. The power failed within a second.
+Every member then said that the survivor "is of another history than" itself, and `tern accept-loss` does not end that wait.
+
+**Cause** The fix of [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md) overlooked what was given up only while a member's log ended before the loss. Its note of a committed entry is written once a second, so it can be older than its log.
+
+**Fix** An entry that was committed before an accepted loss binds no later log (`History.wouldUndo`).
+
+**Test** `EmptiedMajorityGapsTest.aPowerCutJustAfterAnAcceptedLossNeedsNoOperator` and `HistoryTest.norDoesItWhileTheNoteOfItOutlivesTheLoss` fail without the fix, and pass with it.
+
+**Cost** None.
