@@ -6,9 +6,12 @@ import static dev.tern.simulator.store.ScriptedStore.play;
 import static dev.tern.simulator.store.ScriptedStore.startWithAllListed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.core.port.Address;
 import dev.tern.simulator.disk.SimDisk;
+import dev.tern.store.raft.group.Health;
 import dev.tern.testkit.world.Links;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +45,33 @@ final class ListedNodesTest {
           cluster.world.runForMs(5_000);
           startWithAllListed(cluster, sound);
 
+          episodes.operator.heal();
+        });
+  }
+
+  /** The node that nobody lists came first, and is in the dead member's zone. */
+  @Test
+  void aDeadMemberIsReplacedByAListedSpareThoughAnUnlistedNodeRuns() {
+    play(
+        (cluster, episodes) -> {
+          cluster.tellsSeeds = false;
+          List<StoreMachine> three = List.copyOf(cluster.machines);
+          StoreMachine dead = three.getFirst();
+          dead.halt(false);
+          cluster.addMachine().start();
+          cluster.world.runForMs(25_000);
+
+          StoreMachine spare = cluster.addMachine();
+          spare.start();
+          List<Address> listed =
+              Stream.concat(three.stream(), Stream.of(spare)).map(it -> it.self.address()).toList();
+          three.forEach(machine -> machine.ask(node -> node.identity().nameSeeds(listed)));
+          cluster.world.runForMs(40_000);
+
+          assertThat(spare.health()).as("the group and the directory").hasSize(2);
+          assertThat(spare.health().values()).allMatch(Health::serves);
+          cluster.tellsSeeds = true;
+          cluster.retire(dead);
           episodes.operator.heal();
         });
   }

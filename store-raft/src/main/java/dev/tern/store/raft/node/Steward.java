@@ -161,7 +161,8 @@ public final class Steward {
     if (regionPlanner == null) {
       List<GroupView> known =
           IntStream.range(0, settings.groups()).mapToObj(holdings::hint).toList();
-      regionPlanner = new RegionPlanner(known, settings.replaceAfterMs(), now);
+      regionPlanner =
+          new RegionPlanner(known, holdings::mayMoveOnto, settings.replaceAfterMs(), now);
     }
     List<Plan> plans = new ArrayList<>(regionPlanner.plan(now));
     boolean fresh = now - relayedAtMs < DIRECTORY_PLAN_FRESH_MS;

@@ -29,6 +29,7 @@ public final class RegionPlanner {
   private static final int SHORTLISTED_NODES = Founding.REPLICAS * Founding.REPLICAS;
 
   private final Roster roster;
+  private final Predicate<Address> allowed;
   private final Plan[] plans;
   private final long[] reportedAtMs;
 
@@ -36,8 +37,15 @@ public final class RegionPlanner {
   private final Map<Address, Integer> replicas = new HashMap<>();
   private final Set<Address> receiving = new HashSet<>();
 
-  /** Starts from what was last known of each group, in order of number. */
-  public RegionPlanner(List<GroupView> known, long replaceAfterMs, long nowMs) {
+  /**
+   * Starts from what was last known of each group, in order of number.
+   *
+   * @param allowed the nodes that a leader would move a replica onto. Another is planned only for
+   *     want of these, so that the operator is told to list it, and never holds its group up.
+   */
+  public RegionPlanner(
+      List<GroupView> known, Predicate<Address> allowed, long replaceAfterMs, long nowMs) {
+    this.allowed = allowed;
     roster = new Roster(nowMs, replaceAfterMs);
     plans = known.stream().map(Plan::hint).toArray(Plan[]::new);
     reportedAtMs = new long[plans.length];
@@ -65,7 +73,7 @@ public final class RegionPlanner {
     receiving.clear();
     for (int group = 0; group < plans.length; group++) {
       Plan plan = plans[group];
-      boolean feasible = newcomers(plan).allMatch(roster::usable);
+      boolean feasible = newcomers(plan).allMatch(allowed.and(roster::usable));
       List<Address> wanted = feasible ? plan.wanted() : plan.view().members();
       plans[group] = new Plan(plan.view(), fresh(group, nowMs), wanted, null);
       count(plans[group], 1);
@@ -86,8 +94,11 @@ public final class RegionPlanner {
 
   /** What the directory's leader needs to know of this region, once that is known. */
   public Optional<Offer> offer(String region, List<Address> directoryMembers) {
+    Predicate<Address> spare = node -> !directoryMembers.contains(node);
+    boolean hasChoice = roster.usableNodes().stream().anyMatch(spare.and(allowed));
     List<Address> usable =
         roster.usableNodes().stream()
+            .filter(node -> !hasChoice || allowed.test(node) || !spare.test(node))
             .sorted(Comparator.comparingInt(this::load))
             .limit(OFFERED_NODES)
             .toList();
@@ -170,8 +181,8 @@ public final class RegionPlanner {
   }
 
   /**
-   * The members with the best acceptable node added: one in another zone, and then the least
-   * loaded.
+   * The members with the best acceptable node added: one that is allowed, in another zone, and then
+   * the least loaded.
    */
   private Optional<List<Address>> topUp(
       List<Address> members, List<Address> usable, Predicate<Address> acceptable) {
@@ -179,7 +190,8 @@ public final class RegionPlanner {
         .filter(
             node -> !members.contains(node) && !receiving.contains(node) && acceptable.test(node))
         .min(
-            Comparator.<Address>comparingLong(node -> sharingZone(node, members))
+            Comparator.comparing((Address node) -> !allowed.test(node))
+                .thenComparingLong(node -> sharingZone(node, members))
                 .thenComparingInt(this::load))
         .map(node -> Stream.concat(members.stream(), Stream.of(node)).toList());
   }

@@ -166,7 +166,7 @@ class RegionPlannerTest {
     Founding.members(live, count)
         .forEach(
             members -> groups.add(new GroupView(groups.size(), 1, members.getFirst(), members)));
-    planner = new RegionPlanner(groups, REPLACE_AFTER_MS, nowMs);
+    planner = new RegionPlanner(groups, _ -> true, REPLACE_AFTER_MS, nowMs);
   }
 
   private void runSeconds(int seconds) {
