@@ -13,8 +13,9 @@ An entry that is in no log, snapshot or table is on no disk. The backup then end
 
 **Test** `NewerDiskPutBackTest.aBackupOfTheStoppedDisksHasBothHistories`, `StoppedReplicaTest.twoLogsThatAreDamagedInDifferentPlacesMendEachOther` and
 `StoppedBackupTest.aNewerDiskIsRestoredThoughTheStoreWentOnFromAnOlderOne` fail without their parts of the fix. On the real cluster the restore had all 60 updates.
-`StoppedReplicaTest.logsThatAreAllDamagedAtOneEntryStillGiveAllThatWasConfirmed` fails without the step to the tables. That step was not run on RocksDB's.
+`StoppedReplicaTest.logsThatAreAllDamagedAtOneEntryStillGiveAllThatWasConfirmed` fails without the step to the tables. `StoppedReplicasIT` takes that step on RocksDB's.
 
 **Cost** Room for copies of all the replicas of one group at once. An actor that was updated in both histories keeps only one, since they cannot be merged. No format changed.
 
-**Attacked** By reading only, which found nothing.
+**Attacked** The step to the tables was run on RocksDB's, also after a restart that had set the damage aside, and gave all that was confirmed.
+But real tables reach the disk only when their memory fills or a snapshot is taken, and not at a stop. With the damaged entry among the last few megabytes, no disk had it, and the backup ended before it and said so.

@@ -11,3 +11,5 @@ Netty asked epoll to change an entry that was not there. That failed the write, 
 **Test** `HalfClosedClientTest`, which first showed the bug. It failed in 10 of 10 runs without the fix, and passes with it.
 
 **Cost** None. A half-closed client that does not read now holds its responses as any slow reader does, within the same limits.
+
+**Attacked** By reading, with Netty's compiled code: a reset while the socket waits for nothing, a socket that has yet to connect, and a hang-up that `HangUps` holds back. None spins the loop or loses an event.

@@ -26,3 +26,7 @@ With A put back too, in place of emptied, the second run is a power cut alone.
 In a cluster of one region, move data to other disks one node at a time: if most of a group starts on copies, it waits for `tern accept-loss`, which then gives up nothing. Each replica has two more small files (disk format 5).
 
 **Attacked** On real processes, the audit's `disks` passed, and `./tern promises disks` lost nothing and healed with no operator. A sighting that no log reached was overlooked, which is [S20](S20-sighting-beyond-every-log.md). By reading, no clock enters a sighting, and older nodes and disks misread nothing. Also by reading, and not shown: a follower that has applied a new leader's entries before its disk has dropped a deposed one's, and crashes between dropping those and writing the new, may be taken for old. It then counts as an empty disk until it has caught up.
+
+`CopyCheck` was attacked by reading. A crash, a power cut, a rename, a change of owner and a disk of an older format do not pass for a copy. Where no time of creation is kept, the time of the last write stands for it, so to touch the files of most members makes a group wait.
+So does a move of them all to other file systems, or overlayfs copying them up; `aGroupThatStartsOnFreshCopies…` shows that it says so, and that nothing is then lost. No such file system was tried.
+The two runs above cannot be told apart, so that argument holds. It shows that a fix must make one lost disk and a power cut wait for an operator, and not that there is none.

@@ -63,6 +63,22 @@ final class SilentLossesTest {
                 }));
   }
 
+  /** As when the folders are moved to other file systems while the region is stopped. */
+  @Test
+  void aGroupThatStartsOnFreshCopiesSaysSoAndItsAcceptedLossGivesUpNothing() {
+    play(
+        (cluster, episodes) -> {
+          cluster.machines.forEach(machine -> machine.halt(false));
+          cluster.machines.forEach(machine -> machine.disk = machine.disk.copyOfFiles());
+          cluster.machines.forEach(StoreMachine::start);
+          cluster.world.runForMs(20_000);
+          assertThat(cluster.machines.getFirst().health().get(GROUP).detail())
+              .contains("as copies", "accept-loss");
+
+          episodes.operator.heal(episodes.operator::acceptLoss);
+        });
+  }
+
   /** The laggard has seen that member hold more than the copy does. */
   @Test
   void aLaggardStopsADiskThatIsOlderThanItselfBesideAnEmptyOrDestroyedOne() {

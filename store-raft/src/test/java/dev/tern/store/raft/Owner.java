@@ -2,10 +2,13 @@ package dev.tern.store.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.Store.Mark;
 import dev.tern.testkit.contract.Batch;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 
 /** A shard's owner, which appends to a few keys and remembers what was confirmed. */
@@ -38,6 +41,17 @@ final class Owner {
               });
       assertThat(stale).isEmpty();
       confirmed[key].append(value);
+    }
+  }
+
+  /** Asserts that what is left of the store has all that was confirmed, once each and in order. */
+  void verify(StoppedStore left) {
+    Map<String, String> found = new HashMap<>();
+    left.entries(shard).forEach(it -> found.put(Batch.text(it.key()), Batch.text(it.value())));
+    for (int key = 0; key < KEYS; key++) {
+      assertThat(found.getOrDefault("k" + key, "").contentEquals(confirmed[key]))
+          .as("key %d of shard %d is as confirmed", key, shard)
+          .isTrue();
     }
   }
 

@@ -150,7 +150,7 @@ class TwoNodesOneAddressTest {
   private void assertOnlyOneSideConfirms(Node a, Node b, Node newA, Node c) {
     sides = List.of(Set.of("a", "b"), Set.of("new a", "c"));
     assertThat(confirmsWithin(60, 2, a, b)).as("the side that has not heard serves").isTrue();
-    assertThat(confirmsWithin(10, 3, newA, c)).as("both sides confirm").isFalse();
+    assertThat(confirmsWithin(60, 3, newA, c)).as("both sides confirm").isFalse();
 
     a.stop();
     sides = List.of(Set.of("new a", "b", "c"));

@@ -1,0 +1,71 @@
+package dev.tern.store.raft;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.store.raft.StoreSettings.Node;
+import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.identity.StoreIdentity;
+import dev.tern.store.raft.node.StoppedReplicas;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A region's store, on RocksDB, is read while none of its nodes runs. */
+class StoppedReplicasIT {
+  private static final String GROUP = "shards-0";
+
+  @TempDir Path folder;
+
+  @Test
+  void logsThatAreAllDamagedAtOneEntryGoOnFromTheirTables() throws IOException {
+    try (Rig rig = new Rig(folder)) {
+      List<Node> founders = rig.nodes("home", 3);
+      founders.forEach(node -> rig.start(settings(node, founders)));
+      Owner owner = new Owner(rig.caller(founders, 1), 5);
+      owner.write(30, 100);
+      owner.write(400, 50_000); // The tables reach the disk only when their memory is full.
+      founders.forEach(node -> owner.verify(rig.callerBeside(node)));
+      founders.forEach(rig::stop);
+      for (Node node : founders) {
+        damage(rig.folder(node).resolve(GROUP).resolve("log"), "17" + ".".repeat(100));
+      }
+
+      List<String> told = new ArrayList<>();
+      try (StoppedReplicas left =
+          new StoppedReplicas(
+              StoreIdentity.onDisk(rig.folder(founders.getFirst())).orElseThrow(),
+              settings(founders.getFirst(), founders),
+              founders.stream()
+                  .map(it -> new StoppedReplicas.Node(it.address(), rig.folder(it)))
+                  .toList(),
+              Files.createDirectory(folder.resolve("scratch")),
+              told::add)) {
+        assertThat(told).hasSize(3).noneMatch(it -> it.contains("It is damaged"));
+        owner.verify(left);
+      }
+    }
+  }
+
+  private static StoreSettings settings(Node node, List<Node> founders) {
+    return StoreSettings.defaults(node, founders, 1, Rig.addresses(founders), Rig.MEMORY_BYTES)
+        .withSnapshotLogBytes(1 << 30);
+  }
+
+  private static void damage(Path log, String value) throws IOException {
+    for (Path file : Folders.list(log).stream().sorted().toList()) {
+      byte[] bytes = Files.readAllBytes(file);
+      int at = new String(bytes, ISO_8859_1).indexOf(value);
+      if (at >= 0) {
+        bytes[at] ^= 1;
+        Files.write(file, bytes);
+        return;
+      }
+    }
+    throw new AssertionError("the entry is not in the log");
+  }
+}
