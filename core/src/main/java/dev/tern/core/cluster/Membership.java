@@ -50,13 +50,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
     this.watchers = new Watchers(loop);
     this.storeTrust =
         new StoreTrust(
-            loop,
-            network,
-            self.address(),
-            chart,
-            this::isolated,
-            this::tellListeners,
-            this::releaseAll);
+            loop, network, self, chart, this::isolated, this::tellListeners, this::releaseAll);
     this.parts = new Parts(loop, network, store, directory, settings, self, chart, abroad);
   }
 
@@ -306,6 +300,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
 
   @Override
   void chartChanged(Known before) {
+    storeTrust.chartChanged(before);
     if (running instanceof Running(Holdings holdings, Attendance attendance, BuildGate gate)) {
       Report report = attendance.report(before);
       attendance.chartChanged(report);

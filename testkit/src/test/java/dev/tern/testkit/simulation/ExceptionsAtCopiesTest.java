@@ -133,13 +133,27 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
         .isEmpty();
   }
 
-  /** Past half of the host's room for open calls, answers do not wait for the journal. */
   @Test
-  @ExpectedToFail("M15")
+  void aTentativeAnswerDoesNotWaitForADiskThatHasJustBecomeSlow() {
+    scenario.east.store().slowDown(900);
+
+    for (int tag = 1; tag <= 20; tag++) {
+      long beganMs = world.millis();
+      assertThat(scenario.call(scenario.inEast, append(tag)))
+          .first()
+          .isInstanceOf(Answer.Tentative.class);
+      assertThat(world.millis() - beganMs).isLessThan(150);
+    }
+  }
+
+  /** The calls take most of the host's room for open ones. */
+  @Test
   void anUpdateThatWasAnsweredInABurstOutlivesItsHost() {
     String key = "k".repeat(Limits.KEY_BYTES);
     SimClient other = scenario.east.connect(CallerSettings.defaults());
     scenario.settled(other, MultiProbeRef.Requests.append(key, 0, 0));
+    // A client's first update writes a note, which would start a commit that takes the burst along.
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.append(key, 2, 0));
     scenario.east.store().slowDown(90);
     List<Answer> heard = new ArrayList<>();
     Request idle = MultiProbeRef.Requests.append(key, 1, 0).withIfVersion(0);
@@ -206,7 +220,6 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   }
 
   @Test
-  @ExpectedToFail("M9")
   void soDoesOneWhoseNodeRestartsJustAfterTheHealing() {
     scenario.partition();
     List<Answer> answers = loseWithItsHost(true);

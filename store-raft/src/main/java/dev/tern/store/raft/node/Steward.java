@@ -2,28 +2,33 @@ package dev.tern.store.raft.node;
 
 import static dev.tern.store.raft.wire.GroupView.DIRECTORY;
 
+import dev.tern.api.spi.Input;
 import dev.tern.core.Check;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
-import dev.tern.core.port.Result;
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.adapter.GroupClient;
-import dev.tern.store.raft.adapter.RaftDirectory;
+import dev.tern.store.raft.machine.DirectoryRequests;
 import dev.tern.store.raft.placement.DirectoryPlanner;
 import dev.tern.store.raft.placement.RegionPlanner;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.Plan;
+import dev.tern.store.raft.wire.Reply;
+import dev.tern.store.raft.wire.StoreMessage.Answers;
 import dev.tern.store.raft.wire.StoreMessage.DirectoryPlan;
 import dev.tern.store.raft.wire.StoreMessage.Layout;
 import dev.tern.store.raft.wire.StoreMessage.Offer;
+import dev.tern.store.raft.wire.StoreMessage.Question;
+import dev.tern.store.raft.wire.StoreMessage.Questions;
 import dev.tern.store.raft.wire.StoreMessage.Report;
 import dev.tern.store.raft.wire.StoreMessage.ToCaller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +45,9 @@ public final class Steward {
   private final Loop loop;
   private final StoreSettings settings;
   private final Holdings holdings;
+  private final Workers workers;
   private final GroupClient firstGroup;
   private final GroupClient directoryGroup;
-  private final RaftDirectory directory;
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
 
   private volatile boolean draining;
@@ -57,7 +62,9 @@ public final class Steward {
   private @Nullable DirectoryPlanner directoryPlanner;
   private @Nullable Plan directoryPlan;
 
-  public Steward(Loop loop, Network network, StoreSettings settings, Holdings holdings) {
+  public Steward(
+      Loop loop, Network network, StoreSettings settings, Holdings holdings, Workers workers) {
+    this.workers = workers;
     this.loop = loop;
     this.settings = settings;
     this.holdings = holdings;
@@ -74,7 +81,6 @@ public final class Steward {
         Stream.concat(region.stream(), settings.directoryFounders().stream()).distinct().toList();
     firstGroup = new GroupClient(loop, network, self, 0, region);
     directoryGroup = new GroupClient(loop, network, self, DIRECTORY, world);
-    directory = new RaftDirectory(loop, directoryGroup);
     network.onDisconnect(firstGroup::disconnected);
     network.onDisconnect(directoryGroup::disconnected);
     round = loop.scheduleMs(0, this::round);
@@ -120,7 +126,7 @@ public final class Steward {
   public void consider(Peer from, Offer offer) {
     if (directoryPlanner != null) {
       directoryPlanner.heard(offer, loop.millis());
-      if (directoryPlan != null) {
+      if (directoryPlan != null && directoryPlanner.plansFor(offer.region())) {
         from.send(new DirectoryPlan(directoryPlan));
       }
     }
@@ -185,15 +191,25 @@ public final class Steward {
     if (directoryPlanner == null) {
       directoryPlanner = new DirectoryPlanner(loop.millis());
     }
-    directory.topology(result -> asLeaderOf(DIRECTORY, () -> planDirectory(result)));
+    // From this very replica. If it runs on old disks, another's topology would have it take the
+    // true directory's members for its own, and replace what they hold.
+    Questions topology =
+        new Questions(DIRECTORY, List.of(new Question(0, DirectoryRequests.topology())));
+    Peer self =
+        answers -> {
+          asLeaderOf(DIRECTORY, () -> planDirectory(((Answers) answers).replies().getFirst()));
+          return true;
+        };
+    new Reading(loop, workers, holdings.get(DIRECTORY), self, new AtomicLong(), topology).start();
   }
 
-  private void planDirectory(Result<Topology> result) {
+  private void planDirectory(Reply reply) {
     HeldGroup group = holdings.get(DIRECTORY);
-    if (result instanceof Result.Ok<Topology>(Topology topology)
+    if (reply.verdict() == Reply.Verdict.DONE
         && group != null
         && group.replica().leads() // If it has closed since it asked, it names no members.
         && directoryPlanner != null) {
+      Topology topology = Topology.read(new Input(reply.body()));
       GroupView view = group.view();
       Plan plan =
           new Plan(
