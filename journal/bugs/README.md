@@ -113,9 +113,9 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [O6](O6-two-heirs-created-one-actor.md) | After two losses in a row, an old hint made both heirs create the same actor. | fixed | |
 | [O7](O7-word-of-a-lost-leaver.md) | The word of a leaver that had since been lost made a second actor. | fixed | |
 | [O5](O5-a-leavers-old-outcome-replaces-a-newer-one.md) | A leaving region's old outcome replaced a newer one at its heir. | fixed | |
-| [M10](M10-two-hosts-serve-one-copy.md) | Two hosts of one region served the same copy. | **partly fixed** | What is left is [M52](M52-a-node-returns-to-a-replaced-coordinator.md). |
+| [M10](M10-two-hosts-serve-one-copy.md) | Two hosts of one region served the same copy. | fixed | |
 | [M50](M50-a-successor-misjudges-the-last-lease.md) | A new coordinator gave away shards whose last owner still had its lease. | fixed | |
-| [M52](M52-a-node-returns-to-a-replaced-coordinator.md) | A replaced coordinator gets its lease back from a node that missed the new assignment. | **open, not tried** | `TwoCopiesInOneRegionTest` |
+| [M52](M52-a-node-returns-to-a-replaced-coordinator.md) | A replaced coordinator got its lease back from a node that missed the new assignment. | fixed | |
 | [M53](M53-a-restarted-node-backs-a-replaced-coordinator.md) | A restarted node gave a replaced coordinator its lease back. | fixed | |
 | [M14](M14-old-view-called-current.md) | A copy showed an older prefix than before, or a long outdated one, and called it current. | fixed | |
 | [M40](M40-a-moved-sequencer-ends-staleness.md) | A copy that had been cut off called itself current on hearing that its sequencer had moved. | fixed | |
@@ -169,25 +169,25 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [X21](X21-the-sweep-wakes-dormant-copies.md) | The sweep of archives woke dormant copies, whatever memory they needed. | fixed | |
 | [E3](E3-slow-calls-stall-the-region.md) | One client stalled a region with calls that keep the run limit. | fixed | |
 | [L10](L10-slow-updates-are-never-shed.md) | Updates of 250 ms were never shed, and nobody was served. | fixed | |
-| [E12](E12-a-ban-throws-away-accepted-work.md) | A ban threw away work that was already accepted. | **partly fixed** | What is left is [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md). |
-| [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md) | A ban for filling the heap set its player's sound letters aside. One that a later letter overtakes still is. | **partly fixed** | `BannedLettersTest` |
-| [E36](E36-a-banned-player-keeps-causing-stops.md) | A banned player could go on causing stops through new letters. Through a multi-instance actor he still can. | **partly fixed** | `AftermathTest` |
+| [E12](E12-a-ban-throws-away-accepted-work.md) | A ban threw away work that was already accepted. | fixed | |
+| [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md) | A ban for filling the heap set its player's sound letters aside. | fixed | |
+| [E36](E36-a-banned-player-keeps-causing-stops.md) | A banned player could go on causing stops through new letters. | fixed | |
 | [E35](E35-many-poisoned-backlogs-fill-a-loop.md) | The poisoned backlogs of many actors filled their sequencers' loop. | fixed | |
 | [E34](E34-a-leak-costs-a-second-node.md) | One player's leaking reminders cost two nodes. | fixed | |
 | [E37](E37-a-stop-strands-a-task.md) | One stop left a task part done for good. | fixed | |
-| [E11](E11-a-cut-limit-bans-honest-players.md) | Two calls of one player got a method banned for all. A sequencer can still reject a slow update in a burst of stops. | **partly fixed** | `QuarantineTest` |
-| [E13](E13-one-player-bans-a-method-for-all.md) | One player had a method banned for good through others' calls. Stops for memory can still close it for ten minutes. | **partly fixed** | `AftermathTest` |
+| [E11](E11-a-cut-limit-bans-honest-players.md) | Two calls of one player got a method banned for all. A service's slow call can still be rejected in a burst of stops. | **partly fixed** | `QuarantineTest` |
+| [E13](E13-one-player-bans-a-method-for-all.md) | One player had a method banned for good through others' calls. | fixed | |
 | [E18](E18-dead-letters-close-a-hub.md) | Letters to nowhere closed a hub to everybody. | fixed | |
 | [E22](E22-stops-that-earn-no-ban.md) | Stops in watches and interceptors earned no ban. | fixed | |
-| [E5](E5-blocking-work-that-spins.md) | Blocking work that spun stopped all other blocking work on its node, and every busy sequencer. | **partly fixed** | `BlockingRunTest` |
+| [E5](E5-blocking-work-that-spins.md) | Blocking work that spun stopped all other blocking work on its node, and every busy sequencer. | fixed | |
 | [E52](E52-work-that-gives-way-starves-new-work.md) | On busy cores, blocking work that gave way still starved new work. | fixed | |
 | [E10](E10-a-logged-memory-error-ends-nodes.md) | An `OutOfMemoryError` that the game logged ended node after node. | fixed | |
-| [T1](T1-a-blocked-letter-ends-every-node.md) | One letter that waited for a monitor ended every node, and again after a restart. On a machine that stalls it may still reach a second. | **partly fixed** | none |
+| [T1](T1-a-blocked-letter-ends-every-node.md) | One letter that waited for a monitor ended every node, and again after a restart. On a machine that stalls it may still reach a second. | **partly fixed** | `StuckLetterTest` |
 | [E53](E53-pardons-and-bans-cross.md) | A paused host made a pardoned ban last for ever. | fixed | |
-| [E54](E54-a-lost-pardon-leaves-a-ban.md) | A pardon that is lost leaves sound code banned. | **open, not tried** | `PardonTest` |
+| [E54](E54-a-lost-pardon-leaves-a-ban.md) | A pardon that was lost left sound code banned. | fixed | |
 | [E23](E23-synchronized-ends-a-node.md) | A wait to enter `synchronized` ended a node. In code that is not woven it still does. | **partly fixed** | `MonitorWaitTest.elsewhereItIsStoppedTooAndCostsNoNode` |
 | [E50](E50-a-check-in-a-handler-overflows-for-ever.md) | Endless recursion in a synchronized method never ended. | fixed | |
-| [E17](E17-a-slow-load-stalls-a-region.md) | A slow load held a loop until it lost its shards. That of a large state still can. | **partly fixed** | `GuardedTypeTest` |
+| [E17](E17-a-slow-load-stalls-a-region.md) | A slow load held a loop until it lost its shards. A large state that is slow to read still can. | **partly fixed** | `GuardedTypeTest` |
 | [E16](E16-a-task-on-another-thread.md) | A task that went on from another thread crashed shards. | fixed | |
 | [E15](E15-a-stop-skips-finally.md) | A stop skipped a `finally` block that calls the game's own code. | fixed | |
 | [E21](E21-runs-that-the-watchdog-misses.md) | The watchdog did not see two kinds of run. | fixed | |
@@ -223,7 +223,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [X63](X63-tern-certs-destroyed-keys.md) | `tern certs` destroyed keys without a word. | fixed | |
 | [G62](G62-a-lost-topology-stops-all-deployments.md) | After an accepted loss that took a topology, no new build could ever start. | fixed | |
 | [W61](W61-a-secured-gateway-sent-tasks-abroad.md) | In a secured cluster, a shared actor's task with no key ran in its sequencer's region. | fixed | |
-| [E24](E24-a-static-leak-names-nobody.md) | A leak into a static field ended a node, and no log named it. The log now does, and the node still ends. | **partly fixed** | none |
+| [E24](E24-a-static-leak-names-nobody.md) | A leak into a static field ended a node, and no log named it. The log now does, and the node still ends. | **partly fixed** | `FullHeapTest` |
 | [K47](K47-an-unknown-type-blocks-a-leave.md) | A region could not finish leaving while it stored a type that a build lacked. | fixed | |
 | [O41](O41-a-dead-letter-of-an-unknown-type.md) | A dead letter of a type that the build lacked crashed its shard. | fixed | |
 
@@ -231,13 +231,15 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
-| [M11](M11-no-store-no-cold-copies.md) | A region whose own store was away refused every copy that was not in memory. It still refuses an actor that nobody has used. | **partly fixed** | `StandInTest` |
+| [M11](M11-no-store-no-cold-copies.md) | A region whose own store was away refused every copy that was not in memory. | fixed | |
 | [M38](M38-a-cut-off-region-misses-a-few-calls.md) | A cut-off region failed a few calls that it should have served. | fixed | |
-| [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refused every multi-instance update. It still does in its last seconds. | **partly fixed** | `ExceptionsAtCopiesTest` |
+| [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refused every multi-instance update. In its last seconds they now wait for their verdicts, and a few are refused. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [M13](M13-a-rejoined-region-refuses-updates.md) | A region that had joined again refused updates while its heir was out of reach. | fixed | |
-| [M34](M34-unsavable-update-keeps-others-out.md) | In a cut-off region, one update that cannot be saved comes to keep all others out. | **open, not tried** | `UnfitViewTest` |
-| [P-12](P-12-large-copies-keep-a-small-one-out.md) | In a cut-off region, a few large copies have a small one's updates refused. The scenario that showed it still does. | **partly fixed** | `./tern promises large` |
-| [P-14](P-14-a-read-is-refused-as-a-store-stalls.md) | As a region's store stalls, a tentative read of a seldom used actor can be refused. | **open, not tried** | `./tern promises store`, seen once |
+| [M34](M34-unsavable-update-keeps-others-out.md) | In a cut-off region, one update that cannot be saved comes to keep all others out. Half an emoji no longer does. | **partly fixed** | `UnfitViewTest` |
+| [P-12](P-12-large-copies-keep-a-small-one-out.md) | In a cut-off region, a few large copies had a small one's updates refused. | fixed | |
+| [P-14](P-14-a-read-is-refused-as-a-store-stalls.md) | As a region's store stalled, a tentative read of a seldom used actor was refused. | fixed | |
+| [M80](M80-a-late-shard-and-a-late-sequencer.md) | A tentative read timed out in a healthy region, after two waits in a row. | fixed | |
+| [M81](M81-a-late-answer-dates-an-update-too-early.md) | A lost update got no verdict, because its answer had come after a later one's. | fixed | |
 | [M35](M35-held-calls-wait-for-the-chores.md) | In a cut-off region with thousands of cold copies, calls ran out of time. | fixed | |
 | [M33](M33-mended-view-still-refuses.md) | A view that could be saved again went on refusing updates. | fixed | |
 | [L21](L21-the-throttle-refused-regions-that-kept-up.md) | The throttle refused regions that had kept up. | fixed | |

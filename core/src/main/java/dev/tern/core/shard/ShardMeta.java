@@ -118,6 +118,7 @@ public final class ShardMeta {
   private final Shard shard;
   private final ShardClock clock;
   private final LetterHolds letterHolds;
+  private final StoredCopies storedCopies;
   private Stored stored = Stored.FRESH;
   private long writtenOffS;
   private boolean savedInEpoch;
@@ -126,6 +127,7 @@ public final class ShardMeta {
   ShardMeta(Shard shard, ShardClock clock) {
     this.shard = shard;
     this.clock = clock;
+    this.storedCopies = new StoredCopies(shard);
     this.letterHolds =
         new LetterHolds(
             shard, () -> save(stored.hasMemories(), stored.heir(), stored.topologyVersion()));
@@ -139,6 +141,10 @@ public final class ShardMeta {
         .clockS();
   }
 
+  public StoredCopies storedCopies() {
+    return storedCopies;
+  }
+
   public LetterHolds letterHolds() {
     return letterHolds;
   }
@@ -150,7 +156,7 @@ public final class ShardMeta {
     }
   }
 
-  /** Whether the copies take no update, because their region is about to have left. */
+  /** Whether the copies issue no receipt, because their region is about to have left. */
   public boolean copiesClosed() {
     return heir() != 0 && (copiesHeld || !shard.flags().has(Flags.Flag.COPIES_STAY));
   }
