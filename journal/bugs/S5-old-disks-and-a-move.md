@@ -20,4 +20,4 @@ A, B and C are then just as they were after a power cut before N was added, bit 
 **Attacked** The wait for `store.seeds` had brought two hangs, which were shown by tests and mended: [S21](S21-seed-under-another-name.md) and [S22](S22-wait-for-a-spare-that-runs.md). The status named a dead seed, but not the list that it is on; now it does, and `ListedNodesTest` takes both ways out. What is kept and what is deleted was checked by reading.
 
 `MoveCheck` had brought [a dead member that was not replaced](S65-an-unlisted-node-held-up-a-repair.md), which is mended. `tern up` lists every node, and the Kubernetes manifests have only founders. The argument about whole machines holds, by reading.
-The simulator had also begun to list newcomers at a restart in clusters of several regions, which need no such list; it leaves them out again. The spares that `RegionStoreIT` and `DiskFaultsIT` now list are what the fix demands, and their assertions are unchanged.
+The simulator had also begun to list newcomers at a restart in clusters of several regions, which need no such list; it leaves them out again, which showed [S66](S66-one-loss-was-counted-twice.md). The spares that `RegionStoreIT` and `DiskFaultsIT` now list are what the fix demands, and their assertions are unchanged.

@@ -71,6 +71,7 @@ class EmptiedMajorityGapsTest {
       group.nodes.forEach(Node::start);
       survivor.tell(replica -> replica.acceptLoss(30_000));
       group.nodes.forEach(Node::awaitCaughtUp);
+      group.await(() -> group.nodes.stream().noneMatch(it -> EmptiedMark.isIn(it.folder.path())));
 
       group.cutPower();
       Files.write(note, lagging);

@@ -1,0 +1,11 @@
+# S66. One accepted loss was counted twice
+
+**Showed** In the simulator, once it again left `store.seeds` empty at a restart. After one `tern accept-loss` the group's members reopened a second time, and it had used two of the 31 losses that it can accept. The second gave up nothing.
+
+**Cause** An emptied member goes on asking until it hears from a leader. If the new leader's answer came just before its first entries, the guard still saw an emptied disk, a gone member and the operator's word, and so went past a loss again.
+
+**Fix** A replica that has been admitted overlooks such a verdict, unless the group has no leader, or its log is past a later loss. That is as if the answer had been dropped.
+
+**Test** `StoreRegressionTest.aLossIsNotAcceptedOverTheHeadOfAMemberThatTheLaggardNeverHeardOf` fails in its fifth timing without the fix, and passes with it.
+
+**Cost** None. A member that restarts before it has caught up, while the word holds, still counts another loss.
