@@ -114,6 +114,7 @@ final class UnfitViewTest {
 
   @Test
   void aViewThatCanBeSavedAgainTakesUpdatesAgain() {
+    useUpTheTryWithHalfCharacters();
     ask(request("reverseRanks"));
     assertThat(quote(70)).hasOnlyElementsOfType(Answer.Tentative.class);
     ask(request("clearRanks"));
@@ -124,6 +125,7 @@ final class UnfitViewTest {
   /** So many small updates come first that no checkpoint is due again for long. */
   @Test
   void soDoesThatOfASuccessor() {
+    useUpTheTryWithHalfCharacters();
     ask(request("reverseRanks"));
     for (int i = 0; i < 600; i++) {
       ask(request("say"));
@@ -132,7 +134,7 @@ final class UnfitViewTest {
     assertThat(quote(300)).hasOnlyElementsOfType(Answer.Tentative.class);
     restartEast();
 
-    assertThat(numberIn(ask(request("lines")))).isEqualTo(901);
+    assertThat(numberIn(ask(request("lines")))).isEqualTo(1001);
   }
 
   /** Without the topic each reply fails, and the motto keeps each undo from taking a checkpoint. */
@@ -185,6 +187,12 @@ final class UnfitViewTest {
     ask(request("reverseRanks"));
 
     assertThat(quote(140)).hasOnlyElementsOfType(Answer.Tentative.class);
+  }
+
+  /** That one checkpoint would otherwise stand in for those that these cases are about. */
+  private void useUpTheTryWithHalfCharacters() {
+    ask(request("cutTopic"));
+    assertThat(quote(100)).hasOnlyElementsOfType(Answer.Tentative.class);
   }
 
   private void restartEast() {
