@@ -18,3 +18,6 @@ But that is sound only for the update after the *last* state that can be saved, 
 Two older cases there use one too, since half an emoji no longer takes them down their path.
 
 **Cost** None that we know of.
+
+**Attacked** Reading found no bug. But the two older cases had become weaker: they passed without the retry of a checkpoint that they are for, since the one try with half characters stood in for it.
+They now use that try up first, and fail without the retry.

@@ -15,3 +15,5 @@ So `Voters` now keeps the nodes of every assignment that has not been cleared, a
 
 **Cost** One more heartbeat and report for each host and assignment. A moved copy waits for that round, which mostly ends while its shard opens, and takes up to 100 ms more through a deputy.
 If the coordinator dies within the round, the copy waits for a successor that has the store. A report has one more byte (wire 5). The charter has format 3 (disk 5), and 1 and 2 are read.
+
+**Attacked** By reading only, which found nothing.

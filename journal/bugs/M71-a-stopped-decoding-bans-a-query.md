@@ -7,6 +7,7 @@
 **Fix** A query is convicted only if its own method was stopped. After a stop of the codec it is refused, and the actor pauses as it does for any other such stop.
 
 **Test** `StoppedRunTest#aQueryIsNotBlamedForADecodingThatIsStopped` failed before, with three convictions, and passes. The seed passes, but takes another path now.
+Seed 1058618904564 broke the same rule on another build, after a stopped decoding, and passes on that build with only this fix added.
 
 **Cost** None. A ban that a query has earned still ends its watches.
 

@@ -10,3 +10,5 @@ The read had come 0.75 s earlier, and had 1.4 s. [P-14](P-14-a-read-is-refused-a
 **Test** `WaitsTest#forTheCopyToLoadAndThenForItsSequencer` fails without the fix. The seed passes too, but other fixes have changed its path.
 
 **Cost** Such a call, and those held with it, get the cached prefix sooner. It says how stale it is.
+
+**Attacked** The shorter wait let views go back after a failover. That is mended for stored copies ([M82](M82-a-view-goes-back-on-a-slow-store.md)), which wait in full again if an earlier host may have shown more, and open for cold ones ([M83](M83-a-stand-ins-view-goes-back.md)).

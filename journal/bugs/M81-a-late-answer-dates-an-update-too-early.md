@@ -10,3 +10,5 @@ So 9 was dated with the old ones, and the copy took its outcome for forgotten.
 **Test** `IssueTimesTest`, which has the seed's numbers. The seed failed before, and passes.
 
 **Cost** None.
+
+**Attacked** By reading, which found nothing. `IssueTimesTest` fails with the old rule.

@@ -20,3 +20,5 @@ A second run, on a machine that was out of memory and stalled the recorder for 8
 
 **Cost** In a cut, heavy copies are refused sooner. Copies may hold a quarter more than their budget. A host can still fill, and then refuses: light copies once they have used their reserve,
 and calls that would read a dormant copy, which all are that a failover has left with a journal.
+
+**Attacked** The reserve, by reading only, which found nothing.

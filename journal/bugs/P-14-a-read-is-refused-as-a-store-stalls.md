@@ -11,3 +11,5 @@ An attempt has 1.4 s. We inferred this from the record's times. A simulated case
 **Test** `WaitsTest#forTheSequencerAndThenForTheJournal` failed before, and passes. `./tern promises store` showed the bug in one run only, so its passing proves little.
 
 **Cost** Such an update is answered before it is journaled, as it would have been half a second later.
+
+**Attacked** By reading only, which found nothing. An answer that is given early still needs the lease, and its key is still told to the neighbours.

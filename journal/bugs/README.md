@@ -123,6 +123,9 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W21](W21-older-view-after-a-latest-query-threw.md) | After a `latest` query threw, its caller was shown an older view. | fixed | |
 | [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. | fixed | |
 | [M70](M70-a-stand-in-shows-an-overtaken-update.md) | A stand-in showed an update behind a later one of its client. | fixed | |
+| [M82](M82-a-view-goes-back-on-a-slow-store.md) | After a failover onto a slow store, a view went back though its sequencer was well. | fixed | |
+| [M83](M83-a-stand-ins-view-goes-back.md) | A state that only a stand-in has shown can be taken back by a failover. | **open, tried** | `UnsavedViewTest` |
+| [M84](M84-last-updates-move-a-bequeathed-verdict.md) | A leaving region's last updates could have its heir call a decided update lost. | fixed | |
 | [W60](W60-a-tasks-version-is-not-remembered.md) | After a task of a shared actor, its caller was shown an older view. | fixed | |
 | [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | **partly fixed** | What is left is [G61](G61-a-second-directory-runs-on.md). |
 | [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks runs until its region is stopped. | **open, not tried** | `OldDirectoryTest` |
@@ -296,7 +299,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E26](E26-the-audits-bad-code-miscounts.md) | The audit's `bad-code` miscounted, and never ran half of its poisons. The scenario then showed [E34](E34-a-leak-costs-a-second-node.md). It has since passed once. | fixed | |
 | [T5](T5-the-audit-passes-broken-promises.md) | The audit passed runs that break promises 2 and 3, and forgot crashes at a restart. The quick audit still enforces no bound of time. | **partly fixed** | `audit/check/rare.test.mjs` |
 | [T6](T6-the-seeds-skip-promise-5.md) | The seeds never judged promise 5 while a region's own store was away. | fixed | |
-| [T4](T4-planted-bugs-that-nothing-catches.md) | Planted bugs were caught by nothing. One still is, so `./tern mutate` cannot pass. | **partly fixed** | `./tern mutate copy-takes-successors-verdicts` |
+| [T4](T4-planted-bugs-that-nothing-catches.md) | Planted bugs were caught by nothing. Those have tests now, but `./tern mutate` has not been seen to pass. | **partly fixed** | `./tern mutate` |
 | [M72](M72-the-seeds-took-a-dormant-copy-for-one-in-memory.md) | The seeds took a dormant copy for one that is surely in memory. | fixed | |
 
 ## Other names of the same bugs

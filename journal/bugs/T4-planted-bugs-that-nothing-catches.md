@@ -10,7 +10,9 @@ patches were caught, but named no test that does so.
 **Fix** `MendedDamageTest` cuts the power at once, and catches the first in 9 of its 10 timings. The second is caught again by its old case in `StoreRegressionTest`, which was not changed. Fourteen more patches
 now name a test, and one a command. `./tern mutate` tries a patch's test before the seeds.
 
-**Left** `copy-takes-successors-verdicts` still has no test. `copy-lost-skips-gate` is no longer caught by `RepeatedKeyTest`, and was not tried on the seeds. `B1-sent-out-of-turn` and `staged-leftovers-join` were caught only by seeds.
+`copy-takes-successors-verdicts` and `copy-serves-when-deposed` have new cases in `ReplacedHostTest`, `copy-lost-skips-gate` and `copy-repeat-skips-gate` in `RepeatedKeyTest`,
+and `archived-between-bequests` in `RepeatedBequestTest`. Each was seen to fail with its patch.
+
+**Left** Later fixes can hide a patch from its test, as they did some of these. `B1-sent-out-of-turn` and `staged-leftovers-join` were caught only by seeds.
 
 **Test** Each of those 16 patches was applied, and its test was seen to fail. The command of `C5-long-refused-pipeline` was not run, and nor was the whole of `./tern mutate`.
-`./tern mutate copy-takes-successors-verdicts` shows what is left.
