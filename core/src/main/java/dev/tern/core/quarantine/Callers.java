@@ -26,6 +26,7 @@ public final class Callers {
 
   private static final String LETTERS_OF = "the letters of ";
   private static final String SENDING_BY = "new letters of ";
+  private static final String BACKLOG_OF = "the backlog of ";
   private static final String SERVICE = "service ";
 
   private Callers() {}
@@ -35,12 +36,18 @@ public final class Callers {
     return SENDING_BY + caller;
   }
 
+  /** In a ban, a caller whose letters were stopped for memory, and whose others must wait. */
+  static String backlogOf(String caller) {
+    return BACKLOG_OF + caller;
+  }
+
   static boolean isAnyone(String caller) {
     return caller.equals(ANYONE) || caller.equals(ANYONE_FOR_NOW);
   }
 
+  /** Whether it names one caller for his stopped letters. Such bans never widen. */
   static boolean isSending(String caller) {
-    return caller.startsWith(SENDING_BY);
+    return caller.startsWith(SENDING_BY) || caller.startsWith(BACKLOG_OF);
   }
 
   static boolean isLetters(String caller) {

@@ -15,6 +15,7 @@ import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Conviction;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.Stats;
 import dev.tern.core.state.Stop;
@@ -142,10 +143,11 @@ public final class Quarantine {
 
   /**
    * Whether a letter, a reminder or a timer must wait. It was promised a turn, so a ban only makes
-   * it leave the loop to others after each stop, unless its like has cost a node.
+   * it leave the loop to others after each stop, unless its like has cost a node, or may be
+   * leaking on all of them.
    */
   public boolean delays(String caller, ActorId actor, int method) {
-    return covering(Callers.lettersOf(caller), actor, method) != null
+    return guardsNodesFrom(caller, actor, method)
         || (covering(caller, actor, method) != null && resting());
   }
 
@@ -153,7 +155,12 @@ public final class Quarantine {
   public boolean holds(String caller, ActorId actor, int method) {
     return active()
         && (covering(Callers.sendingBy(caller), actor, method) != null
-            || covering(Callers.lettersOf(caller), actor, method) != null);
+            || guardsNodesFrom(caller, actor, method));
+  }
+
+  private boolean guardsNodesFrom(String caller, ActorId actor, int method) {
+    return covering(Callers.lettersOf(caller), actor, method) != null
+        || covering(Callers.backlogOf(caller), actor, method) != null;
   }
 
   /** Whether a run of the method has cost a node, so that all accepted work of it must wait. */
@@ -183,9 +190,12 @@ public final class Quarantine {
   }
 
   /** Call it besides {@link #stopped}, if the run was that of a letter, a reminder or a timer. */
-  public void letterStopped(String caller, ActorId actor, int method) {
-    if (Callers.isOne(caller)) {
-      stopped(Callers.sendingBy(caller), actor, method);
+  public void letterStopped(Conviction of) {
+    if (Callers.isOne(of.caller())) {
+      stopped(Callers.sendingBy(of.caller()), of.actor(), of.method());
+      if (of.kind() == RunStopped.Kind.MEMORY) {
+        stopped(Callers.backlogOf(of.caller()), of.actor(), of.method());
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import dev.tern.api.spi.RunStopped;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.access.Role;
+import dev.tern.core.quarantine.Ban;
 import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.SimClient;
@@ -106,6 +107,25 @@ final class BannedLettersTest extends Casino {
     assertThat(stops()).isEqualTo(3);
     assertThat(cluster.nodes().stream().mapToLong(SimNode::deadLetters).sum()).isEqualTo(5);
     assertThat(moves("t")).isEqualTo(1);
+  }
+
+  /** Each may leak, and all of a region's nodes would be full before the first had ended. */
+  @Test
+  void soAreHisLettersWhichWaitInLineUntilTheBanLapses() {
+    Fouls.KIND.set(RunStopped.Kind.MEMORY);
+    for (int i = 0; i < 5; i++) {
+      rogue.caller().call(TableRef.Requests.relayLater("hub" + i, "t", 2500L * i, true), _ -> {});
+    }
+    world.runForMs(60_000);
+    call(honest, TableRef.Requests.relay("hub4", "t", false));
+    call(honest, TableRef.Requests.relay("other", "t", false));
+    assertThat(stops()).isEqualTo(3);
+    assertThat(moves("t")).as("the letter of another channel").isEqualTo(1);
+
+    world.runForMs(Ban.LASTS_MS);
+
+    assertThat(stops()).isEqualTo(5);
+    assertThat(moves("t")).isEqualTo(2);
   }
 
   @Test
@@ -290,7 +310,7 @@ final class BannedLettersTest extends Casino {
 
   /** A sound letter of the rogue's from the hub to "t", whose fallback would move the hub. */
   private void sendToArriveAfterALeak() {
-    call(rogue, TableRef.Requests.relayLater("hub", "t", 60_000));
+    call(rogue, TableRef.Requests.relayLater("hub", "t", 60_000, false));
     leak(rogue);
     world.runForMs(60_000);
   }

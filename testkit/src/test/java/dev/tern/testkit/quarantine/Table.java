@@ -44,8 +44,8 @@ public class Table {
   }
 
   @Update
-  public void relayLater(UpdateContext context, String key, long delayMs) {
-    Letter move = TableRef.to(key).move(false).orElse(TableRef.self().move(false));
+  public void relayLater(UpdateContext context, String key, long delayMs, boolean foul) {
+    Letter move = TableRef.to(key).move(foul).orElse(TableRef.self().move(false));
     context.remind("relay", Duration.ofMillis(delayMs), move);
   }
 
