@@ -25,6 +25,7 @@ final class BlockingRun {
   }
 
   private final Thread thread = Thread.currentThread();
+  private final long graceMs;
   private long leftMs;
   private boolean ended;
 
@@ -36,13 +37,19 @@ final class BlockingRun {
 
   private @Nullable Force force;
 
-  private BlockingRun(long limitMs) {
+  private BlockingRun(long limitMs, long graceMs) {
     this.leftMs = limitMs;
+    this.graceMs = graceMs;
   }
 
-  /** Does the work on the calling thread. */
-  static <T> T call(Callable<T> work, long limitMs) throws Exception {
-    BlockingRun run = new BlockingRun(limitMs);
+  /**
+   * Does the work on the calling thread.
+   *
+   * @param graceMs how long after its limit it has to reach a check. Force breaks whatever the JDK
+   *     is in the middle of, such as a sort of a list that other work reads too.
+   */
+  static <T> T call(Callable<T> work, long limitMs, long graceMs) throws Exception {
+    BlockingRun run = new BlockingRun(limitMs, graceMs);
     CURRENT.set(run);
     Future<?> ticks =
         TICKS.scheduleWithFixedDelay(run::tick, TURN_MS, TURN_MS, TimeUnit.MILLISECONDS);
@@ -98,7 +105,7 @@ final class BlockingRun {
     boolean runnable = thread.getState() == Thread.State.RUNNABLE;
     keepCarrier(flagged && runnable && SpareCarriers.isMounted(thread));
     flag(runnable);
-    if (leftMs <= 0 && keepsCarrier && (force == null || !force.isAlive())) {
+    if (leftMs <= -graceMs && keepsCarrier && (force == null || !force.isAlive())) {
       force = new Force(thread);
       force.start();
     }

@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.RunStopped;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -46,11 +51,12 @@ final class BlockingRunTest {
     assertThat(start(() -> "done", NO_LIMIT_MS)).succeedsWithin(PATIENCE);
   }
 
+  /** Busy cores may hold up some of the stops, but not all. */
   @Test
   void workThatSpinsPastItsLimitWhereNoCheckIsWovenIsStopped() {
-    assertThat(start(this::spinUnchecked, 100))
-        .succeedsWithin(PATIENCE)
-        .isInstanceOf(RunStopped.class);
+    assertThat(Stream.generate(this::timeToStop).limit(30).anyMatch(it -> it.toMillis() < 1000))
+        .as("a stop within a second")
+        .isTrue();
   }
 
   @Test
@@ -60,6 +66,22 @@ final class BlockingRunTest {
 
     assertThat(all)
         .allSatisfy(it -> assertThat(it).succeedsWithin(PATIENCE).isInstanceOf(RunStopped.class));
+  }
+
+  @Test
+  void butASortThatIsUnderWayAtTheLimitMayEnd() {
+    List<Integer> shared = IntStream.range(0, 50_000).boxed().collect(Collectors.toList());
+    Callable<Object> sorting =
+        () -> {
+          long untilNanos = System.nanoTime() + 1_500_000_000;
+          for (int factor = 1; System.nanoTime() < untilNanos; factor += 1_234_567_890) {
+            int by = factor;
+            shared.sort(Comparator.comparingInt(it -> it * by));
+          }
+          return new HashSet<>(shared).size();
+        };
+
+    assertThat(start(sorting, 100, 3_600_000)).succeedsWithin(PATIENCE).isEqualTo(50_000);
   }
 
   @Test
@@ -88,6 +110,14 @@ final class BlockingRunTest {
     assertThat(begun.await(PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
   }
 
+  private Duration timeToStop() {
+    long beganNanos = System.nanoTime();
+    assertThat(start(this::spinUnchecked, 100))
+        .succeedsWithin(PATIENCE)
+        .isInstanceOf(RunStopped.class);
+    return Duration.ofNanos(System.nanoTime() - beganNanos);
+  }
+
   private Object spin() {
     while (!over) {
       RunChecks.pollInLoop();
@@ -104,11 +134,15 @@ final class BlockingRunTest {
 
   /** Comes to the work's result, or to what it threw. */
   private static CompletableFuture<Object> start(Callable<Object> work, long limitMs) {
+    return start(work, limitMs, 0);
+  }
+
+  private static CompletableFuture<Object> start(Callable<Object> work, long limitMs, long graceMs) {
     CompletableFuture<Object> end = new CompletableFuture<>();
     Thread.startVirtualThread(
         () -> {
           try {
-            end.complete(BlockingRun.call(work, limitMs));
+            end.complete(BlockingRun.call(work, limitMs, graceMs));
           } catch (Throwable e) {
             end.complete(e);
           }
