@@ -19,3 +19,5 @@ The seeds now deal such stops to sequencers. The first case, on a real node, pas
 
 **Cost** When many players meet a bug at once, each loop convicts one new player in two seconds, and the others' retries cost 10 ms each.
 Each poisoned update that a copy has accepted takes the full limit, so a loop drains about two a second, where it drained twenty. The updates behind them wait.
+
+**Attacked** By reading. Nothing was found.

@@ -11,3 +11,5 @@ Stops for memory still closed the method at first. They now [count as any other]
 
 **Cost** A bug that all players meet goes on costing up to ten stops a second on each loop, and an offender has three more every ten minutes.
 A method is closed to all, for ten minutes, only once its leaks have ended nodes for 16 players within ten minutes. That is [E24](E24-a-static-leak-names-nobody.md).
+
+**Attacked** By reading. Nothing was found.

@@ -20,3 +20,4 @@ It would have to run beside the loop, which was not tried: every caller of `Live
 **Cost** A small state whose load takes over 400 ms, or a large one whose `@OnLoad` does, is refused, with its data kept, until `host.run_limit_ms` is raised. An update whose save is stopped is refused once before it is rejected.
 
 **Attacked** By reading. The limit counts only the thread's own time and its waits, so busy cores do not use it up. A slower processor may: a small state that one node loads just in time is refused on another.
+The slack for reading was attacked by reading too, which found nothing.

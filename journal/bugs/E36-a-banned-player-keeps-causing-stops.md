@@ -15,3 +15,5 @@ Each region's keeper passes such stops on to the others, so they count wherever 
 **Cost** For ten minutes such a player can send nothing, by any method, in any region. That can befall one whose three gifts went to another's spoiled actor. Each region has its own ban to release.
 Batches are longer by those names, in disk format 5. A player with 64 KiB of dead letters at a multi-instance actor has his further updates that send their like rejected, where at 1 MiB everybody had.
 A region that is cut off does not hear of the stops meanwhile. The letters of a multi-instance actor's `@OnCreate` may still be held against that actor.
+
+**Attacked** By reading. Nothing was found.

@@ -5,7 +5,7 @@
 **Cause** Such work and stints ran on virtual threads, which are never preempted. Nothing ended work whose task was over.
 
 **Fix** Stints have [their own thread](E4-a-spin-in-a-stint-was-never-stopped.md). `BlockingRun` has work that computes give way every 50 ms, at the checks that are woven into the game's code, and interrupts and stops it after three minutes.
-Work that spins inside the JDK meets no check, so `SpareCarriers` adds a carrier for it, up to four a core. After its three minutes the stop is thrown into it by force, as into a run on a loop.
+Work that spins inside the JDK meets no check, so `SpareCarriers` adds a carrier for it, up to four a core. Half a minute after its limit the stop is thrown into it by force, as into a run on a loop.
 Platform threads were not used, because a thousand that spin would take the cores from the event loops.
 
 **Test** `BlockingRunTest`. `workThatSpinsWhereNoCheckIsWovenHoldsUpNoOtherWork` failed before the spare carriers, and `workThatSpinsPastItsLimitWhereNoCheckIsWovenIsStopped` before the force. No real node was tried with either.
@@ -15,3 +15,5 @@ No caller has a share, so hundreds of spinning tasks slow all other blocking wor
 While any blocking work computes, each woven check on the node may cost a lookup of a thread-local. Spare carriers take their share of the cores from the event loops, and a program that embeds a node sees them too.
 
 **Attacked** Its tests were run on busy cores, which found [E52](E52-work-that-gives-way-starves-new-work.md).
+Force was tried on work in the JDK's locks, queues, maps and sorts. It broke a sort, which is [E92](E92-force-breaks-a-shared-list.md). Work that keeps yielding was not stopped within 3 s, but keeps no carrier.
+Its case had come to wait 30 s for the stop. It again demands one within a second, in one of up to 30 tries.

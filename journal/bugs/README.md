@@ -174,12 +174,15 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E36](E36-a-banned-player-keeps-causing-stops.md) | A banned player could go on causing stops through new letters. | fixed | |
 | [E35](E35-many-poisoned-backlogs-fill-a-loop.md) | The poisoned backlogs of many actors filled their sequencers' loop. | fixed | |
 | [E34](E34-a-leak-costs-a-second-node.md) | One player's leaking reminders cost two nodes. | fixed | |
+| [E90](E90-a-burst-of-leaking-letters-ends-every-node.md) | One player's burst of leaking letters ended every node, and more after their restart. | fixed | |
+| [E91](E91-leaks-on-several-nodes-at-once.md) | Leaking letters that run on several nodes at once end more than one. | **open** | `BannedLettersTest` |
 | [E37](E37-a-stop-strands-a-task.md) | One stop left a task part done for good. | fixed | |
 | [E11](E11-a-cut-limit-bans-honest-players.md) | Two calls of one player got a method banned for all. A service's slow call can still be rejected in a burst of stops. | **partly fixed** | `QuarantineTest` |
 | [E13](E13-one-player-bans-a-method-for-all.md) | One player had a method banned for good through others' calls. | fixed | |
 | [E18](E18-dead-letters-close-a-hub.md) | Letters to nowhere closed a hub to everybody. | fixed | |
 | [E22](E22-stops-that-earn-no-ban.md) | Stops in watches and interceptors earned no ban. | fixed | |
 | [E5](E5-blocking-work-that-spins.md) | Blocking work that spun stopped all other blocking work on its node, and every busy sequencer. | fixed | |
+| [E92](E92-force-breaks-a-shared-list.md) | Blocking work that was stopped by force left a shared list without some of its elements. | fixed | |
 | [E52](E52-work-that-gives-way-starves-new-work.md) | On busy cores, blocking work that gave way still starved new work. | fixed | |
 | [E10](E10-a-logged-memory-error-ends-nodes.md) | An `OutOfMemoryError` that the game logged ended node after node. | fixed | |
 | [T1](T1-a-blocked-letter-ends-every-node.md) | One letter that waited for a monitor ended every node, and again after a restart. On a machine that stalls it may still reach a second. | **partly fixed** | `StuckLetterTest` |

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a ban does to letters and reminders. */
 final class BannedLettersTest extends Casino {
@@ -139,6 +140,20 @@ final class BannedLettersTest extends Casino {
 
     assertThat(stops()).isEqualTo(1);
     assertThat(call(honest, move("t", false))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  @ExpectedToFail("E91")
+  void norOnSeveralAtOnce() {
+    Fouls.KIND.set(RunStopped.Kind.MEMORY);
+    for (int i = 0; i < 30; i++) {
+      rogue.caller().call(TableRef.Requests.relay("hub" + i, "t" + i, true), _ -> {});
+    }
+    world.runForMs(1000);
+
+    assertThat(home.nodes())
+        .filteredOn(it -> it.quarantine().distressCalls().mayHaveLeaked())
+        .hasSize(1);
   }
 
   @Test
