@@ -143,8 +143,8 @@ public final class Quarantine {
 
   /**
    * Whether a letter, a reminder or a timer must wait. It was promised a turn, so a ban only makes
-   * it leave the loop to others after each stop, unless its like has cost a node, or may be
-   * leaking on all of them.
+   * it leave the loop to others after each stop, unless its like has cost a node, or may be leaking
+   * on all of them.
    */
   public boolean delays(String caller, ActorId actor, int method) {
     return guardsNodesFrom(caller, actor, method)

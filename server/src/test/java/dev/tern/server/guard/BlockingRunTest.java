@@ -137,7 +137,8 @@ final class BlockingRunTest {
     return start(work, limitMs, 0);
   }
 
-  private static CompletableFuture<Object> start(Callable<Object> work, long limitMs, long graceMs) {
+  private static CompletableFuture<Object> start(
+      Callable<Object> work, long limitMs, long graceMs) {
     CompletableFuture<Object> end = new CompletableFuture<>();
     Thread.startVirtualThread(
         () -> {
