@@ -8,6 +8,7 @@ import dev.tern.api.spi.RunStopped;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.access.Role;
+import dev.tern.core.quarantine.Ban;
 import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.SimClient;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a ban does to letters and reminders. */
 final class BannedLettersTest extends Casino {
@@ -108,6 +110,25 @@ final class BannedLettersTest extends Casino {
     assertThat(moves("t")).isEqualTo(1);
   }
 
+  /** Each may leak, and all of a region's nodes would be full before the first had ended. */
+  @Test
+  void soAreHisLettersWhichWaitInLineUntilTheBanLapses() {
+    Fouls.KIND.set(RunStopped.Kind.MEMORY);
+    for (int i = 0; i < 5; i++) {
+      rogue.caller().call(TableRef.Requests.relayLater("hub" + i, "t", 2500L * i, true), _ -> {});
+    }
+    world.runForMs(60_000);
+    call(honest, TableRef.Requests.relay("hub4", "t", false));
+    call(honest, TableRef.Requests.relay("other", "t", false));
+    assertThat(stops()).isEqualTo(3);
+    assertThat(moves("t")).as("the letter of another channel").isEqualTo(1);
+
+    world.runForMs(Ban.LASTS_MS);
+
+    assertThat(stops()).isEqualTo(5);
+    assertThat(moves("t")).isEqualTo(2);
+  }
+
   @Test
   void aLeakThatHasCostOneNodeIsNotRunOnTheNext() {
     Fouls.KIND.set(RunStopped.Kind.MEMORY);
@@ -119,6 +140,20 @@ final class BannedLettersTest extends Casino {
 
     assertThat(stops()).isEqualTo(1);
     assertThat(call(honest, move("t", false))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  @ExpectedToFail("E91")
+  void norOnSeveralAtOnce() {
+    Fouls.KIND.set(RunStopped.Kind.MEMORY);
+    for (int i = 0; i < 30; i++) {
+      rogue.caller().call(TableRef.Requests.relay("hub" + i, "t" + i, true), _ -> {});
+    }
+    world.runForMs(1000);
+
+    assertThat(home.nodes())
+        .filteredOn(it -> it.quarantine().distressCalls().mayHaveLeaked())
+        .hasSize(1);
   }
 
   @Test
@@ -290,7 +325,7 @@ final class BannedLettersTest extends Casino {
 
   /** A sound letter of the rogue's from the hub to "t", whose fallback would move the hub. */
   private void sendToArriveAfterALeak() {
-    call(rogue, TableRef.Requests.relayLater("hub", "t", 60_000));
+    call(rogue, TableRef.Requests.relayLater("hub", "t", 60_000, false));
     leak(rogue);
     world.runForMs(60_000);
   }
