@@ -298,10 +298,20 @@ sealed interface ClusterMessage extends Message {
    * host that knows more.
    *
    * @param assignment the number of the latest that the sender has
+   * @param question of the sender's {@link RollCall}, which every host answers, or 0
+   * @param answers the receiver's question, or 0
    * @param vouched the shards for which the other regions or an operator have spoken
    * @param evidence that the store has gone back, or empty
    */
-  record Trust(Address from, long run, int region, long assignment, BitSet vouched, String evidence)
+  record Trust(
+      Address from,
+      long run,
+      int region,
+      long assignment,
+      long question,
+      long answers,
+      BitSet vouched,
+      String evidence)
       implements ClusterMessage {
     static Trust read(Input in) {
       Trust trust =
@@ -310,6 +320,8 @@ sealed interface ClusterMessage extends Message {
               in.readLong(),
               in.readVarInt(),
               in.readVarLong(),
+              in.readLong(),
+              in.readLong(),
               BitSet.valueOf(in.readBytes()),
               in.readString());
       if (trust.vouched.length() > Limits.SHARDS) {
@@ -322,6 +334,7 @@ sealed interface ClusterMessage extends Message {
     public void write(Output out) {
       from.write(out.writeByte(6));
       out.writeLong(run).writeVarLong(region).writeVarLong(assignment);
+      out.writeLong(question).writeLong(answers);
       out.writeBytes(vouched.toByteArray()).writeString(evidence);
     }
   }

@@ -2,7 +2,10 @@ package dev.tern.core.cluster;
 
 import dev.tern.core.port.Address;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * One run of a host that remembers how far the shards of its own region have committed, since its
@@ -12,14 +15,34 @@ public record LocalWitness(Address address, long run) {
   /** Every host writes to each of them, so a large region has only a few. */
   private static final int MOST = 5;
 
-  /** The first host of each process. Runs are random, so those chosen are spread over the zones. */
+  /** They are taken from each zone in turn, so that most of them outlive the loss of one. */
   static List<LocalWitness> among(Assignment assignment) {
-    return assignment.members().stream()
-        .filter(it -> it.address().equals(Member.processOf(it.address())))
-        .sorted(Comparator.comparingLong(Member::run))
+    Map<String, Integer> taken = new HashMap<>();
+    Map<Member, Integer> turns = new HashMap<>();
+    List<Member> hosts =
+        firstHosts(assignment).sorted(Comparator.comparingLong(Member::run)).toList();
+    for (Member host : hosts) {
+      turns.put(host, taken.merge(host.zone(), 1, Integer::sum));
+    }
+    return hosts.stream()
+        .sorted(Comparator.comparing(turns::get))
         .limit(MOST)
-        .map(it -> new LocalWitness(it.address(), it.run()))
+        .map(LocalWitness::of)
         .toList();
+  }
+
+  /** All who could be one. */
+  static List<LocalWitness> ofEveryNode(Assignment assignment) {
+    return firstHosts(assignment).map(LocalWitness::of).toList();
+  }
+
+  private static Stream<Member> firstHosts(Assignment assignment) {
+    return assignment.members().stream()
+        .filter(it -> it.address().equals(Member.processOf(it.address())));
+  }
+
+  private static LocalWitness of(Member host) {
+    return new LocalWitness(host.address(), host.run());
   }
 
   boolean isIn(Assignment assignment) {

@@ -17,6 +17,7 @@ import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.SimStore;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A purse moves east, the west's store forgets that, and the host that could tell is not heard. */
 final class UnheardWitnessTest {
@@ -137,6 +139,54 @@ final class UnheardWitnessTest {
     world.runForMs(15_000);
 
     assertThat(ask(inWest, append(3))).isNotInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void norDoTwoThatSleptThroughItVouchForEachOther() {
+    SimStore.Copy old = fillThePurse();
+    cluster.links().loseBehindCuts();
+    SimNode giver = hostOfPurse(west);
+    List<SimProcess> sleepers =
+        west.nodes().stream().filter(it -> it != giver).map(SimNode::process).toList();
+    sleepers.forEach(it -> it.pause(14_000));
+    cluster.links().add((from, to) -> from == giver.process() && sleepers.contains(to));
+    world.runForMs(8000);
+    assertThat(ask(inEast, append(2).withMoveHere())).isInstanceOf(Answer.Confirmed.class);
+    sever("west", "east");
+    giver.losePower();
+    west.store().putBack(old);
+    world.runForMs(15_000);
+
+    assertThat(ask(inWest, append(3))).isNotInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  @ExpectedToFail("S71")
+  void norOneThatWasDroppedForUnderASecond() {
+    SimStore.Copy old = fillThePurse();
+    cluster.links().loseBehindCuts();
+    SimNode giver = hostOfPurse(west);
+    List<SimNode> others = west.nodes().stream().filter(it -> it != giver).toList();
+    boolean firstLeads = others.getFirst().name().equals(giver.status().coordinator().host());
+    SimNode absent = others.get(firstLeads ? 1 : 0);
+    SimNode third = others.get(firstLeads ? 0 : 1);
+    Links.Cut away = (from, to) -> (from == absent.process()) != (to == absent.process());
+    cluster.links().add(away);
+    world.runForMs(700);
+    List<Answer> move = new ArrayList<>();
+    inEast.caller().call(append(2).withMoveHere(), move::add);
+    world.runUntil(() -> !move.isEmpty(), 3000);
+    sever("west", "east");
+    giver.crash();
+    third.losePower();
+    west.store().putBack(old);
+    cluster.links().remove(away);
+    giver.start();
+    world.runForMs(15_000);
+
+    assertThat(List.of(move.getLast(), ask(inWest, append(3))))
+        .as("the updates of both purses")
+        .anyMatch(it -> !(it instanceof Answer.Confirmed));
   }
 
   @Test
