@@ -160,6 +160,11 @@ public final class Attempt implements Runnable, Origin {
     return list == null;
   }
 
+  /** When it runs out of time, by the loop's clock. */
+  public long deadlineMs() {
+    return deadlineMs;
+  }
+
   /** Ties the attempt to an epoch, with whose end it is cut short. */
   public void enter(Shard owner) {
     shard = owner;
