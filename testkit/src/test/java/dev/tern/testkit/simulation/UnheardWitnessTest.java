@@ -85,6 +85,22 @@ final class UnheardWitnessTest {
     assertThat(ask(inWest, append(3))).isNotInstanceOf(Answer.Confirmed.class);
   }
 
+  /** In the next case, the west and the north are told the same until the west must answer. */
+  @Test
+  void norOneBesideARegionThatHasBeenAwayFromBoth() {
+    restartBesideTheNorthAlone(true);
+
+    assertThat(ask(inWest, append(3))).isNotInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  @ExpectedToFail("S74")
+  void aRegionThatRestartsOnItsOwnDisksConfirmsThoughOneOfTwoOthersIsAway() {
+    restartBesideTheNorthAlone(false);
+
+    assertThat(ask(inWest, append(3))).isInstanceOf(Answer.Confirmed.class);
+  }
+
   @Test
   void norOneAfterTheEastHasLeftThePurseToThatRegion() {
     cluster.start(new RegionShape("north", 1, 1, 1, 1 << 20));
@@ -215,6 +231,21 @@ final class UnheardWitnessTest {
 
     Request first = SingleProbeRef.Requests.append(inSouth.caller().mintKey(), 1, 0);
     assertThat(ask(inSouth, first)).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  private void restartBesideTheNorthAlone(boolean purseMoves) {
+    cluster.start(new RegionShape("north", 1, 1, 1, 1 << 20));
+    cluster.links().loseBehindCuts();
+    SimStore.Copy old = fillThePurse();
+    sever("west", "north");
+    sever("east", "north");
+    world.runForMs(5000);
+    Request fromEast = purseMoves ? append(2).withMoveHere() : SingleProbeRef.Requests.look("purse");
+    assertThat(ask(inEast, fromEast)).isInstanceOf(Answer.Confirmed.class);
+    west.nodes().forEach(SimNode::losePower);
+    cluster.links().remove(cuts.getFirst());
+    sever("west", "east");
+    restartWestOn(purseMoves ? old : west.store().copy());
   }
 
   /** Returns the west's store as it was just before. */
