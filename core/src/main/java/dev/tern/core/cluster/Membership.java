@@ -327,7 +327,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
       }
       if (lost || gate.outdated()) {
         holdings.close();
-      } else if (wasAdmitted && report.news().assignment() != null) {
+      } else if (wasAdmitted && gate.admitted() && report.news().assignment() != null) {
         holdings.apply(chart.assignment());
       }
     }

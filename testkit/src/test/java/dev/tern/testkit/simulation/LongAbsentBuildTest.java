@@ -21,6 +21,7 @@ import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A machine that was down for two releases comes back as it was, with its old disk and jar. */
@@ -130,6 +131,29 @@ final class LongAbsentBuildTest {
 
     restart(MOVING, east.nodes().subList(0, 1));
     assertThat(cluster.nodes()).allMatch(SimNode::ready);
+  }
+
+  @Test
+  void anOldBuildWaitsInACutOffRegionThatIsKnownToRunTheLast() {
+    SimRegion north = cluster.start(new RegionShape("north", 1, 1, 1, 1 << 20));
+    SimRegion east = cluster.start(new RegionShape("east", 2, 1, 1, 1 << 20));
+    SimClient inEast = east.connect(CallerSettings.defaults());
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    SimNode absent = east.nodes().getLast();
+    absent.crash();
+    restart(MOVING, cluster.nodes().stream().filter(it -> it != absent).toList());
+    Links.Cut apart = (from, to) -> from.region().equals("east") != to.region().equals("east");
+    cluster.links().add(apart);
+    restart(MOVED, west.nodes());
+    restart(MOVED, north.nodes());
+
+    restart(FIRST, List.of(absent));
+    List<String> keys = Stream.generate(inEast.caller()::mintKey).limit(8).toList();
+    keys.forEach(key -> assertThat(tryToEarn(inEast, key)).isInstanceOf(Answer.Confirmed.class));
+    cluster.links().remove(apart);
+    restart(MOVED, east.nodes().reversed());
+
+    assertThat(keys).extracting(this::earn).containsOnly(200L);
   }
 
   @Test
