@@ -14,3 +14,6 @@ If an actor stores any other, a query that may look into it, or compare it, is u
 So does one that calls `equals` or `contains` in such an actor. Actors must be compiled again to get the new proof.
 
 **Limits** The proof still takes a collection's other readers at their word. A class of the application's own whose `size()` changes what it holds would get past it; the JDK has none.
+
+**Attacked** Without the fix, five of the new cases of `QueryProofTest` fail. One way was left: a map that is in a key, or is put into a set, is compared, and so can be reordered. Three more cases failed.
+An actor with a map of an unknown kind now has no query proved that makes a hashed set or map, and none at all if it stores records or collections as keys.
