@@ -21,9 +21,9 @@ It is in `core.witness`, above the `Store` port, so it serves every kind of stor
    So it does if the store calls a commit too early though it had confirmed all before it, or grants a host an epoch in which that has written. Neither needs another region.
 5. A region most of whose hosts have restarted confirms nothing in a shard until every other region has answered for that shard, or an operator has given `tern vouch`. It serves tentative calls meanwhile, and calls no update lost.
    A host that founded the region has seen the store blank, and needs no such word.
-6. Up to five hosts of the region, its **local witnesses**, keep each shard's latest mark in memory. A shard tells them within 0.3 s, as it closes, and whenever they change. It confirms nothing until most of them have answered,
+6. Up to five hosts of the region, its **local witnesses**, from each zone in turn, keep each shard's latest mark in memory. A shard tells them within 0.3 s, as it closes, and whenever they change. It confirms nothing until most of them have answered,
    and hands an actor over only once they all hold the mark of that. So a region whose hosts run on needs no other. If most of the five go at once, rule 5 applies. So it does to a host
-   that was paused, until it has heard most of them, or a host that stayed awake.
+   that was paused or out of touch, until every node of then has answered it, or a host that still vouches.
 7. A region that leaves passes the marks that it holds to its heir.
 
 A group of the store that resumes beside an empty, damaged or absent disk needs no rule of its own. It elects its best log, and rules 3 to 5 judge that.
@@ -34,7 +34,7 @@ A group of the store that resumes beside an empty, damaged or absent disk needs 
 | Marks in the directory | Every handover would wait for a commit across regions, and two regions could not move actors without a third. |
 | Epoch and sequence alone | A store that has gone back grants its epochs again, and soon passes the mark. |
 | Asking only after a restart | A host and its database's primary can die together, and the standby be late. |
-| After a restart, waiting for one region, or for most | The one that is silent may have been handed an actor. To tell the others of each handover first would stop all moves while one is down. |
+| After a restart, waiting for one region, or for most | The one that is silent may have been handed an actor. To tell the others of each handover first would stop all moves while one of three is down. With more regions [it need not](bugs/S74-a-restart-waits-for-every-region.md). |
 | Waiting at every failover while cut off | One crash in a partition would stop that host's actors until it heals. |
 
 A store that has lost only epochs, and no write, fences again until it is past them. Its coordinator likewise numbers its assignments above any that
@@ -51,6 +51,7 @@ write was never made are the same to every process, and whatever serves in the s
 
 These could be narrowed:
 
+- **A host that was dropped for under 1.5 s** [may vouch for what it missed](bugs/S71-a-host-dropped-for-a-moment.md).
 - **A copy from before any other region had joined** knows of nobody to ask, until one of them calls.
 - **A witness that is more than 64 writing epochs behind** is not checked against.
 

@@ -33,3 +33,5 @@ which would have destroyed the one copy. It now says to save them first.
 
 **Attacked** By reading. None of the five promises asks a cut-off region to confirm, so they alone would allow a fix; it is 1 and 3 that forbid it. A region that
 [restarts while cut off](K7-disks-that-go-back-together.md) does confirm nothing, but a restart is an event that it can see, and there is none in B.
+
+**Attacked again** By reading. The three runs hold, and 1 and 2 alone make the proof. It shows that promises conflict, and not that the fork cannot be prevented: asking the directory at each call would do that, at the price of 1.

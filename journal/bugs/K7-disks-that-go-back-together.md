@@ -11,7 +11,7 @@ updates, of an actor that had since moved to another region. So it was too with 
 The region's own running hosts hold marks too, which [also serves a cluster of one region](K8-postgres-goes-back.md).
 
 **What no design can mend:** a region all of whose hosts restart with its disks, if there is no other region, or for the updates of the last second or of a partition. No trace of those is left; [the proof](../witnesses.md#what-is-left) is short.
-The same proof shows that the wait after a restart [cannot be narrowed](../witnesses.md#why-a-region-that-restarts-while-cut-off-must-wait).
+The same proof shows that a region which restarts cut off from all others [must wait](../witnesses.md#why-a-region-that-restarts-while-cut-off-must-wait). The wait for each single one [could be narrowed](S74-a-restart-waits-for-every-region.md).
 
 **Test** `StoreGoesBackTest`, `OldStoreIT`, and the seeds of `./tern sim --kind rollbacks`. With the checks switched off, 7 of the first's 8 cases fail, and 61 of 100 seeds. In the first case, on real processes, the read is now refused, with the reason.
 `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState` is expected to fail. It shows the cluster of one region, whose read lacks a confirmed update.
@@ -23,3 +23,6 @@ is given `tern vouch`. It still serves tentative calls. Two cases of `BuildAdmis
 By reading, no sound region is stopped: only confirmed batches are marked, a deposed host's fence check fails first, backups hold no marks, a region that joins again has a new id, and clients cannot send marks.
 `tern vouch` takes an admin, and lapses with most of the hosts. Reminders still ring in a store that nobody has vouched for, but their tasks and their letters to single-instance actors are refused.
 The longer wait that the fix had given a case of `MissedAssignmentsTest` let its planted bug pass. The case has its old timing again, with the far region cut off, and catches that bug.
+
+**The proofs, read again** They show that Tern cannot notice such a loss by itself. They do not rule out asking for `tern vouch` after every restart of an only region, or marking each update abroad before its answer.
+The first would end a region's return from a power cut without an operator, and the second its serving while cut off. So what is left is a choice between promises.

@@ -17,3 +17,5 @@ The first three cases of `OnlyRegionGoesBackTest` failed without the neighbours'
 **Cost** That of K7. Each batch writes one more row, now in a cluster of one region too, and a host that writes sends each of the five a few messages a second. A failover to a standby that lacks commits now stops the region, where it used to lose them in silence.
 
 **Attacked** With [K7](K7-disks-that-go-back-together.md), and on the simulated store only. That found [S43](S43-the-witness-is-not-heard.md).
+
+**Attacked again** The local marks were tried against `accept-loss` under running hosts, in `EmptyDisksIT`, and against the faults of `OneRegionIT`. They stopped no sound region.

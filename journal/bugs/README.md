@@ -24,6 +24,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [U2](U2-restore-from-a-backup-without-the-region.md) | A restore from a backup that lacked the lost region gave all its actors up. | fixed | |
 | [O1](O1-letters-of-a-fresh-name-were-dropped.md) | After a restore into a new cluster, the letters of a name that the backup lacked were dropped. | fixed | |
 | [U4](U4-old-disk-and-old-jar.md) | A node that came back with an old disk and an old jar, or a region that was cut off through two releases, confirmed updates that were then dropped. | fixed | |
+| [U60](U60-an-old-build-in-an-up-to-date-region.md) | An old build served in a cut-off region that was recorded as up to date, and its updates were dropped. | fixed | |
 | [U6](U6-a-new-build-merged-a-set.md) | A change that the schema check admitted merged the elements of a set. | fixed | |
 | [U9](U9-half-an-emoji-was-stored-as-a-question-mark.md) | A string that ended in half an emoji was stored with a `?` in its place. | fixed | |
 | [W7](W7-half-an-emoji-in-a-key.md) | Half an emoji in a key named another actor or another call. | fixed | |
@@ -92,7 +93,11 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S40](S40-an-epoch-granted-again.md) | A running host took an epoch again from a store that had gone back, and served its old state. | fixed | |
 | [S41](S41-one-answer-vouched-for-every-shard.md) | After a restart, one shard's answer vouched for all, and an actor lived twice. | fixed | |
 | [S42](S42-an-old-store-calls-an-update-lost.md) | A region that had restarted on an old store called a confirmed update lost. | fixed | |
-| [S43](S43-the-witness-is-not-heard.md) | A store that went back while its witness was not heard served, and an actor lived twice. | fixed | |
+| [S43](S43-the-witness-is-not-heard.md) | A store that went back while its witness was not heard served, and an actor lived twice. | **partly fixed** | See [S71](S71-a-host-dropped-for-a-moment.md). |
+| [S71](S71-a-host-dropped-for-a-moment.md) | A host that was dropped for a moment vouches for a store that has gone back. | **open, tried** | `UnheardWitnessTest` |
+| [S72](S72-two-sleepers-vouched-for-each-other.md) | Two hosts that had slept through a handover vouched for each other. | fixed | |
+| [S73](S73-a-short-outage-counted-as-a-restart.md) | Two seconds without its own network stopped a region for as long as another was down. | fixed | |
+| [S74](S74-a-restart-waits-for-every-region.md) | A region that restarts while any one other is down confirms nothing. | **open** | `UnheardWitnessTest` |
 | [S70](S70-a-client-outlives-an-old-store.md) | A Java client never found some shards again after its region's store had been put back. | fixed | |
 | [S4](S4-two-nodes-at-one-address.md) | A node that was replaced at its address while it still ran made two majorities. | fixed | |
 | [S50](S50-a-late-acknowledgement-under-a-new-number.md) | A replaced node's late acknowledgement was counted under its new number. | fixed | |

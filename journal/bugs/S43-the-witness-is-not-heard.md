@@ -10,7 +10,7 @@
 **Fix** Whoever may speak for a store now [holds the mark of every handover](../witnesses.md).
 
 - For case 1, up to five hosts of the region keep its marks in memory. An actor leaves only once they all hold the mark of its giving up, and a shard confirms only once most of them have answered it.
-  The region counts as restarted if most of them are gone at once. A host that was paused may have missed a mark, so its word counts again only once it has heard most of them still running.
+  The region counts as restarted if most of them are gone at once. A host that was paused may have missed a mark, so its word counts again only once it has heard [every node](S72-two-sleepers-vouched-for-each-other.md) still running.
 - For case 2, a region that has restarted waits for every other region, and not for one. A majority would not do, unless moves stopped whenever a region is down.
 - A region that leaves gives its heir the marks that it holds. Without that, case 2 came back after a leave.
 
@@ -22,4 +22,6 @@ Tentative calls are served, and a region that has just been founded waits for no
 is a member and cannot be reached, and an opening up to a second if most cannot. The wire's `Trust` message has two more fields.
 A case of `SecondLifeTest` now gives `tern vouch`, and one of `MissedAssignmentsTest` lets its host be heard 200 ms sooner, since marks show a dead node sooner.
 
-**Not shown by a test** By reading, the mark can still be missed if a host that was dropped for under 1.5 s returns just as the hosts that hold the mark all die, and the store goes back, in a partition.
+**Attacked** Tests found two more forks: [S72](S72-two-sleepers-vouched-for-each-other.md), which is mended, and [S71](S71-a-host-dropped-for-a-moment.md), which is open. The wait also began without any restart ([S73](S73-a-short-outage-counted-as-a-restart.md), mended).
+[S74](S74-a-restart-waits-for-every-region.md) lists what begins it, and has the middle way that nobody has tried: a handover waits for W other regions, and a restart for all but W-1. A case of `EmptyDisksIT` failed on the wait, and now gives `tern vouch` too.
+With its old timing, the case of `MissedAssignmentsTest` fails in two seeds of three, on its premise that a shard comes back, and on no promise. With the new, it catches its planted bug in all three.

@@ -9,3 +9,5 @@
 **Test** `OnlyRegionGoesBackTest.aClientFindsTheShardsAgain…`, which failed without it. With the fix, 1,500 fresh `rollbacks` seeds passed.
 
 **Cost** While a shard has no host, each client that calls it is sent one more assignment every five seconds.
+
+**Attacked** By reading, and nothing was found. A client that takes an older assignment from a host that is behind takes the newer one again when it next hears of it.

@@ -23,3 +23,6 @@ Disk format 5 and backup format 4 hold the list of those regions, and a heartbea
 `LongAbsentBuildTest#norOneWhoseValueHasLeftItsActor` and a case of `SchemaHistoryTest` failed before that. It costs more hosts their shards when rollouts overlap, or when a drop follows a going back. [D21](D21-old-build-with-the-same-schema.md) was left, and has been mended since.
 
 **Attacked again** That mend was read, and nothing was found. `LongAbsentBuildTest` now expects the name of the dropped field in place of the new one, and asserts all else as before.
+
+**Attacked a third time** The first case still lost updates if the node came back while its region was cut off: [U60](U60-an-old-build-in-an-up-to-date-region.md), which is mended.
+By reading, the rewritten case is as strict about the earning as the marked one. It no longer asks the east to serve after skipping a release, but to refuse and say why.

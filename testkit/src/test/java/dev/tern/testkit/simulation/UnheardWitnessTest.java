@@ -240,7 +240,8 @@ final class UnheardWitnessTest {
     sever("west", "north");
     sever("east", "north");
     world.runForMs(5000);
-    Request fromEast = purseMoves ? append(2).withMoveHere() : SingleProbeRef.Requests.look("purse");
+    Request fromEast =
+        purseMoves ? append(2).withMoveHere() : SingleProbeRef.Requests.look("purse");
     assertThat(ask(inEast, fromEast)).isInstanceOf(Answer.Confirmed.class);
     west.nodes().forEach(SimNode::losePower);
     cluster.links().remove(cuts.getFirst());
