@@ -13,7 +13,6 @@ import dev.tern.testkit.world.Links;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The founding region comes back on disks from when it held all of the directory. */
 final class OldDirectoryTest {
@@ -24,7 +23,7 @@ final class OldDirectoryTest {
   private static final int TIMINGS = 40;
 
   @Test
-  void noOtherRegionIsGivenANameThatIsTaken() {
+  void noOtherRegionIsGivenANameThatIsTakenAndTheTrueDirectoryLastsUntilItIsStopped() {
     List<String> failures =
         ScriptedStore.failuresOf(
             TIMINGS,
@@ -34,28 +33,25 @@ final class OldDirectoryTest {
 
               cluster.machines.forEach(machine -> machine.halt(false));
               cluster.world.runForMs(20_000);
-              assertThat(claims(cluster, asia, ASIA)).doesNotContain(new Location(ASIA, 1));
+              assertThat(claims(cluster, asia, ASIA))
+                  .as(cluster.status())
+                  .containsOnly(new Location(AMERICA, 1));
             });
 
-    // The two directories may reach the same term, at which the simulator ends that timing.
-    assertThat(failures)
-        .hasSizeLessThan(TIMINGS * 2 / 3)
-        .allMatch(it -> it.contains("OneLeaderPerTerm"));
+    assertThat(failures).isEmpty();
   }
 
   @Test
-  @ExpectedToFail("G61")
   void theOthersCanClaimNamesWhileThatRegionRuns() {
     ScriptedStore.play(
         (cluster, episodes) -> {
           StoreMachine asia = goBack(cluster, episodes);
           cluster.world.runForMs(20_000);
-          assertThat(claims(cluster, asia, ASIA)).hasSize(CLAIMS);
+          assertThat(claims(cluster, asia, ASIA)).as(cluster.status()).hasSize(CLAIMS).containsOnly(new Location(AMERICA, 1));
         });
   }
 
   @Test
-  @ExpectedToFail("G61")
   void andOnceItIsStopped() {
     ScriptedStore.play(
         (cluster, episodes) -> {

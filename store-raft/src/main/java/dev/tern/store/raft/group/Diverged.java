@@ -22,6 +22,11 @@ final class Diverged extends IOException {
         "this replica holds %s, and a majority runs with another history".formatted(end));
   }
 
+  static Diverged fromOtherRegions(Position end) {
+    return new Diverged(
+        "this replica holds %s, and other regions' members have another history".formatted(end));
+  }
+
   private Diverged(String finding) {
     super(
         finding

@@ -45,7 +45,9 @@ record Envelope(
     /**
      * Answers any message from a replica whose address another has taken; see {@link Occupants}.
      */
-    REPLACED
+    REPLACED,
+    /** Answers any message from a replica that knows only its own region; see {@link Spread}. */
+    OUTGROWN
   }
 
   private static final Kind[] KINDS = Kind.values();

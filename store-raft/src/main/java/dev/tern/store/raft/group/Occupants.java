@@ -40,18 +40,19 @@ final class Occupants {
    * @param known others that it has heard of, so that a member which restarts learns of them again
    * @param admittedBy the numbers of those on whose answers it passed the guard, its own included;
    *     none until it has
+   * @param homebound whether the members were then all in its own region, and it knows of no other
    */
-  record Stamp(long sender, List<Occupant> known, List<Long> admittedBy) {
+  record Stamp(long sender, List<Occupant> known, List<Long> admittedBy, boolean homebound) {
     /** Of a node that has no replica, or is too old to number it. It is always heeded. */
-    static final Stamp NONE = new Stamp(0, List.of(), List.of());
+    static final Stamp NONE = new Stamp(0, List.of(), List.of(), false);
 
     static Stamp read(Input in) {
-      return new Stamp(in.readLong(), in.readList(Occupant::read), in.readList(Input::readLong));
+      return new Stamp(in.readLong(), in.readList(Occupant::read), in.readList(Input::readLong), in.readBoolean());
     }
 
     void write(Output out) {
       out.writeLong(sender).writeList(known, Occupant::write);
-      out.writeList(admittedBy, (number, to) -> to.writeLong(number));
+      out.writeList(admittedBy, (number, to) -> to.writeLong(number)).writeBoolean(homebound);
     }
   }
 
@@ -66,6 +67,7 @@ final class Occupants {
   private final Map<Address, Long> met = new HashMap<>();
 
   private List<Long> admittedBy = List.of();
+  private boolean homebound;
   private long own;
 
   Occupants(Address self, Loop loop) {
@@ -83,8 +85,23 @@ final class Occupants {
   }
 
   /** Notes that this replica has passed the guard, on the answers of these. */
-  void admitted(Collection<Occupant> by) {
+  void admitted(Collection<Occupant> by, Roster roster) {
     admittedBy = Stream.concat(Stream.of(own), by.stream().map(Occupant::number)).toList();
+    homebound = roster.everyone().stream().allMatch(it -> it.region().equals(self.region()));
+  }
+
+  boolean isHomebound() {
+    return homebound;
+  }
+
+  /** Notes that this replica's history takes in the group's spread to other regions. */
+  void leaveHome() {
+    homebound = false;
+  }
+
+  /** Takes a new number, under which it has yet to pass the guard. */
+  void startOver() {
+    renumber(own);
   }
 
   Stamp stamp(Envelope.Kind kind) {
@@ -98,7 +115,7 @@ final class Occupants {
                 .map(it -> new Occupant(it.getKey(), it.getValue()))
                 .toList()
             : List.of();
-    return new Stamp(own, known, admittedBy);
+    return new Stamp(own, known, admittedBy, homebound);
   }
 
   /**
@@ -141,6 +158,7 @@ final class Occupants {
   private void renumber(long above) {
     own = numberAfter(above >> RANDOM_BITS);
     admittedBy = List.of();
+    homebound = false;
     met.clear();
   }
 

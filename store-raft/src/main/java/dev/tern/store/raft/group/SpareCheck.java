@@ -1,5 +1,10 @@
 package dev.tern.store.raft.group;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.guard.Roster;
 import dev.tern.store.raft.group.guard.Standing;
@@ -10,6 +15,8 @@ import java.util.Map;
  * member that stopped before it may still be starting, or catching up.
  */
 final class SpareCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(SpareCheck.class);
+
   /** A member that lacks no more has them in a moment. */
   private static final int ABREAST_ENTRIES = 256;
 
@@ -56,5 +63,27 @@ final class SpareCheck {
 
   void take(Envelope answer) {
     poll.take(answer);
+  }
+
+  /** Completes once the group would go on without the replica, or when the time is up. */
+  static CompletableFuture<Void> await(Wire wire, Supplier<@Nullable Run> current, long untilMs) {
+    CompletableFuture<Void> spared = new CompletableFuture<>();
+    check(wire, current, untilMs, spared);
+    return spared;
+  }
+
+  private static void check(
+      Wire wire, Supplier<@Nullable Run> current, long untilMs, CompletableFuture<Void> spared) {
+    if (!(current.get() instanceof Run run)
+        || !(run.member() instanceof Member member)
+        || !member.spareCheck.stillNeeded(run.roster())) {
+      spared.complete(null);
+    } else if (wire.nowMs() >= untilMs) {
+      LOG.warn(
+          "Group {} has no majority without this node, which is stopping", wire.settings().name());
+      spared.complete(null);
+    } else {
+      wire.loop().scheduleMs(wire.tickMs(), () -> check(wire, current, untilMs, spared));
+    }
   }
 }
