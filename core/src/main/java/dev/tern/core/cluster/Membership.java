@@ -51,7 +51,9 @@ public final class Membership extends ChartedRoutes implements Cluster {
     this.storeTrust =
         new StoreTrust(
             loop, network, self, chart, this::isolated, this::tellListeners, this::releaseAll);
-    this.parts = new Parts(loop, network, store, directory, settings, self, chart, abroad);
+    Clearance clearance = new Clearance(loop, chart, this::cleared);
+    this.parts =
+        new Parts(loop, network, store, directory, settings, self, chart, clearance, abroad);
   }
 
   /** As {@link #start(Tenant, NodeBuild)}, in a process that remembers no build. */
@@ -238,7 +240,15 @@ public final class Membership extends ChartedRoutes implements Cluster {
 
   @Override
   public boolean rivalled(int shard) {
-    return running != null && running.holdings().rivalled(shard);
+    return running != null
+        && (running.holdings().rivalled(shard)
+            || !parts.clearance().covers(chart.assignment().ownedSince().get(shard)));
+  }
+
+  private void cleared() {
+    if (running != null) {
+      running.attendance().passOn(running.attendance().report(chart.known()));
+    }
   }
 
   @Override
@@ -268,6 +278,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
       case Report report -> {
         if (isNeighbour(report.from())) {
           started.attendance().heard(report);
+          parts.clearance().learn(report.assignmentNumber(), report.clearedInMs());
         }
       }
       case Relay relay -> {
@@ -303,7 +314,10 @@ public final class Membership extends ChartedRoutes implements Cluster {
     storeTrust.chartChanged(before);
     if (running instanceof Running(Holdings holdings, Attendance attendance, BuildGate gate)) {
       Report report = attendance.report(before);
-      attendance.chartChanged(report);
+      attendance.passOn(report);
+      if (report.news().assignment() != null) {
+        attendance.assigned();
+      }
       watchers.tell(report);
       abroad.chartChanged();
       boolean wasAdmitted = gate.admitted();

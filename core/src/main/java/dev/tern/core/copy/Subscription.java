@@ -62,7 +62,7 @@ final class Subscription {
   private boolean notHere;
 
   private long askedUnder;
-  private long askedAtMs;
+  private long waitsUntilMs;
   private @Nullable Peer askedHost;
   private @Nullable Peer submittedTo;
   private long nextGapReportMs = Long.MIN_VALUE;
@@ -115,9 +115,7 @@ final class Subscription {
   void begin(long version) {
     if (number == 0) {
       number = shard.nextTicket();
-      askedAtMs = shard.site().loop().millis();
-      retry.restart(askedAtMs);
-      ask(version);
+      beginAsking(version);
     }
   }
 
@@ -130,10 +128,19 @@ final class Subscription {
           number < shard.ticketBeforeEpoch()
               && mayHaveBeenOwed()
               && shard.site().cluster().heardFrom(region());
-      askedAtMs = shard.site().loop().millis();
-      retry.restart(askedAtMs);
-      ask(version);
+      beginAsking(version);
     }
+  }
+
+  private void beginAsking(long version) {
+    long nowMs = shard.site().loop().millis();
+    waitsUntilMs = nowMs + COLD_WAIT_MS;
+    retry.restart(nowMs);
+    ask(version);
+  }
+
+  void waitAtMostUntil(long untilMs) {
+    waitsUntilMs = Math.min(waitsUntilMs, untilMs);
   }
 
   /** Stops asking. A subscription that stands is kept. */
@@ -197,7 +204,7 @@ final class Subscription {
       return true;
     }
     return (settling || ((!current || mayHaveGoneBack) && mayAnswer()))
-        && shard.site().loop().millis() - askedAtMs < COLD_WAIT_MS;
+        && shard.site().loop().millis() < waitsUntilMs;
   }
 
   private boolean mayAnswer() {
