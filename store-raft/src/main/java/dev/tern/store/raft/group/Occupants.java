@@ -85,9 +85,9 @@ final class Occupants {
   }
 
   /** Notes that this replica has passed the guard, on the answers of these. */
-  void admitted(Collection<Occupant> by, Roster roster) {
+  void admitted(Collection<Occupant> by, boolean atHome) {
     admittedBy = Stream.concat(Stream.of(own), by.stream().map(Occupant::number)).toList();
-    homebound = roster.everyone().stream().allMatch(it -> it.region().equals(self.region()));
+    homebound = atHome;
   }
 
   boolean isHomebound() {

@@ -6,6 +6,7 @@ import dev.tern.store.raft.group.guard.Guard;
 import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.guard.Roster;
 import java.io.IOException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,35 +19,42 @@ import org.jspecify.annotations.Nullable;
 final class Spread {
   private final Wire wire;
   private final Run.Owner owner;
+  private final Supplier<@Nullable Run> current;
 
   /** Up to an entry that was committed while the members were in several regions. */
   private @Nullable History known;
 
-  Spread(Wire wire, Run.Owner owner) {
+  Spread(Wire wire, Run.Owner owner, Supplier<@Nullable Run> current) {
     this.wire = wire;
     this.owner = owner;
+    this.current = current;
+  }
+
+  /** Whether a group that may spread has all these members in this replica's region. */
+  static boolean isHomebound(Wire wire, Roster roster) {
+    return wire.settings().isWideArea()
+        && roster.everyone().stream().allMatch(it -> it.region().equals(wire.self().region()));
   }
 
   /** Whether the message has been dealt with, and must reach nothing else. */
-  boolean intercepts(Envelope message, @Nullable Run run) {
+  boolean intercepts(Envelope message) {
+    if (message.stamp().homebound() || wire.occupants().isHomebound()) {
+      review();
+    }
     if (message.kind() == Kind.OUTGROWN) {
-      told(History.read(message.body()), run);
+      told(History.read(message.body()), current.get());
       return true;
     }
-    if (!message.stamp().homebound()) {
-      return false;
-    }
-    if (known == null) {
-      review(run);
-    }
-    if (known instanceof History since) {
+    if (message.stamp().homebound() && known instanceof History since) {
       wire.send(message.replyTo(), Kind.OUTGROWN, 0, since::write);
+      return true;
     }
-    return known != null;
+    return false;
   }
 
   /** Compares what is known with the disk, as that is now. */
-  void review(@Nullable Run run) {
+  void review() {
+    Run run = current.get();
     if (run == null || !(run.disk() instanceof Disk disk) || !disk.roster().isKnown()) {
       return;
     }
