@@ -12,6 +12,8 @@ import dev.tern.store.raft.StoreSettings;
 import dev.tern.testkit.world.Links;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import dev.tern.store.raft.group.Health;
 import org.junit.jupiter.api.Test;
 
 /** The founding region comes back on disks from when it held all of the directory. */
@@ -64,8 +66,56 @@ final class OldDirectoryTest {
         });
   }
 
-  /** Two regions join, and one claims the name. Returns the node of the other. */
+  @Test
+  void norIsANameGivenTwiceIfTheDisksKnowEveryRegionAndOnlyTheyCanBeReached() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          cluster.quiet = true;
+          episodes.operator.setStanding("as", Topology.Standing.ACTIVE);
+          episodes.operator.setStanding("us", Topology.Standing.ACTIVE);
+          List<String> trueMembers = new ArrayList<>(List.of("us-1"));
+          StoreMachine asia =
+              goBack(
+                  cluster,
+                  episodes,
+                  () ->
+                      cluster.machines.stream()
+                          .filter(it -> it.health().containsKey("directory"))
+                          .forEach(it -> trueMembers.add(it.self.name())));
+          assertThat(trueMembers).hasSize(2);
+          cluster.links.add(
+              (from, to) ->
+                  !from.region().equals(to.region())
+                      && (trueMembers.contains(from.name()) || trueMembers.contains(to.name())));
+          assertThat(claims(cluster, asia, ASIA)).doesNotContain(new Location(ASIA, 1));
+        });
+  }
+
+  @Test
+  void theOldReplicasAreKeptAsideAndTheRegionsMemberFollowsTheTrueDirectory() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          goBack(cluster, episodes);
+          cluster.world.runForMs(60_000);
+          List<Health> replicas =
+              cluster.everyone().stream()
+                  .map(it -> it.health().get("directory"))
+                  .filter(Objects::nonNull)
+                  .toList();
+          assertThat(replicas)
+              .as(cluster.status())
+              .hasSize(3)
+              .allMatch(it -> it.detail().startsWith("led by"));
+          assertThat(replicas.stream().map(Health::detail).distinct()).hasSize(1);
+        });
+  }
+
   private static StoreMachine goBack(StoreCluster cluster, StoreEpisodes episodes) {
+    return goBack(cluster, episodes, () -> {});
+  }
+
+  /** Two regions join, and one claims the name. Returns the node of the other. */
+  private static StoreMachine goBack(StoreCluster cluster, StoreEpisodes episodes, Runnable justBefore) {
     cluster.quiet = true;
     cluster.world.runForMs(3_000);
     List<SimDisk> copies = cluster.machines.stream().map(it -> it.disk.copy()).toList();
@@ -74,6 +124,7 @@ final class OldDirectoryTest {
     cluster.world.runForMs(20_000);
     assertThat(claims(cluster, america, AMERICA)).containsOnly(new Location(AMERICA, 1));
     asia.askAdapters(it -> it.expectRegions(() -> AMERICA));
+    justBefore.run();
 
     Links.Cut apart = (from, to) -> !from.region().equals(to.region());
     cluster.links.add(apart);

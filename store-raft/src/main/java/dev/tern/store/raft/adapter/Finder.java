@@ -38,6 +38,7 @@ final class Finder {
 
   private @Nullable Contact leader;
   private long term;
+  private boolean mayBeOutgrown;
   private int nextSeed;
   private long leaderlessSinceMs;
   private long askedInRegionAtMs;
@@ -63,6 +64,15 @@ final class Finder {
 
   @Nullable Contact leader() {
     return leader;
+  }
+
+  /** Whether the leader's group may be on old disks, all in one region that is not this one. */
+  boolean mayBeOutgrown() {
+    return mayBeOutgrown;
+  }
+
+  private static boolean isInOneRegion(GroupView view) {
+    return view.members().stream().map(Address::region).distinct().count() == 1;
   }
 
   @Nullable Contact contact(Address address) {
@@ -129,6 +139,7 @@ final class Finder {
       // A deposed leader that has not noticed has a lower term than the one known.
       if (leads && (leader == null || sender == leader || view.term() > term)) {
         follow(sender, view);
+        mayBeOutgrown = !status.founded() && !sender.inRegion() && isInOneRegion(view);
       } else if (sender == leader) {
         depose(sender);
       }

@@ -48,6 +48,11 @@ public final class GroupClient {
     return finder.contacts().stream().map(Contact::address).toList();
   }
 
+  /** See {@link Finder#mayBeOutgrown}. While an answer is read, the leader is who gave it. */
+  boolean mayBeOutgrown() {
+    return finder.mayBeOutgrown();
+  }
+
   /** Sends the leader a message that may be lost. */
   public void tell(StoreMessage message) {
     finder.refresh();

@@ -22,6 +22,9 @@ public final class RaftDirectory implements Directory {
   private static final String GONE_BACK =
       "the directory that answered lacks a region which has joined, so it runs on old disks; stop the region whose store has gone back";
 
+  private static final String NO_MEMBER =
+      "the directory that answered has all its replicas in another region, so this one has only just joined, or that runs on old disks; try again";
+
   /** What stands in the directory, and how many regions that knew of. */
   private record Standing<T>(T value, int regions) {}
 
@@ -44,7 +47,14 @@ public final class RaftDirectory implements Directory {
     changes.add(
         entry -> DirectoryRequests.addClaim(entry, actor, region),
         in -> new Standing<>(Location.read(in), in.readVarInt()),
-        unlessGoneBack(done));
+        unlessGoneBack(result -> done.accept(unlessOutgrown(result))));
+  }
+
+  /** Disks from just after this region joined lack no region, but only its replica. */
+  private Result<Location> unlessOutgrown(Result<Location> result) {
+    return result instanceof Result.Ok<Location> && group.mayBeOutgrown()
+        ? new Result.Failed<>(NO_MEMBER)
+        : result;
   }
 
   @Override

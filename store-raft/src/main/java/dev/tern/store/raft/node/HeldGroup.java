@@ -26,6 +26,9 @@ final class HeldGroup {
   private static final long HAND_OVER_AGAIN_MS = 60_000;
 
   final LeaderSeekers seekers = new LeaderSeekers();
+
+  /** Whether it was opened to found its group. */
+  final boolean founded;
   private final int group;
   private final Address self;
   private final Rules rules;
@@ -54,6 +57,7 @@ final class HeldGroup {
     this.group = group;
     this.self = self;
     this.rules = rules;
+    founded = settings.founding();
     this.storage = storage;
     replica = replicas.open(settings, this::openMachine);
   }
@@ -85,7 +89,7 @@ final class HeldGroup {
   void announceIfLeading(long nowMs) {
     if (replica.leads() && servingMachine() != null) {
       GroupView view = view();
-      seekers.answerAll(nowMs, askedAtMs -> new Status(self, view, true, askedAtMs));
+      seekers.answerAll(nowMs, askedAtMs -> new Status(self, view, true, founded, askedAtMs));
     }
   }
 
