@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { InDoubt, Invalid, Refused } from "tern-client";
+import { type ActorType, InDoubt, Invalid, Refused } from "tern-client";
 import { MultiLog, SingleLog } from "../game/actors.js";
 import { Script } from "./support/scripted.js";
 
@@ -125,6 +125,29 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
     // Only an actor that was restored answers with less.
     assert.equal(await leastOfNextQuery(3), 7);
     assert.equal(await leastOfNextQuery(3), 3);
+  });
+
+  test("and the version that a task told", async (t) => {
+    type Methods = { updates: {}; queries: { gold(): number }; tasks: { trade(): number } };
+    const Guild: ActorType<"multi", Methods> = {
+      name: "Guild",
+      instances: "multi",
+      names: { updates: [], queries: ["gold"], tasks: ["trade"] },
+    };
+    const script = new Script(t);
+    const guild = script.client.actor(Guild, "k");
+    const traded = guild.trade();
+    const first = await script.asked();
+    first.answer('"status":"confirmed","result":1,"version":7');
+    first.emit("close");
+    await traded;
+
+    const gold = guild.withView("confirmed").gold();
+    const next = await script.asked();
+    next.answer('"status":"confirmed","result":1,"version":7');
+    await gold;
+
+    assert.equal(JSON.parse(next.requests[0]!).minVersion, 7);
   });
 
   test("a value that takes longer to arrive than silence is borne does arrive", async (t) => {

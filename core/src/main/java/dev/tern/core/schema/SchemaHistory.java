@@ -170,10 +170,10 @@ public record SchemaHistory(
    * to this one's latest build.
    */
   public SchemaHistory afterRestoring(SchemaHistory backup) {
-    if (deployed.containsAll(backup.deployed) && builds.containsAll(backup.builds)) {
+    List<Build> joined = join(backup.builds, builds);
+    if (deployed.containsAll(backup.deployed) && joined.equals(builds)) {
       return this;
     }
-    List<Build> joined = join(backup.builds, builds);
     return new SchemaHistory(
         backup.includes(latest) ? backup.latest : latest,
         join(backup.deployed, deployed),

@@ -138,7 +138,7 @@ final class OldDirectoryTest {
     return asia;
   }
 
-  private static StoreMachine join(StoreCluster cluster, StoreEpisodes episodes, String region) {
+  static StoreMachine join(StoreCluster cluster, StoreEpisodes episodes, String region) {
     Address address = new Address(region, region + "-1", 7000, 0);
     StoreMachine machine =
         new StoreMachine(cluster, new StoreSettings.Node(region + "-1", "zone-1", address), 1);

@@ -181,6 +181,36 @@ final class SchemaHistoryTest {
     assertThat(first(both, 2).objectionToRestoring(backup)).isEmpty();
   }
 
+  @Test
+  void aRestoreThatBringsOtherBuildsLeavesNoRegionUpToDate() {
+    Schema both = hero("int gold; long coins;");
+    SchemaHistory backup = first(both, 1).with(both, 2, RANDOM).withRegion(1, true);
+    SchemaHistory onFirst = first(both, 1).withRegion(2, true);
+
+    SchemaHistory restored = onFirst.afterRestoring(backup);
+
+    assertThat(restored.isLast(both, 2)).isTrue();
+    assertThat(restored.upToDate()).isEmpty();
+    assertThat(restored.secret()).isEqualTo(onFirst.secret());
+    // A restore that is run again undoes no rollout.
+    assertThat(restored.withRegion(2, true).afterRestoring(backup).upToDate()).containsExactly(2);
+  }
+
+  /** The new cluster was founded on the build that moves the gold, and went back before that. */
+  @Test
+  void theBackupsOrderOfBuildsHoldsThoughTheClusterHasRunThemAll() {
+    Schema both = hero("int gold; long coins;");
+    Schema dropped = hero("@Dropped(\"gold\") :: long coins;");
+    SchemaHistory backup = first(both, 1).with(both, 2, RANDOM);
+    SchemaHistory onFirst = first(both, 2).with(both, 1, RANDOM).withRegion(2, true);
+
+    SchemaHistory restored = onFirst.afterRestoring(backup);
+
+    assertThat(restored.upToDate()).isEmpty();
+    assertThat(restored.with(dropped, 3, RANDOM).objectionToServingOn(both, 1))
+        .contains("Hero.gold");
+  }
+
   private static SchemaHistory first(Schema schema, long digest) {
     return SchemaHistory.NONE.with(schema, digest, RANDOM);
   }

@@ -1,0 +1,60 @@
+package dev.tern.simulator.store;
+
+import static dev.tern.simulator.store.OldDirectoryTest.join;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.directory.Topology;
+import dev.tern.simulator.disk.SimDisk;
+import dev.tern.testkit.world.Links;
+import org.junit.jupiter.api.Test;
+
+/** What keeps out a directory on old disks must not stop the only one. */
+final class DirectorySpreadTest {
+  @Test
+  void aMemberThatMissedItsSpreadToAnotherRegionCatchesUp() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          cluster.runMs(3_000, 4_000);
+          String laggard = cluster.any(cluster.machines).self.name();
+          Links.Cut alone = (from, to) -> from.name().equals(laggard) != to.name().equals(laggard);
+          cluster.links.add(alone);
+          join(cluster, episodes, "as");
+          cluster.runMs(0, 8_000);
+          cluster.links.remove(alone);
+
+          assertWhole(cluster);
+        });
+  }
+
+  @Test
+  void itComesHomeAndRestartsThoughTheRegionThatLeftStillRuns() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          StoreMachine asia = join(cluster, episodes, "as");
+          cluster.world.runForMs(15_000);
+          Links.Cut apart = (from, to) -> !from.region().equals(to.region());
+          cluster.links.add(apart);
+          episodes.operator.setStanding("as", Topology.Standing.LOST);
+          cluster.world.runForMs(15_000);
+          cluster.machines.forEach(it -> it.halt(false));
+          cluster.any(cluster.machines).disk = new SimDisk();
+          cluster.links.remove(apart);
+          cluster.machines.forEach(StoreMachine::start);
+          cluster.world.runForMs(20_000);
+          asia.halt(false);
+          cluster.foreign.clear();
+
+          assertWhole(cluster);
+        });
+  }
+
+  private static void assertWhole(StoreCluster cluster) {
+    long sinceNanos = cluster.world.nanos();
+    assertThat(cluster.world.runUntil(() -> cluster.isWhole(sinceNanos), 60_000))
+        .as(cluster.status())
+        .isTrue();
+    for (StoreMachine machine : cluster.machines) {
+      assertThat(machine.disk.files().keySet()).noneMatch(it -> it.toString().contains(".kept"));
+    }
+  }
+}
