@@ -12,6 +12,9 @@ import dev.tern.store.raft.StoreSettings;
 import dev.tern.testkit.world.Links;
 import java.util.ArrayList;
 import java.util.List;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import dev.tern.store.raft.table.WholeFolders;
 import java.util.Objects;
 import dev.tern.store.raft.group.Health;
 import org.junit.jupiter.api.Test;
@@ -70,23 +73,25 @@ final class OldDirectoryTest {
   void norIsANameGivenTwiceIfTheDisksKnowEveryRegionAndOnlyTheyCanBeReached() {
     ScriptedStore.play(
         (cluster, episodes) -> {
-          cluster.quiet = true;
-          episodes.operator.setStanding("as", Topology.Standing.ACTIVE);
-          episodes.operator.setStanding("us", Topology.Standing.ACTIVE);
-          List<String> trueMembers = new ArrayList<>(List.of("us-1"));
-          StoreMachine asia =
-              goBack(
-                  cluster,
-                  episodes,
-                  () ->
-                      cluster.machines.stream()
-                          .filter(it -> it.health().containsKey("directory"))
-                          .forEach(it -> trueMembers.add(it.self.name())));
-          assertThat(trueMembers).hasSize(2);
-          cluster.links.add(
-              (from, to) ->
-                  !from.region().equals(to.region())
-                      && (trueMembers.contains(from.name()) || trueMembers.contains(to.name())));
+          StoreMachine asia = reachOnlyOldDisksThatKnowEveryRegion(cluster, episodes);
+          assertThat(claims(cluster, asia, ASIA)).doesNotContain(new Location(ASIA, 1));
+        });
+  }
+
+  @Test
+  void norCanThatDirectoryGrowOntoANodeWhichHasNoReplicaOfTheTrueOne() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          StoreMachine asia = reachOnlyOldDisksThatKnowEveryRegion(cluster, episodes);
+          asia.halt(false);
+          try {
+            WholeFolders.delete(asia.disk.mount().resolve("store/directory"));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          asia.disk.unmount();
+          asia.start();
+          cluster.world.runForMs(10_000);
           assertThat(claims(cluster, asia, ASIA)).doesNotContain(new Location(ASIA, 1));
         });
   }
@@ -108,6 +113,27 @@ final class OldDirectoryTest {
               .allMatch(it -> it.detail().startsWith("led by"));
           assertThat(replicas.stream().map(Health::detail).distinct()).hasSize(1);
         });
+  }
+
+  private static StoreMachine reachOnlyOldDisksThatKnowEveryRegion(StoreCluster cluster, StoreEpisodes episodes) {
+          cluster.quiet = true;
+          episodes.operator.setStanding("as", Topology.Standing.ACTIVE);
+          episodes.operator.setStanding("us", Topology.Standing.ACTIVE);
+          List<String> trueMembers = new ArrayList<>(List.of("us-1"));
+          StoreMachine asia =
+              goBack(
+                  cluster,
+                  episodes,
+                  () ->
+                      cluster.machines.stream()
+                          .filter(it -> it.health().containsKey("directory"))
+                          .forEach(it -> trueMembers.add(it.self.name())));
+          assertThat(trueMembers).hasSize(2);
+          cluster.links.add(
+              (from, to) ->
+                  !from.region().equals(to.region())
+                      && (trueMembers.contains(from.name()) || trueMembers.contains(to.name())));
+    return asia;
   }
 
   private static StoreMachine goBack(StoreCluster cluster, StoreEpisodes episodes) {

@@ -49,8 +49,13 @@ public final class GroupClient {
   }
 
   /** See {@link Finder#mayBeOutgrown}. While an answer is read, the leader is who gave it. */
-  boolean mayBeOutgrown() {
+  public boolean mayBeOutgrown() {
     return finder.mayBeOutgrown();
+  }
+
+  /** Keeps what is known of the leader from growing old, while nothing is sent to it. */
+  public void refresh() {
+    finder.refresh();
   }
 
   /** Sends the leader a message that may be lost. */

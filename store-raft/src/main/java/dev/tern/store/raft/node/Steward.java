@@ -178,7 +178,28 @@ public final class Steward {
     }
     regionPlanner
         .offer(settings.self().address().region(), forDirectory.view().members())
-        .ifPresent(directoryGroup::tell);
+        .ifPresent(this::offer);
+  }
+
+  /**
+   * A region that has had a member offers none to a directory that may be from before. That could
+   * pass for the true one once it had grown, and its plan would retire the true one's replica.
+   */
+  private void offer(Offer offer) {
+    if (directoryGroup.mayBeOutgrown() && hasHadMember()) {
+      directoryGroup.refresh();
+    } else {
+      directoryGroup.tell(offer);
+    }
+  }
+
+  /** A view of term 0 names the founders, and this store may be a later life of their region. */
+  private boolean hasHadMember() {
+    String region = settings.self().address().region();
+    return holdings.summary().layout().stream()
+        .filter(view -> view.group() == DIRECTORY && view.term() > 0)
+        .flatMap(view -> view.members().stream())
+        .anyMatch(member -> member.region().equals(region));
   }
 
   private void planDirectory() {
