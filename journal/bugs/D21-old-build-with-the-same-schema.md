@@ -18,3 +18,5 @@ The topology has a new part, behind a flag, so older disks and backups are still
 **Attacked** Old code in jars that were built again got round the check: [U42](U42-old-code-built-again-passed-for-new.md). Three regions on disks of format 3 started on this release, and kept their data.
 A restore into a new cluster did not take over the backup's list of builds, so it admitted the release from before the move. Now it takes the list, and is refused under such a build.
 `SchemaHistoryTest.aRestoredClusterKnowsWhichBuildMovedAValue` failed before that.
+A new cluster that had already run every build of the backup, in another order, kept its own. It then took the release from before the move for the last, and let it serve beside the drop.
+The backup's order now holds. `SchemaHistoryTest.theBackupsOrderOfBuildsHolds…` failed before that.

@@ -9,7 +9,10 @@ and so took the true members for its own. And its plan, which left them out, had
 **Fix** A claim is told how many regions the directory knows. A host that knows of more takes neither that answer, nor the answer to a proposal. The directory's leader plans from its own replica, and tells no plan to a region that its topology lacks.
 
 **Test** `OldDirectoryTest` showed the name granted twice before the fix. Of 200 timings, the simulator ends 54 early, as the two leaders reach one term. In the other 146 no name was given twice, and the true directory served once the region was stopped.
-With either part of the planner's fix left out, it did not in some. That was before replicas came to stop at [another history](O42-a-disk-of-a-later-term-takes-the-group-back.md).
-Now the true ones mostly stop too, so the case asserts only that no name is given twice, and the planner's fix has none. The line in `HostLoop` that tells the adapter the count has no case, and none of this was tried on real processes.
+With either part of the planner's fix left out, it did not in some.
+The line in `HostLoop` that tells the adapter the count has no case, and none of this was tried on real processes.
 
-**Cost** The answer to a claim has one more byte, so the wire format changes. [G61](G61-a-second-directory-runs-on.md) is what is left.
+**Cost** The answer to a claim has one more byte, so the wire format changes. [G61](G61-a-second-directory-runs-on.md) was what was left.
+
+**Attacked** Two ways to a name granted twice were left, and since [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md) the true directory mostly stopped beside the old one. All three are mended as G61.
+The case again asserts that the true directory serves, and now lets no timing fail. Whether it still needs the count of regions or the planner's fix was not tried.

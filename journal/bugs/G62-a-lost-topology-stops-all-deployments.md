@@ -9,3 +9,5 @@
 **Test** `LostTopologyTest` failed before.
 
 **Cost** None. A region that joins in the seconds before the directory has caught up is not provided for.
+
+**Attacked** By reading the change only. Nothing was found.

@@ -124,8 +124,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. | fixed | |
 | [M70](M70-a-stand-in-shows-an-overtaken-update.md) | A stand-in showed an update behind a later one of its client. | fixed | |
 | [W60](W60-a-tasks-version-is-not-remembered.md) | After a task of a shared actor, its caller was shown an older view. | fixed | |
-| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | **partly fixed** | What is left is [G61](G61-a-second-directory-runs-on.md). |
-| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks runs until its region is stopped. | **open, not tried** | `OldDirectoryTest` |
+| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | fixed | `OldDirectoryTest` |
+| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks ran on, stopped the true one, and could grant a name twice. | fixed | `OldDirectoryTest` |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | fixed | |
 | [U40](U40-a-collection-that-changes-when-read.md) | A proved query changed a collection that changes when it is read. | fixed | |

@@ -6,6 +6,8 @@
 
 **Fix** A task's answer raises it too, in `Caller` and in the TypeScript client.
 
-**Test** `MonotonicReadTest.andForWhatATaskHasTold` failed before. The TypeScript client's line has no case of its own.
+**Test** `MonotonicReadTest.andForWhatATaskHasTold` failed before. So does the TypeScript client's "and the version that a task told".
 
 **Cost** Such a query may wait for its copy. A task tells only the version of its own actor, so a view of another actor that it updated may still be behind.
+
+**Attacked** By reading, nothing was found. The TypeScript case was added, and seen to fail without its line.

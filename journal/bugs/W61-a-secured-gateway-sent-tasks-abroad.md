@@ -9,3 +9,5 @@
 **Test** `PlayersTaskTest.oneOfAMultiInstanceActorRunsInTheRegionOfItsGateway` failed before.
 
 **Cost** None.
+
+**Attacked** By reading the change only. Nothing was found.

@@ -11,3 +11,5 @@ The choice is in the task's fingerprint, so a retry under a token that has becom
 **Test** `PlayersTaskTest`. Its three attacks failed before the fix. They were not tried on real processes.
 
 **Cost** Each update of a player's task from a Java client leaves a record of its own at its callee for 20 minutes, where a client's tasks shared one. Services, HTTP and WebSockets are as before.
+
+**Attacked** By reading the change only. Nothing was found.

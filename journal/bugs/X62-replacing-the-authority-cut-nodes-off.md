@@ -10,3 +10,5 @@ By reading, a running Java client never read its `ca.pem` again, and `--authorit
 **Test** Two cases of `RotationTest` failed before. Its case for the client, and `CredentialsTest`, test new code. The authority of a secured cluster of four real nodes was then replaced, and two were killed and rejoined.
 
 **Cost** A node does not start on a certificate that its own `authority` does not vouch for, or that is not valid yet. So it also goes on trusting an old authority until it has a certificate of the new.
+
+**Attacked** By reading the change only. Nothing was found.

@@ -9,3 +9,5 @@
 **Test** Two cases of `RotationTest` failed before.
 
 **Cost** None. `--retire-token-keys` still drops every key but the newest, as it says, a login service's too.
+
+**Attacked** By reading the change only. Nothing was found.

@@ -9,14 +9,14 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.table.WholeFolders;
 import dev.tern.testkit.world.Links;
-import java.util.ArrayList;
-import java.util.List;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import dev.tern.store.raft.table.WholeFolders;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
-import dev.tern.store.raft.group.Health;
 import org.junit.jupiter.api.Test;
 
 /** The founding region comes back on disks from when it held all of the directory. */
@@ -52,7 +52,10 @@ final class OldDirectoryTest {
         (cluster, episodes) -> {
           StoreMachine asia = goBack(cluster, episodes);
           cluster.world.runForMs(20_000);
-          assertThat(claims(cluster, asia, ASIA)).as(cluster.status()).hasSize(CLAIMS).containsOnly(new Location(AMERICA, 1));
+          assertThat(claims(cluster, asia, ASIA))
+              .as(cluster.status())
+              .hasSize(CLAIMS)
+              .containsOnly(new Location(AMERICA, 1));
         });
   }
 
@@ -115,24 +118,25 @@ final class OldDirectoryTest {
         });
   }
 
-  private static StoreMachine reachOnlyOldDisksThatKnowEveryRegion(StoreCluster cluster, StoreEpisodes episodes) {
-          cluster.quiet = true;
-          episodes.operator.setStanding("as", Topology.Standing.ACTIVE);
-          episodes.operator.setStanding("us", Topology.Standing.ACTIVE);
-          List<String> trueMembers = new ArrayList<>(List.of("us-1"));
-          StoreMachine asia =
-              goBack(
-                  cluster,
-                  episodes,
-                  () ->
-                      cluster.machines.stream()
-                          .filter(it -> it.health().containsKey("directory"))
-                          .forEach(it -> trueMembers.add(it.self.name())));
-          assertThat(trueMembers).hasSize(2);
-          cluster.links.add(
-              (from, to) ->
-                  !from.region().equals(to.region())
-                      && (trueMembers.contains(from.name()) || trueMembers.contains(to.name())));
+  private static StoreMachine reachOnlyOldDisksThatKnowEveryRegion(
+      StoreCluster cluster, StoreEpisodes episodes) {
+    cluster.quiet = true;
+    episodes.operator.setStanding("as", Topology.Standing.ACTIVE);
+    episodes.operator.setStanding("us", Topology.Standing.ACTIVE);
+    List<String> trueMembers = new ArrayList<>(List.of("us-1"));
+    StoreMachine asia =
+        goBack(
+            cluster,
+            episodes,
+            () ->
+                cluster.machines.stream()
+                    .filter(it -> it.health().containsKey("directory"))
+                    .forEach(it -> trueMembers.add(it.self.name())));
+    assertThat(trueMembers).hasSize(2);
+    cluster.links.add(
+        (from, to) ->
+            !from.region().equals(to.region())
+                && (trueMembers.contains(from.name()) || trueMembers.contains(to.name())));
     return asia;
   }
 
@@ -141,7 +145,8 @@ final class OldDirectoryTest {
   }
 
   /** Two regions join, and one claims the name. Returns the node of the other. */
-  private static StoreMachine goBack(StoreCluster cluster, StoreEpisodes episodes, Runnable justBefore) {
+  private static StoreMachine goBack(
+      StoreCluster cluster, StoreEpisodes episodes, Runnable justBefore) {
     cluster.quiet = true;
     cluster.world.runForMs(3_000);
     List<SimDisk> copies = cluster.machines.stream().map(it -> it.disk.copy()).toList();

@@ -47,7 +47,11 @@ final class Occupants {
     static final Stamp NONE = new Stamp(0, List.of(), List.of(), false);
 
     static Stamp read(Input in) {
-      return new Stamp(in.readLong(), in.readList(Occupant::read), in.readList(Input::readLong), in.readBoolean());
+      return new Stamp(
+          in.readLong(),
+          in.readList(Occupant::read),
+          in.readList(Input::readLong),
+          in.readBoolean());
     }
 
     void write(Output out) {

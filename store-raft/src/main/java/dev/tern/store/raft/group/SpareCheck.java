@@ -1,14 +1,14 @@
 package dev.tern.store.raft.group;
 
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.guard.Roster;
+import dev.tern.store.raft.group.guard.Standing;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.tern.core.port.Address;
-import dev.tern.store.raft.group.guard.Roster;
-import dev.tern.store.raft.group.guard.Standing;
-import java.util.Map;
 
 /**
  * Finds out whether a replica could stop without stopping its group. In a rolling restart, the

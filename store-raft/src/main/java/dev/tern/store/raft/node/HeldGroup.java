@@ -29,6 +29,7 @@ final class HeldGroup {
 
   /** Whether it was opened to found its group. */
   final boolean founded;
+
   private final int group;
   private final Address self;
   private final Rules rules;

@@ -20,7 +20,12 @@ public sealed interface StoreMessage extends Message {
     return switch (tag) {
       case Where.TAG -> new Where(in.readVarInt(), in.readLong());
       case Status.TAG ->
-          new Status(Address.read(in), GroupView.read(in), in.readBoolean(), in.readBoolean(), in.readLong());
+          new Status(
+              Address.read(in),
+              GroupView.read(in),
+              in.readBoolean(),
+              in.readBoolean(),
+              in.readLong());
       case Request.TAG ->
           new Request(in.readVarInt(), in.readVarLong(), in.readEnum(Action.ALL), in.readBytes());
       case Response.TAG -> new Response(in.readVarInt(), Reply.read(in));
@@ -64,7 +69,8 @@ public sealed interface StoreMessage extends Message {
    * @param serves whether the sender has a replica that has caught up
    * @param founded whether that replica founded its group in this process, so is on no old disk
    */
-  record Status(Address from, GroupView view, boolean serves, boolean founded, long askedAtMs) implements ToCaller {
+  record Status(Address from, GroupView view, boolean serves, boolean founded, long askedAtMs)
+      implements ToCaller {
     static final int TAG = 1;
 
     @Override

@@ -81,7 +81,8 @@ final class ScriptedGroup implements Loop, Network {
       switch (message) {
         case Where where -> {
           GroupView view = new GroupView(0, term, NODES.get(leader), NODES);
-          scheduleMs(1, () -> client.receive(new Status(address, view, true, true, where.askedAtMs())));
+          scheduleMs(
+              1, () -> client.receive(new Status(address, view, true, true, where.askedAtMs())));
         }
         case Request request -> {
           requests++;
