@@ -22,3 +22,5 @@ A member that misses the spread may reopen once. In a cluster of two regions the
 
 **Not shown by a test** Until it hears from another, the region that went back trusts its old directory as it does [its store](../witnesses.md), and so would a region that joined it meanwhile.
 By reading, the old directory is not ended if an operator accepts a loss on it, or if it has one member, whose log has reached the true one's in both term and length.
+
+**Attacked** By reading, each way in which the true directory can come to be in one region. One left another region without claims for good, which a test showed: [S80](S80-a-directory-that-came-home-was-never-trusted.md).

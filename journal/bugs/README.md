@@ -215,6 +215,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [O63](O63-a-power-cut-after-an-accepted-loss.md) | A power cut just after an accepted loss left a group waiting for good. | fixed | |
 | [S66](S66-one-loss-was-counted-twice.md) | One accepted loss was counted twice. | fixed | |
 | [S65](S65-an-unlisted-node-held-up-a-repair.md) | A node that nobody listed kept a dead member from being replaced. | fixed | |
+| [S80](S80-a-directory-that-came-home-was-never-trusted.md) | A region whose replica of the directory had moved away was refused new plain names for good. | **partly fixed** | `DirectorySpreadTest` |
 | [O20](O20-a-slow-backup-never-ended.md) | A backup to a slow disk never ended. | fixed | |
 | [U11](U11-java-client-never-answered.md) | The Java client never answered after a null key, or an observer that threw. | fixed | |
 | [W12](W12-large-value-kept-client-offline.md) | One large watched value kept the TypeScript client offline for good. | fixed | |

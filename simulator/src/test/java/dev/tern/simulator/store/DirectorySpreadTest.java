@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.core.directory.Topology;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.testkit.world.Links;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What keeps out a directory on old disks must not stop the only one. */
 final class DirectorySpreadTest {
@@ -46,6 +48,52 @@ final class DirectorySpreadTest {
 
           assertWhole(cluster);
         });
+  }
+
+  @Test
+  void aRegionWhoseOnlyNodeWasDrainedClaimsNamesOnceThatIsBack() {
+    assertClaimsAfterADrain(cluster -> cluster.world.runForMs(20_000));
+  }
+
+  @Test
+  @ExpectedToFail("S80")
+  void alsoIfItMissedTheMoveAndTheOtherRegionHasRestartedSince() {
+    assertClaimsAfterADrain(
+        cluster -> {
+          cluster.world.runUntil(
+              () -> cluster.machines.stream().allMatch(it -> it.health().containsKey("directory")),
+              20_000);
+          Links.Cut apart = (from, to) -> !from.region().equals(to.region());
+          cluster.links.add(apart);
+          cluster.world.runForMs(10_000);
+          restart(cluster);
+          cluster.links.remove(apart);
+        });
+  }
+
+  /** The directory comes home, since the other region has no node to put in that one's place. */
+  private static void assertClaimsAfterADrain(Consumer<StoreCluster> meanwhile) {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          cluster.quiet = true;
+          restart(cluster);
+          StoreMachine asia = join(cluster, episodes, "as");
+          cluster.world.runForMs(20_000);
+          assertThat(asia.health()).containsKey("directory");
+          asia.ask(node -> node.drain());
+          meanwhile.accept(cluster);
+          asia.halt(false);
+          asia.start();
+          cluster.world.runForMs(60_000);
+
+          assertThat(OldDirectoryTest.claims(cluster, asia, 2)).as(cluster.status()).isNotEmpty();
+        });
+  }
+
+  private static void restart(StoreCluster cluster) {
+    cluster.machines.forEach(it -> it.halt(false));
+    cluster.machines.forEach(StoreMachine::start);
+    cluster.world.runForMs(20_000);
   }
 
   private static void assertWhole(StoreCluster cluster) {

@@ -185,7 +185,7 @@ final class OldDirectoryTest {
   }
 
   /** What a region is told as it claims the name again and again. */
-  private static List<Location> claims(StoreCluster cluster, StoreMachine machine, int region) {
+  static List<Location> claims(StoreCluster cluster, StoreMachine machine, int region) {
     List<Location> told = new ArrayList<>();
     for (int i = 0; i < CLAIMS; i++) {
       machine.askAdapters(

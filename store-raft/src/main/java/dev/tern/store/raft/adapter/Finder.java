@@ -139,7 +139,7 @@ final class Finder {
       // A deposed leader that has not noticed has a lower term than the one known.
       if (leads && (leader == null || sender == leader || view.term() > term)) {
         follow(sender, view);
-        mayBeOutgrown = !status.founded() && !sender.inRegion() && isInOneRegion(view);
+        mayBeOutgrown = !status.missedNoSpread() && !sender.inRegion() && isInOneRegion(view);
       } else if (sender == leader) {
         depose(sender);
       }

@@ -24,6 +24,8 @@ final class Spread {
   /** Up to an entry that was committed while the members were in several regions. */
   private @Nullable History known;
 
+  private boolean tookPart;
+
   Spread(Wire wire, Run.Owner owner, Supplier<@Nullable Run> current) {
     this.wire = wire;
     this.owner = owner;
@@ -34,6 +36,11 @@ final class Spread {
   static boolean isHomebound(Wire wire, Roster roster) {
     return wire.settings().isWideArea()
         && roster.everyone().stream().allMatch(it -> it.region().equals(wire.self().region()));
+  }
+
+  /** See {@link Replica#sawSpread}. */
+  boolean tookPart() {
+    return tookPart;
   }
 
   /** Whether the message has been dealt with, and must reach nothing else. */
@@ -64,6 +71,7 @@ final class Spread {
       Position committed = own.committed();
       if (committed.index() >= disk.log.rosterIndex() && committed.index() > 0) {
         known = new History(committed, committed, own.lineage().upTo(committed));
+        tookPart = true;
       }
     } else if (known instanceof History since) {
       History own = History.of(disk);

@@ -27,9 +27,7 @@ final class HeldGroup {
 
   final LeaderSeekers seekers = new LeaderSeekers();
 
-  /** Whether it was opened to found its group. */
-  final boolean founded;
-
+  private final boolean founded;
   private final int group;
   private final Address self;
   private final Rules rules;
@@ -90,8 +88,14 @@ final class HeldGroup {
   void announceIfLeading(long nowMs) {
     if (replica.leads() && servingMachine() != null) {
       GroupView view = view();
-      seekers.answerAll(nowMs, askedAtMs -> new Status(self, view, true, founded, askedAtMs));
+      seekers.answerAll(
+          nowMs, askedAtMs -> new Status(self, view, true, missedNoSpread(), askedAtMs));
     }
+  }
+
+  /** Whether it is surely on no disk from before its group spread to other regions. */
+  boolean missedNoSpread() {
+    return founded || replica.sawSpread();
   }
 
   GroupView view() {

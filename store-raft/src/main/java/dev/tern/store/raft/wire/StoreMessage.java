@@ -67,9 +67,10 @@ public sealed interface StoreMessage extends Message {
    * Answers {@link Where}. The view names the sender as leader only if it leads.
    *
    * @param serves whether the sender has a replica that has caught up
-   * @param founded whether that replica founded its group in this process, so is on no old disk
+   * @param missedNoSpread whether, in this process, that replica founded its group or saw it spread
    */
-  record Status(Address from, GroupView view, boolean serves, boolean founded, long askedAtMs)
+  record Status(
+      Address from, GroupView view, boolean serves, boolean missedNoSpread, long askedAtMs)
       implements ToCaller {
     static final int TAG = 1;
 
@@ -82,7 +83,7 @@ public sealed interface StoreMessage extends Message {
     public void write(Output out) {
       from.write(out.writeByte(TAG));
       view.write(out);
-      out.writeBoolean(serves).writeBoolean(founded).writeLong(askedAtMs);
+      out.writeBoolean(serves).writeBoolean(missedNoSpread).writeLong(askedAtMs);
     }
   }
 
