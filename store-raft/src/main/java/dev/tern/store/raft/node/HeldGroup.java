@@ -26,6 +26,8 @@ final class HeldGroup {
   private static final long HAND_OVER_AGAIN_MS = 60_000;
 
   final LeaderSeekers seekers = new LeaderSeekers();
+
+  private final boolean founded;
   private final int group;
   private final Address self;
   private final Rules rules;
@@ -54,6 +56,7 @@ final class HeldGroup {
     this.group = group;
     this.self = self;
     this.rules = rules;
+    founded = settings.founding();
     this.storage = storage;
     replica = replicas.open(settings, this::openMachine);
   }
@@ -85,8 +88,14 @@ final class HeldGroup {
   void announceIfLeading(long nowMs) {
     if (replica.leads() && servingMachine() != null) {
       GroupView view = view();
-      seekers.answerAll(nowMs, askedAtMs -> new Status(self, view, true, askedAtMs));
+      seekers.answerAll(
+          nowMs, askedAtMs -> new Status(self, view, true, missedNoSpread(), askedAtMs));
     }
+  }
+
+  /** Whether it is surely on no disk from before its group spread to other regions. */
+  boolean missedNoSpread() {
+    return founded || replica.sawSpread();
   }
 
   GroupView view() {
