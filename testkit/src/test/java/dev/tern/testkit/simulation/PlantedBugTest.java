@@ -3,7 +3,9 @@ package dev.tern.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.testkit.invariant.Violation;
-import java.util.OptionalLong;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -11,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A simulator that passes proves something only if it can be made to fail. */
 final class PlantedBugTest {
   private static final int MAX_SEEDS = 1000;
+  private static final int SEEDS_AT_ONCE = 12;
 
   @ParameterizedTest
   @CsvSource({
@@ -36,18 +39,21 @@ final class PlantedBugTest {
   }
 
   private static void assertCaught(LongStream seeds, PlantedBug bug, String invariant) {
-    OptionalLong caught =
+    Predicate<Long> breaks =
+        seed ->
+            new Simulation(seed, bug).run().failure() instanceof Violation it
+                && it.invariant().equals(invariant);
+    Optional<Long> caught =
         seeds
-            .filter(
-                seed ->
-                    new Simulation(seed, bug).run().failure() instanceof Violation it
-                        && it.invariant().equals(invariant))
+            .boxed()
+            .gather(Gatherers.windowFixed(SEEDS_AT_ONCE))
+            .flatMap(some -> some.parallelStream().filter(breaks).findFirst().stream())
             .findFirst();
 
     assertThat(caught).as("a seed in which %s breaks %s", bug, invariant).isPresent();
-    assertThat(new Simulation(caught.getAsLong()).run().failure())
+    assertThat(new Simulation(caught.get()).run().failure())
         .as("the same seed without the bug")
         .isNull();
-    System.out.printf("%s is first caught by seed %d%n", bug, caught.getAsLong());
+    System.out.printf("%s is first caught by seed %d%n", bug, caught.get());
   }
 }
