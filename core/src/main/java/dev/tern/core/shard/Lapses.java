@@ -36,14 +36,6 @@ public final class Lapses {
     return last == null ? shard.ticketBeforeEpoch() : last.ticket();
   }
 
-  /** A region's first answer to this epoch also says what was missed in any outage before it. */
-  public void firstAnswer(int region, long owedPushes) {
-    owed.add(owedPushes);
-    if (shard.site().cluster().outageEndedAtMs(region, shard.number()) > openedAtMs) {
-      outages.put(region, new Outage(shard.site().loop().millis(), shard.ticketBeforeEpoch()));
-    }
-  }
-
   /** Notes that a push was not taken, because its copy could not be loaded. */
   public void dropPush() {
     droppedPush = shard.nextTicket();

@@ -37,7 +37,7 @@ public final class OwedPushes {
   }
 
   /** Takes a region's {@link #owedFromHere}, from its first answer to this epoch. */
-  void add(long actors) {
+  public void add(long actors) {
     owed |= actors;
   }
 
