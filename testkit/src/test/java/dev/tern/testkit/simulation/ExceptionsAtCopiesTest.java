@@ -146,6 +146,33 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
     }
   }
 
+  @Test
+  void anUpdateThatWasAnsweredAheadOfASlowDiskGetsAVerdictThoughItsHostDies() {
+    scenario.east.store().slowDown(900);
+    List<List<Answer>> calls = new ArrayList<>();
+    for (int tag = 1; tag <= 12; tag++) {
+      Request update = append(tag);
+      calls.add(
+          scenario.call(
+              scenario.inEast, tag % 2 == 0 ? update : update.withIdempotencyKey("k" + tag)));
+    }
+    scenario.east.store().slowDown(-900);
+    restart(scenario.east);
+
+    List<Long> confirmed = new ArrayList<>(List.of(0L));
+    for (int tag = 1; tag <= calls.size(); tag++) {
+      Answer verdict = calls.get(tag - 1).getLast();
+      if (verdict instanceof Answer.Confirmed) {
+        confirmed.add((long) tag);
+      } else {
+        assertThat(verdict)
+            .isInstanceOfSatisfying(Answer.Rejected.class, it -> assertThat(it.lost()).isTrue());
+      }
+    }
+    assertThat(confirmed).as("some were lost").hasSizeLessThanOrEqualTo(calls.size());
+    assertThat(viewInEast()).isEqualTo(confirmed);
+  }
+
   /** The calls take most of the host's room for open ones. */
   @Test
   void anUpdateThatWasAnsweredInABurstOutlivesItsHost() {
