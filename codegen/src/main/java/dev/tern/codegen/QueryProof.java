@@ -100,7 +100,8 @@ final class QueryProof {
 
   private boolean onlyReads(ExecutableElement method, Deque<String> called) {
     if (trees.getTree(method) instanceof MethodTree tree) {
-      return new ReadingBody(this, tree, called::add).passes();
+      return new ReadingBody(this, new Helpers(trees, elements, method), tree, called::add)
+          .passes();
     }
     // What the compiler gives a record or an enum.
     return trees.getTree(method.getEnclosingElement()) != null;

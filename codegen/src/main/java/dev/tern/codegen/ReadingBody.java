@@ -4,12 +4,14 @@ import com.sun.source.tree.AssignmentTree;
 import com.sun.source.tree.BinaryTree;
 import com.sun.source.tree.ClassTree;
 import com.sun.source.tree.CompoundAssignmentTree;
+import com.sun.source.tree.ConditionalExpressionTree;
 import com.sun.source.tree.ConstantCaseLabelTree;
 import com.sun.source.tree.IdentifierTree;
 import com.sun.source.tree.MemberReferenceTree;
 import com.sun.source.tree.MemberSelectTree;
 import com.sun.source.tree.MethodInvocationTree;
 import com.sun.source.tree.MethodTree;
+import com.sun.source.tree.NewArrayTree;
 import com.sun.source.tree.NewClassTree;
 import com.sun.source.tree.Tree;
 import com.sun.source.tree.TryTree;
@@ -34,8 +36,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks one method for a {@link QueryProof}. It may assign its own variables, fill collections
- * that it has made, and call what is known only to read. Whatever is not listed here fails.
+ * Checks one method for a {@link QueryProof}. It may assign its own variables, fill collections and
+ * arrays that it has made, and call what is known only to read. Whatever is not listed here fails.
  */
 final class ReadingBody extends TreeScanner<Void, Void> {
   /** No method of the JDK by one of these names changes its receiver or its arguments. */
@@ -67,6 +69,9 @@ final class ReadingBody extends TreeScanner<Void, Void> {
       words(
           "List Set Map Optional Arrays Collectors Comparator Objects Math String Integer Long Double");
 
+  /** These of the JDK's are handed nothing. */
+  private static final Set<String> ALOOF = words("System.nanoTime Thread.onSpinWait");
+
   /** What a collection that the method has made may be told. None changes its arguments. */
   private static final Set<String> FILLERS = words("add addAll addFirst addLast put sort");
 
@@ -88,18 +93,20 @@ final class ReadingBody extends TreeScanner<Void, Void> {
           .collect(Collectors.toUnmodifiableSet());
 
   private final QueryProof proof;
+  private final Helpers helpers;
   private final MethodTree method;
   private final Consumer<String> calls;
   private final Set<String> variables = new HashSet<>();
   private final Set<String> filled = new HashSet<>();
 
-  /** The variables that may hold something other than a collection made here. */
+  /** The variables that may hold something other than a collection or an array made here. */
   private final Set<String> borrowed = new HashSet<>();
 
   private boolean failed;
 
   /** {@code calls} is told the name of each method that must pass too. */
-  ReadingBody(QueryProof proof, MethodTree method, Consumer<String> calls) {
+  ReadingBody(QueryProof proof, Helpers helpers, MethodTree method, Consumer<String> calls) {
+    this.helpers = helpers;
     this.proof = proof;
     this.method = method;
     this.calls = calls;
@@ -139,9 +146,43 @@ final class ReadingBody extends TreeScanner<Void, Void> {
     String name = variable.getName().toString();
     scan(variable.getInitializer(), null);
     variables.add(name);
-    if (!(variable.getInitializer() instanceof NewClassTree)) {
+    if (!isOwn(variable.getInitializer())) {
       borrowed.add(name);
     }
+  }
+
+  /** Whether a value can be no part of the state. */
+  private boolean isOwn(@Nullable Tree value) {
+    return switch (value) {
+      case NewClassTree _, NewArrayTree _ -> true;
+      case ConditionalExpressionTree it ->
+          isOwn(it.getTrueExpression()) && isOwn(it.getFalseExpression());
+      case MethodInvocationTree it -> seesNoState(it);
+      case null, default -> false;
+    };
+  }
+
+  private boolean seesNoState(MethodInvocationTree invocation) {
+    return invocation.getMethodSelect() instanceof MemberSelectTree it
+        && isClass(it.getExpression())
+        && (ALOOF.contains(it.toString())
+            || helpers.seesNoState(it.getExpression().toString(), it.getIdentifier().toString()));
+  }
+
+  private boolean isClass(Tree receiver) {
+    return receiver instanceof IdentifierTree it
+        && !variables.contains(it.toString())
+        && !proof.declaresField(it.toString());
+  }
+
+  /** Null unless the call is of {@link System#arraycopy}. */
+  private @Nullable Tree copiedInto(MethodInvocationTree invocation) {
+    return invocation.getMethodSelect() instanceof MemberSelectTree it
+            && it.toString().equals("System.arraycopy")
+            && isClass(it.getExpression())
+            && invocation.getArguments().size() == 5
+        ? invocation.getArguments().get(2)
+        : null;
   }
 
   private boolean isValue(String name) {
@@ -177,8 +218,13 @@ final class ReadingBody extends TreeScanner<Void, Void> {
   }
 
   private void invoke(MethodInvocationTree invocation) {
-    if (invocation.getMethodSelect() instanceof MemberSelectTree it) {
-      call(it.getExpression(), it.getIdentifier().toString());
+    if (copiedInto(invocation) instanceof Tree array) {
+      require(isVariable(array));
+      filled.add(array.toString());
+    } else if (invocation.getMethodSelect() instanceof MemberSelectTree it) {
+      if (!seesNoState(invocation)) {
+        call(it.getExpression(), it.getIdentifier().toString());
+      }
     } else {
       String name = invocation.getMethodSelect().toString();
       require(proof.declaresMethod(name));

@@ -36,6 +36,7 @@ class QueryProofTest {
                 false,
                 "return names.size() + runes.length + runes[1] + bag.coins;",
                 "return Math.min(total(), MOST);",
+                "long[] some = new long[2]; System.arraycopy(runes, 0, some, 0, 2); return some[0];",
                 "if (!pets.containsKey(\"a\")) throw new Rejected(\"no\"); return pets.get(\"a\").age();",
                 "return pets.values().stream().filter(Pet::old).filter(p -> p.rank() == Rank.LOW).count();",
                 "var copy = new ArrayList<>(names); copy.sort(null); return copy.indexOf(\"a\");"))
@@ -58,6 +59,10 @@ class QueryProofTest {
                 "List.of(\"a\").forEach(names::add); return 0;",
                 "long[] same = runes; same[0]++; return 0;",
                 "Arrays.fill(runes, 1); return 0;",
+                "System.arraycopy(runes, 0, runes, 1, 2); return 0;",
+                "long[] to = runes[0] > 0 ? new long[4] : runes; System.arraycopy(runes, 0, to, 1, 2); return 0;",
+                "long[] to = new long[4]; to = runes; System.arraycopy(runes, 0, to, 1, 2); return 0;",
+                "long[][] all = {runes}; System.arraycopy(runes, 0, all[0], 1, 2); return 0;",
                 "Bag same = bag; same.coins = 1; return 0;",
                 "return bag.spend();",
                 "return Rules.get(names);",
@@ -101,6 +106,43 @@ class QueryProofTest {
         Compilation.ofHero(
                 "List<Long> ids = new ArrayList<>(); %s @Query long look() { %s }"
                     .formatted(state, body))
+            .load()
+            .type();
+
+    assertThat(type.onlyReads(type.methods().getFirst().id())).isEqualTo(proved);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          static long[] roll(int n) { return new long[n]; } | return Dice.roll(2).length; | true
+          static long[] roll(int n) { return new long[n]; } | var to = Dice.roll(4); System.arraycopy(runes, 0, to, 0, 4); return to[0]; | true
+          static long roll(long[] all) { return all[0]++; } | return Dice.roll(runes); | false
+          static long roll(int n) { return n; } static long roll(long[] all) { return all[0]++; } | return Dice.roll(runes); | false
+          static Dice roll(int n) { return new Dice(); } long get(long[] all) { return all[0]++; } | return Dice.roll(1).get(runes); | false
+          static long roll(int n) { return n; } | return Dice.roll((int) bag.spend()); | false
+          static long spend() { return 0; } | var Dice = bag; return Dice.spend(); | false
+          static long spend() { return 0; } | return bag.lend(); | false
+          """)
+  void aHelperIsProvedOnlyIfNoStateCanReachIt(String helper, String body, boolean proved) {
+    ActorType<?> type =
+        Compilation.of(
+                """
+                class Dice { %s }
+                @Actor(Instances.SINGLE) class Hero {
+                  static class Bag {
+                    static class Dice { static long spend() { return 1; } }
+                    long coins;
+                    long spend() { return coins--; }
+                    long lend() { return Dice.spend(); }
+                  }
+                  long[] runes = new long[4];
+                  Bag bag = new Bag();
+                  @Query long look() { %s }
+                }"""
+                    .formatted(helper, body))
             .load()
             .type();
 
