@@ -13,3 +13,7 @@ That second is for a host that has been isolated, and cannot tell its own fault 
 
 **Cost** A store is slow from its first commit of over 100 ms, and no longer from its dozenth. An update that is answered then is lost, and rejected, if its host dies before that commit is through.
 While the store is well, an answer still waits for one commit: the lobby's median is 7.3 ms, where it was 1.6 before M15's fix. Its 99.9th percentile fell only from about 750 ms to between 540 and 620, where it was 175. We did not trace the rest.
+
+**Attacked** `ExceptionsAtCopiesTest#anUpdateThatWasAnsweredAheadOfASlowDiskGetsAVerdictThoughItsHostDies` loses such updates, with keys and without. Each was rejected as lost, and none was applied.
+With a commit interval of 400 ms and a store that was well, four crashes lost nothing. By reading, an early answer leaves its key's note for [K18](K18-a-resent-update-changes-its-place.md).
+Promise 5 allows such a loss, but `./tern promises` excuses one only while the store is stalled or most of it is down. So a single slow commit just before a kill can now break its line R5.d.

@@ -1,0 +1,14 @@
+# L64. After a failover at the start of a cut, a copy that had missed updates called itself current
+
+It came with the fix of [L62](L62-each-copy-waits-after-a-move.md).
+
+**Showed** In the simulator, a copy's host dies just as its sequencer's region can no longer reach it, and the actor is then updated. For up to 300 ms after the cut had healed, the successor
+showed the old state with no `staleMs`. That was so in 18 seeds of 60.
+
+**Cause** A region's first answer to a new epoch names the pushes that it owes, and was taken to cover every outage that had ended by the time it came. But it may have been given before the cut, and held up by it.
+
+**Fix** That rule is gone. The answer speaks only for what was owed as the epoch began, and an outage puts copies in doubt as it did before.
+
+**Test** `HeldAnswerTest`. Its case failed as above without the fix, and passes in all 60 seeds with it. Twelve are kept.
+
+**Cost** Where a shard has opened during an outage, the first answers of its copies after it carry a `staleMs`, as those of other shards do.
