@@ -7,8 +7,8 @@ showed the old state with no `staleMs`. That was so in 18 seeds of 60.
 
 **Cause** A region's first answer to a new epoch names the pushes that it owes, and was taken to cover every outage that had ended by the time it came. But it may have been given before the cut, and held up by it.
 
-**Fix** That rule is gone. The answer speaks only for what was owed as the epoch began, and an outage puts copies in doubt as it did before.
+**Fix** No answer ends the doubt of an outage. One that comes after an outage counts as naming every actor, so that shard's copies ask as they did before L62.
 
-**Test** `HeldAnswerTest`. Its case failed as above without the fix, and passes in all 60 seeds with it. Twelve are kept.
+**Test** `HeldAnswerTest`. Its case failed as above without the fix, and twelve of its seeds are kept.
 
-**Cost** Where a shard has opened during an outage, the first answers of its copies after it carry a `staleMs`, as those of other shards do.
+**Cost** Where a shard has opened during an outage, the first call to each of its copies after that waits for a round trip to the sequencer.

@@ -36,6 +36,12 @@ public final class Lapses {
     return last == null ? shard.ticketBeforeEpoch() : last.ticket();
   }
 
+  /** A region's first answer that comes after an outage may be from before it, so says nothing. */
+  public void firstAnswer(int region, long owedPushes) {
+    boolean late = shard.site().cluster().outageEndedAtMs(region, shard.number()) > openedAtMs;
+    owed.add(late ? OwedPushes.ANY_ACTOR : owedPushes);
+  }
+
   /** Notes that a push was not taken, because its copy could not be loaded. */
   public void dropPush() {
     droppedPush = shard.nextTicket();

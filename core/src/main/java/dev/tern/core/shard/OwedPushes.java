@@ -37,7 +37,7 @@ public final class OwedPushes {
   }
 
   /** Takes a region's {@link #owedFromHere}, from its first answer to this epoch. */
-  public void add(long actors) {
+  void add(long actors) {
     owed |= actors;
   }
 
