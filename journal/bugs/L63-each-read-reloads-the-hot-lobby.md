@@ -10,7 +10,7 @@ So each region's busiest loop handled a megabyte twice, a thousand times a secon
 **Fix** `QueryProof` now knows `System.nanoTime`, `Thread.onSpinWait`, `System.arraycopy` into an array of the query's own, and static methods of the same package that take only primitives (`Helpers`).
 Such a method could reach the state only through a static field, as any other actor's code already could. The workload and its actors are unchanged.
 
-**Test** `BenchMultiTest`, and `QueryProofTest` for what must stay unproved. RESULT
+**Test** `BenchMultiTest`, and `QueryProofTest` for what must stay unproved.
 
 **Cost** A query that is still not proved costs as much as before, so a large actor that is often read [must keep to what is proved](../../docs/actors.md#three-kinds-of-method).
 If an actor shares part of its state with a static field, and a query's helper changes it there, later answers can show that change. An owner does not save it.
