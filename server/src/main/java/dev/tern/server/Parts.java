@@ -120,6 +120,10 @@ record Parts(
       own.execute(() -> stalls.watchLoop("host " + own.id(), own::schedule));
       stalls.watchHost(host.host().stats());
     }
+    for (Gateway gateway : httpLoops) {
+      Endpoint own = gateway.endpoint();
+      own.execute(() -> stalls.watchLoop("http " + own.id(), own::schedule));
+    }
     return new Parts(hosts, identity, store, gateways, httpLoops, loop);
   }
 
