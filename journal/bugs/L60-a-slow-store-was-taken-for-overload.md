@@ -14,4 +14,4 @@ At that scale, [rule 8 held in three runs of three](../../docs/results.md#speed)
 
 **Cost** A push has one more field. A region that outruns a sequencer with a slow store builds a backlog of up to 18.5 s before it is slowed.
 
-**Attacked** By reading only. The excuse is capped and runs out, so a backlog stays bounded. The refusals at 0.5 have a cause of their own, [L63](L63-each-read-reloads-the-hot-lobby.md).
+**Attacked** By reading only. The excuse is capped and runs out, so a backlog stays bounded. The refusals at 0.5 are [L63](L63-the-hot-lobby-refuses-millions.md).

@@ -20,7 +20,8 @@ HTTP and WebSockets are now served by a loop of their own beside each host loop,
 - The check's `restarts`: none in one run. In another, whose cores were saturated even before any fault, 401 were late, and R6.b broke too. Before the fix it had 641, 3,410 and 1,052,
   which followed the time that the nodes took to become ready, and so show no regression.
 - With loops for HTTP alone, `restarts` had none in one run, where the last two had 151 and 40. The restart under 4,000 players is **not mended**: on a busy machine, four restarts had 6,250, 0, 227 and 5,871 late answers,
-  up to 3.1 s and nearly all refusals. Beside them, one restart without such loops had 1,858, up to 2.3 s. That is too few to rule out that this case got worse.
+  up to 3.1 s and nearly all refusals. Beside them, one restart without such loops had 1,858, up to 2.3 s.
+  On a quiet machine, side by side, nine restarts with such loops and twelve without had no late answer. The slowest took 1.6 s and 1.9 s. So that case is neither better nor worse, as far as we can tell.
 
 **Left** A request on an open connection is late if the HTTP loop itself is starved, as when thousands of connections share a part of one core with cold code. `LateCallsTest.aCallOnAnOpenConnectionIsAnsweredInTimeThoughItsLoopGetsNoTurn` is expected to fail, and does so every time. `./tern bugs L9` shows it with real nodes in some restarts.
 Answering from another thread is not safe, since the loop may close the descriptor meanwhile. Under TLS the accepting thread refuses nothing.
@@ -30,3 +31,6 @@ Each host loop has a second thread, and every call over HTTP crosses threads; wh
 
 **Attacked** A flooder that opens each closed connection again made no answer late in one run: the slowest of about 1,000 took 1.7 s. A node that was restarted in a cut-off region took tentative updates 3 s later,
 and `./tern audit --quick` passed. By reading, each new refusal is given before its call is passed on, a call that is given up is in doubt, and a warm-up holds back no operator's request.
+
+The loops for HTTP were attacked by reading, and with the quiet restarts above. They stay, since without them a call to a stuck host loop gets no answer. The watchdog guards whichever thread runs an actor's code,
+and responses have one budget for the node. But a stall of such a loop was not logged, and now is. That has no test of its own.

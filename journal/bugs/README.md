@@ -266,7 +266,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [L60](L60-a-slow-store-was-taken-for-overload.md) | A sequencer's slow store was taken for overload, and updates were refused. | fixed | |
 | [L61](L61-a-tentative-answer-waits-for-a-slow-disk.md) | A tentative answer waited up to a second for a slow disk. | fixed | |
 | [L62](L62-each-copy-waits-after-a-move.md) | After a shard had moved, the first call to each copy waited for another region. | fixed | |
-| [L63](L63-each-read-reloads-the-hot-lobby.md) | Each read of the hot lobby saved and loaded it, and its hosts shed millions of calls. | fixed | |
+| [L63](L63-the-hot-lobby-refuses-millions.md) | The hot lobby refuses millions of updates that it used to take. | **partly fixed** | `LongBacklogTest` |
 | [L64](L64-a-held-answer-vouches-for-an-outage.md) | After a failover at the start of a cut, a copy that had missed updates called itself current. | fixed | |
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view showed an update as tentative whose caller had been told its verdict. | fixed | |
 | [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | fixed | |

@@ -13,7 +13,7 @@ It fails whatever it does not know, and nothing that an owner saves rests on it.
 **Test** `UnprovedPurityTest`, whose case of a large state failed until the second fix, and which now covers tentative views. `QueryProofTest` and `SimulatedTernTest`.
 
 **Cost** One decoding for each query of a small state, for each unproved query of any state, and for each turn from queries to updates. An unproved query of a tentative view also costs an encoding.
-For a megabyte that is milliseconds of a loop. That broke the hot lobby, whose `read` was not proved ([L63](L63-each-read-reloads-the-hot-lobby.md)). A `transient` cache does not outlive a query that uses it.
+For a megabyte that is milliseconds of a loop. That broke the hot lobby, whose `read` was not proved ([L63](L63-the-hot-lobby-refuses-millions.md)). A `transient` cache does not outlive a query that uses it.
 
 **Limits** The proof goes by names. It takes `List`, `Math` and the like for the JDK's.
 
