@@ -9,11 +9,15 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.table.WholeFolders;
 import dev.tern.testkit.world.Links;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The founding region comes back on disks from when it held all of the directory. */
 final class OldDirectoryTest {
@@ -24,7 +28,7 @@ final class OldDirectoryTest {
   private static final int TIMINGS = 40;
 
   @Test
-  void noOtherRegionIsGivenANameThatIsTaken() {
+  void noOtherRegionIsGivenANameThatIsTakenAndTheTrueDirectoryLastsUntilItIsStopped() {
     List<String> failures =
         ScriptedStore.failuresOf(
             TIMINGS,
@@ -34,28 +38,28 @@ final class OldDirectoryTest {
 
               cluster.machines.forEach(machine -> machine.halt(false));
               cluster.world.runForMs(20_000);
-              assertThat(claims(cluster, asia, ASIA)).doesNotContain(new Location(ASIA, 1));
+              assertThat(claims(cluster, asia, ASIA))
+                  .as(cluster.status())
+                  .containsOnly(new Location(AMERICA, 1));
             });
 
-    // The two directories may reach the same term, at which the simulator ends that timing.
-    assertThat(failures)
-        .hasSizeLessThan(TIMINGS * 2 / 3)
-        .allMatch(it -> it.contains("OneLeaderPerTerm"));
+    assertThat(failures).isEmpty();
   }
 
   @Test
-  @ExpectedToFail("G61")
   void theOthersCanClaimNamesWhileThatRegionRuns() {
     ScriptedStore.play(
         (cluster, episodes) -> {
           StoreMachine asia = goBack(cluster, episodes);
           cluster.world.runForMs(20_000);
-          assertThat(claims(cluster, asia, ASIA)).hasSize(CLAIMS);
+          assertThat(claims(cluster, asia, ASIA))
+              .as(cluster.status())
+              .hasSize(CLAIMS)
+              .containsOnly(new Location(AMERICA, 1));
         });
   }
 
   @Test
-  @ExpectedToFail("G61")
   void andOnceItIsStopped() {
     ScriptedStore.play(
         (cluster, episodes) -> {
@@ -68,8 +72,81 @@ final class OldDirectoryTest {
         });
   }
 
-  /** Two regions join, and one claims the name. Returns the node of the other. */
+  @Test
+  void norIsANameGivenTwiceIfTheDisksKnowEveryRegionAndOnlyTheyCanBeReached() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          StoreMachine asia = reachOnlyOldDisksThatKnowEveryRegion(cluster, episodes);
+          assertThat(claims(cluster, asia, ASIA)).doesNotContain(new Location(ASIA, 1));
+        });
+  }
+
+  @Test
+  void norCanThatDirectoryGrowOntoANodeWhichHasNoReplicaOfTheTrueOne() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          StoreMachine asia = reachOnlyOldDisksThatKnowEveryRegion(cluster, episodes);
+          asia.halt(false);
+          try {
+            WholeFolders.delete(asia.disk.mount().resolve("store/directory"));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          asia.disk.unmount();
+          asia.start();
+          cluster.world.runForMs(10_000);
+          assertThat(claims(cluster, asia, ASIA)).doesNotContain(new Location(ASIA, 1));
+        });
+  }
+
+  @Test
+  void theOldReplicasAreKeptAsideAndTheRegionsMemberFollowsTheTrueDirectory() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          goBack(cluster, episodes);
+          cluster.world.runForMs(60_000);
+          List<Health> replicas =
+              cluster.everyone().stream()
+                  .map(it -> it.health().get("directory"))
+                  .filter(Objects::nonNull)
+                  .toList();
+          assertThat(replicas)
+              .as(cluster.status())
+              .hasSize(3)
+              .allMatch(it -> it.detail().startsWith("led by"));
+          assertThat(replicas.stream().map(Health::detail).distinct()).hasSize(1);
+        });
+  }
+
+  private static StoreMachine reachOnlyOldDisksThatKnowEveryRegion(
+      StoreCluster cluster, StoreEpisodes episodes) {
+    cluster.quiet = true;
+    episodes.operator.setStanding("as", Topology.Standing.ACTIVE);
+    episodes.operator.setStanding("us", Topology.Standing.ACTIVE);
+    List<String> trueMembers = new ArrayList<>(List.of("us-1"));
+    StoreMachine asia =
+        goBack(
+            cluster,
+            episodes,
+            () ->
+                cluster.machines.stream()
+                    .filter(it -> it.health().containsKey("directory"))
+                    .forEach(it -> trueMembers.add(it.self.name())));
+    assertThat(trueMembers).hasSize(2);
+    cluster.links.add(
+        (from, to) ->
+            !from.region().equals(to.region())
+                && (trueMembers.contains(from.name()) || trueMembers.contains(to.name())));
+    return asia;
+  }
+
   private static StoreMachine goBack(StoreCluster cluster, StoreEpisodes episodes) {
+    return goBack(cluster, episodes, () -> {});
+  }
+
+  /** Two regions join, and one claims the name. Returns the node of the other. */
+  private static StoreMachine goBack(
+      StoreCluster cluster, StoreEpisodes episodes, Runnable justBefore) {
     cluster.quiet = true;
     cluster.world.runForMs(3_000);
     List<SimDisk> copies = cluster.machines.stream().map(it -> it.disk.copy()).toList();
@@ -78,6 +155,7 @@ final class OldDirectoryTest {
     cluster.world.runForMs(20_000);
     assertThat(claims(cluster, america, AMERICA)).containsOnly(new Location(AMERICA, 1));
     asia.askAdapters(it -> it.expectRegions(() -> AMERICA));
+    justBefore.run();
 
     Links.Cut apart = (from, to) -> !from.region().equals(to.region());
     cluster.links.add(apart);
@@ -91,7 +169,7 @@ final class OldDirectoryTest {
     return asia;
   }
 
-  private static StoreMachine join(StoreCluster cluster, StoreEpisodes episodes, String region) {
+  static StoreMachine join(StoreCluster cluster, StoreEpisodes episodes, String region) {
     Address address = new Address(region, region + "-1", 7000, 0);
     StoreMachine machine =
         new StoreMachine(cluster, new StoreSettings.Node(region + "-1", "zone-1", address), 1);
@@ -107,7 +185,7 @@ final class OldDirectoryTest {
   }
 
   /** What a region is told as it claims the name again and again. */
-  private static List<Location> claims(StoreCluster cluster, StoreMachine machine, int region) {
+  static List<Location> claims(StoreCluster cluster, StoreMachine machine, int region) {
     List<Location> told = new ArrayList<>();
     for (int i = 0; i < CLAIMS; i++) {
       machine.askAdapters(

@@ -48,6 +48,16 @@ public final class GroupClient {
     return finder.contacts().stream().map(Contact::address).toList();
   }
 
+  /** See {@link Finder#mayBeOutgrown}. While an answer is read, the leader is who gave it. */
+  public boolean mayBeOutgrown() {
+    return finder.mayBeOutgrown();
+  }
+
+  /** Keeps what is known of the leader from growing old, while nothing is sent to it. */
+  public void refresh() {
+    finder.refresh();
+  }
+
   /** Sends the leader a message that may be lost. */
   public void tell(StoreMessage message) {
     finder.refresh();
