@@ -96,6 +96,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S43](S43-the-witness-is-not-heard.md) | A store that went back while its witness was not heard served, and an actor lived twice. | **partly fixed** | See [S71](S71-a-host-dropped-for-a-moment.md). |
 | [S71](S71-a-host-dropped-for-a-moment.md) | A host that was dropped for a moment vouches for a store that has gone back. | **open, tried** | `UnheardWitnessTest` |
 | [S72](S72-two-sleepers-vouched-for-each-other.md) | Two hosts that had slept through a handover vouched for each other. | fixed | |
+| [S81](S81-a-sleeper-called-the-wrong-roll.md) | A host that woke to a new assignment called the roll of the wrong nodes. | fixed | `StoreTrustTest` |
 | [S73](S73-a-short-outage-counted-as-a-restart.md) | Two seconds without its own network stopped a region for as long as another was down. | fixed | |
 | [S74](S74-a-restart-waits-for-every-region.md) | A region that restarts while any one other is down confirms nothing. | **open** | `UnheardWitnessTest` |
 | [S70](S70-a-client-outlives-an-old-store.md) | A Java client never found some shards again after its region's store had been put back. | fixed | |

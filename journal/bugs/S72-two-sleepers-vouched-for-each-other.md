@@ -9,3 +9,5 @@
 **Test** `UnheardWitnessTest.norDoTwoThatSleptThroughItVouchForEachOther`, which failed without it.
 
 **Cost** If all the hosts that are left were paused or out of touch, and any node has died meanwhile, the region counts as restarted. `Trust` has two more fields.
+
+**Attacked** By reading: old answers, a second lapse during a roll call, and each order of messages and timers on waking. The last found [S81](S81-a-sleeper-called-the-wrong-roll.md), which is mended.

@@ -1,0 +1,14 @@
+# S81. A host that woke to a new assignment called the roll of the wrong nodes
+
+It was a gap in the fix of [S72](S72-two-sleepers-vouched-for-each-other.md).
+
+**Showed** By reading, and then in a test. A host was paused while the only other node restarted. It woke, and vouched for the store again, though the marks that the other had held were lost.
+Had that node handed an actor over and the store gone back, the actor would have lived twice. That fork itself was not run.
+
+**Cause** The pause was noticed by a timer. If an assignment was read first, the roll was that of the nodes which ran now, and they all answered. The simulator runs what is overdue in order of time, so its timers always come first.
+
+**Fix** A host looks for a pause before it takes an assignment, as it does before it takes another host's word.
+
+**Test** `StoreTrustTest` failed before, and passes.
+
+**Cost** None.
