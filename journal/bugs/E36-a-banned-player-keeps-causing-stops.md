@@ -1,5 +1,7 @@
 # E36. A banned player could go on causing stops through new letters
 
+Partly fixed. He still can from a cut-off region, or through a shared actor's `@OnCreate`. No test shows that.
+
 **Showed** A ban named the method that was stopped, so its player could still call another that sent it a letter. Each such letter was run and stopped, up to ten a second on each loop, without end.
 
 **Cause** [E12](E12-a-ban-throws-away-accepted-work.md)'s fix, which runs all accepted work. Besides, a sequencer did not know whose update sent a letter, and a ban held only in the region of the letter's receiver.

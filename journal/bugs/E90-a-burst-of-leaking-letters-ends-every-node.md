@@ -1,5 +1,7 @@
 # E90. One player's burst of leaking letters ended every node, and more after their restart
 
+Partly fixed. What is left is [E91](E91-leaks-on-several-nodes-at-once.md).
+
 **Showed** On real processes of 384 MiB, a player sent 30 letters that fill a static field. All three nodes ended, and two of them again once they were started.
 
 **Cause** [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md)'s fix, which ran such letters until a node had ended. By then all were full, and no ban was in force after the restart.

@@ -1,5 +1,7 @@
 # E92. Blocking work that was stopped by force left a shared list without some of its elements
 
+Partly fixed. Force still can, 30 s later. No test shows that.
+
 **Showed** Work was sorting a list as its three minutes ended. In 12 tries of 15, with a shorter limit, the list lost elements.
 
 **Cause** [E5](E5-blocking-work-that-spins.md)'s force came at the limit itself, into any call of the JDK that had taken 50 ms, though it was about to end.

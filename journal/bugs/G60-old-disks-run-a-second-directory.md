@@ -1,5 +1,7 @@
 # G60. Old disks of the founding region ran a second directory, which gave away other regions' names
 
+Partly fixed. What is left is [G61](G61-a-second-directory-runs-on.md).
+
 **Showed** In the store's simulator, a region came back, cut off, on disks from before two others had joined. Its three replicas were a whole directory, and elected a leader.
 After the healing another region, whose own disks were sound, was granted a name that the third one owned. That forks an actor. In about one timing in fifteen the old directory also destroyed the true one.
 
@@ -12,7 +14,7 @@ and so took the true members for its own. And its plan, which left them out, had
 With either part of the planner's fix left out, it did not in some.
 The line in `HostLoop` that tells the adapter the count has no case, and none of this was tried on real processes.
 
-**Cost** The answer to a claim has one more byte, so the wire format changes. [G61](G61-a-second-directory-runs-on.md) was what was left.
+**Cost** The answer to a claim has one more byte, so the wire format changes.
 
 **Attacked** Two ways to a name granted twice were left, and since [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md) the true directory mostly stopped beside the old one. All three are mended as G61.
 The case again asserts that the true directory serves, and now lets no timing fail. Whether it still needs the count of regions or the planner's fix was not tried.

@@ -1,5 +1,7 @@
 # G61. A second directory on old disks ran on, stopped the true one, and could grant a name twice
 
+Partly fixed. By reading, it still runs on after an accepted loss, or if it has one member. No test shows that.
+
 It was what was left of [G60](G60-old-disks-run-a-second-directory.md).
 
 **Showed** In the store's simulator, while the region that went back still ran, the others were refused new plain names. In most timings the true replicas then heard of the other history, through the node that was a member of both, and waited for an operator for good.

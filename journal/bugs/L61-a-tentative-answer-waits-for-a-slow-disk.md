@@ -1,5 +1,7 @@
 # L61. A tentative answer waited up to a second for a slow disk
 
+Partly fixed. The slowest answers still take over half a second. Only the lobby shows that.
+
 It came with the fix of [M15](M15-a-dead-host-loses-answered-updates.md).
 
 **Showed** As a store became slow, players saw their own actions up to a second late. In the simulator, commits of 900 ms made an answer take 904 ms.

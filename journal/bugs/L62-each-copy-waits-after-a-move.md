@@ -1,5 +1,7 @@
 # L62. After a shard had moved, the first call to each copy waited for another region
 
+Partly fixed. At some copies it still does. No test shows that.
+
 It came with the fix of [M14](M14-old-view-called-current.md).
 
 **Showed** `lobby.toml` at 0.05 missed rule 7 in three runs of three, in 3 or 4 windows of 358. In the worst, 96.7% of virginia's reads of guilds were on time.

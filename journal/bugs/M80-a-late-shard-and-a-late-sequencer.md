@@ -1,5 +1,7 @@
 # M80. A tentative read timed out in a healthy region, after two waits in a row
 
+Partly fixed. It still can at a copy whose earlier host may have shown more. No test shows that.
+
 **Showed** Seed 280939677419 of the kind `calls` broke `CutOffRegionServes` (promise 5).
 
 **Cause** The shard had just moved, and opened 0.95 s later, when another region that was restarting had given its mark. The copy then began to wait 0.9 s for its sequencer, in that same region.

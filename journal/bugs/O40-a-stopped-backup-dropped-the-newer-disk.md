@@ -1,5 +1,7 @@
 # O40. A backup of stopped disks dropped the newer disk for old ones of a later term
 
+Partly fixed. It still ends early if no table has that entry. No test shows that.
+
 **Showed** By reading, and then on a real cluster. A region's disks go back, and elect a leader before the other regions stop it. The operator puts back a newer disk, which is kept aside, and follows the runbook.
 The old disks reached entry 109 of term 3, and the kept replica, which alone had 60 confirmed updates, entry 103 of term 2. `tern backup --stopped` would have left those out, and a restore cannot be repeated.
 

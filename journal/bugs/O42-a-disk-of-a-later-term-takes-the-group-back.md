@@ -1,5 +1,7 @@
 # O42. A disk of another history won the election, and two sound replicas were kept aside
 
+Partly fixed. That can still be so where the terms of a log are unknown. No test shows that.
+
 **Showed** A group has gone on from old disks, as in [S8](S8-a-newer-disk-is-put-back.md), and confirms more. Then a disk is put back whose last term is later than the group's.
 It is elected, and both sound replicas are kept aside. The group then serves without what they had confirmed, or waits for `tern accept-loss`. Nothing is deleted.
 One split vote was enough to give S8's own tests such a disk, so they could fail by chance.

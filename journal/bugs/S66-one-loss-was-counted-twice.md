@@ -1,5 +1,7 @@
 # S66. One accepted loss was counted twice
 
+Partly fixed. It still is if a member restarts just then. No test shows that.
+
 **Showed** In the simulator, once it again left `store.seeds` empty at a restart. After one `tern accept-loss` the group's members reopened a second time, and it had used two of the 31 losses that it can accept. The second gave up nothing.
 
 **Cause** An emptied member goes on asking until it hears from a leader. If the new leader's answer came just before its first entries, the guard still saw an emptied disk, a gone member and the operator's word, and so went past a loss again.

@@ -1,5 +1,7 @@
 # S8. A newer disk that was put back after an unnoticed loss was overwritten, or served another history
 
+Partly fixed. That can still be so where the terms of a log are unknown. No test shows that.
+
 **Showed** After a loss such as [S7](S7-old-disk-beside-a-bad-one.md)'s, the right disk came back. If the group had used the same term again, that replica
 served `5, 6, 7` where its leader had `5, 26, 27`. If the leader's log began after the disk's end, a snapshot replaced the last copy of 20 confirmed entries.
 

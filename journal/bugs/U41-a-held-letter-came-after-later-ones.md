@@ -1,5 +1,7 @@
 # U41. A letter that a ban had held was applied after later ones
 
+The mechanism that this page describes has been removed: see its last paragraph.
+
 **Showed** A hub sent three letters to one actor. The first was held by a ban, the others were applied, and the first was applied after the release. Two held letters also changed places if the later one's ban ended first.
 
 **Cause** [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md)'s fix sent each held letter again as a new one, whatever had gone before it.
