@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 231 bugs, 174 are fixed and 42 are partly fixed. The other 15 are open: for 2 a fix was tried and undone, for 1 none is possible, and 12 have not been tried.
+Of 274 bugs, 217 are fixed and 48 are partly fixed. The other 9 are open: for 4 a fix was tried, and 5 have not been tried.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id, and *None* means that no test shows what is left. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -296,7 +296,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [K49](K49-ready-with-hung-disks.md) | `/readyz` passed a node whose store's disks all hung. | fixed | |
 | [M21](M21-staged-pieces-stay-on-disk.md) | The pieces of a staged state stayed on disk after a crash. | fixed | |
 | [U16](U16-the-test-kit-misses-randomness.md) | The test kit missed randomness in hooks and letters. | fixed | |
-| [U17](U17-libraries-load-differently.md) | Libraries loaded in one way locally, and in another in production. | fixed | |
+| [U17](U17-libraries-load-differently.md) | Libraries loaded in one way locally, and in another in production. `tern check` still misses a library that is in no jar. | **partly fixed** | None. |
 | [U71](U71-a-library-got-the-nodes-resources.md) | An application's own library was given the node's resources. `getResources` still lists the node's first. | **partly fixed** | None. |
 | [S15](S15-marks-and-a-signal.md) | A failed write of the sync mark went unreported, and a flight recording flooded the log. | fixed | |
 | [U18](U18-untrue-statements.md) | Statements in the documents were not true. | fixed | |
