@@ -11,3 +11,5 @@ Stopped calls do not count for it, and it never widens to other players, so [E13
 
 **Cost** Tern cannot tell a leak from a run that only took too much. So a player who can have letters stopped for memory holds up their channels, with others' letters in them, for ten minutes after each three.
 What waits there takes up its sender's room for letters. A leak goes on after each lapse, until a node ends or a new build comes.
+
+**Attacked** By reading: the ban names one player and one method, reaches other regions as his others do, and holds letters without setting them aside. Nothing was found beyond its cost, which is real: one player can keep a shared channel shut for as long as he likes, if he can have its letters stopped for memory.

@@ -9,3 +9,5 @@
 **Test** `BlockingRunTest#butASortThatIsUnderWayAtTheLimitMayEnd` fails without the fix.
 
 **Cost** Work that spins in the JDK keeps its carrier for 30 s longer. Force can still break what such work shares with others, and so can a stop at a check in the game's own comparator.
+
+**Attacked** By reading: the interrupt and the stop at a check still come at the limit, and only force waits. Nothing was found. No test has force come after a grace above 0.

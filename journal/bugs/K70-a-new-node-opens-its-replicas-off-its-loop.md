@@ -10,3 +10,5 @@ The log fits this: a message from another founder had the store's loop open the 
 **Test** `FoundingIT#aNodesReplicasOpenOnItsLoopWhoeverElseWaitsForItsIdentity` failed before, and passes. The hang did not come again in the seven starts that were tried before the fix.
 
 **Cost** None.
+
+**Attacked** By reading: a disk that has its store at the start does not take this path, and the one other dependent of that future moves to its own loop. Nothing was found. That this caused the hang is still only an inference.

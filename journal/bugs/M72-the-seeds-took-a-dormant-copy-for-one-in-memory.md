@@ -16,3 +16,7 @@ The store had gone 0.4 s before the copy left memory, with no commit under way t
 
 **Attacked** The first fix excused every copy that had been idle for a second, in any run in which some copy fell dormant. That was less strict than it had to be, and was replaced by the above.
 Reading also showed that a copy fell dormant even if its store was known to be away. That was Tern's fault, and is [M73](M73-a-copy-falls-dormant-without-its-store.md).
+
+**Checked** Someone who wrote neither change compared the checker with that of `5699c756`. It differs by one condition: while its region's store is in trouble, a call whose own copy is only in that store is not judged.
+`docs/promises.md` excepted a copy whose journal is only in the store at `5699c756` too, so the old checker asked for more than was promised. No limit, timing, workload or seed was changed. With the condition taken out, 300 fresh seeds of `calls` all passed, so it is seldom needed.
+It takes the host's word that a copy is dormant, and does not ask whether it should have been.

@@ -10,3 +10,5 @@ Every member then said that the survivor "is of another history than" itself, an
 **Test** `EmptiedMajorityGapsTest.aPowerCutJustAfterAnAcceptedLossNeedsNoOperator` and `HistoryTest.norDoesItWhileTheNoteOfItOutlivesTheLoss` fail without the fix, and pass with it.
 
 **Cost** None.
+
+**Attacked** By reading: the note is overlooked only across an accepted loss, and the lineages are still compared there. So two histories since the same loss are told apart as before, except where a lineage is unknown and the note is under a second behind. Nothing was mended.

@@ -9,3 +9,5 @@
 **Test** `ListedNodesTest.aDeadMemberIsReplacedByAListedSpareThoughAnUnlistedNodeRuns` failed in 10 of 10 timings without the fix, and passes with it.
 
 **Cost** A listed spare is taken even if an unlisted one is in a better zone. The planner goes by its own node's list, so keep the lists alike.
+
+**Attacked** By reading: a plan onto an unlisted node is dropped each round, but still counts as a move within it, so tidying and the spreading of leaders can wait until that node is listed. Repairs do not. Clusters of several regions plan as before.

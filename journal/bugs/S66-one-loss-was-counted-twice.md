@@ -9,3 +9,5 @@
 **Test** `StoreRegressionTest.aLossIsNotAcceptedOverTheHeadOfAMemberThatTheLaggardNeverHeardOf` fails in its fifth timing without the fix, and passes with it.
 
 **Cost** None. A member that restarts before it has caught up, while the word holds, still counts another loss.
+
+**Attacked** By reading: a later loss still reopens the replica if the group has no leader, or once any log is past it. An overlooked verdict does renew the list of those who admitted the replica, which a dropped answer would not. No harm was found in that.

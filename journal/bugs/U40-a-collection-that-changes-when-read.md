@@ -17,3 +17,4 @@ So does one that calls `equals` or `contains` in such an actor. Actors must be c
 
 **Attacked** Without the fix, five of the new cases of `QueryProofTest` fail. One way was left: a map that is in a key, or is put into a set, is compared, and so can be reordered. Three more cases failed.
 An actor with a map of an unknown kind now has no query proved that makes a hashed set or map, and none at all if it stores records or collections as keys.
+Someone else then read that mend against each method that the proof allows, with qualified names, method references and maps that come as arguments. No other way to compare a map was found.

@@ -10,3 +10,6 @@ With no move, a sweep did the same.
 **Test** `LateAttemptTest`. Two of its four cases paid twice before.
 
 **Cost** A key that a task gave is remembered for 20 minutes from when the task heard its outcome.
+
+**Attacked** By reading: a release before and after a move, a sweep, a hold that is released twice, and the stamp's 17 minutes against the hold's 20. Nothing was found.
+A key that tasks give again at least every 20 minutes is now never forgotten, since each release begins a new term.

@@ -10,3 +10,6 @@
 **Test** `WeavingLoaderTest#itsLibraryGetsItsOwnResources` and `#andNoneOfTheNodesProviders` failed before.
 
 **Cost** None.
+
+**Attacked** By reading: the JDK's services, Tern's own, and the weaver's look at ancestors. Nothing was found that breaks.
+For a file that is no service, `getResources` still lists the node's before the application's, so its first is not what `getResource` gives.
