@@ -20,3 +20,6 @@ With a window of 16 MiB it passes, but `#theHomeRegionsPlayersAreServedWhileABac
 
 **Cost** A query that is still not proved costs as much as before, so a large actor that is often read [must keep to what is proved](../../docs/actors.md#three-kinds-of-method).
 If an actor shares part of its state with a static field, and a query's helper changes it there, later answers can show that change. An owner does not save it.
+
+**Attacked** By reading: arrays that hold parts of the state, variables that are assigned again or bound by a loop or a pattern, method references, and names that hide the helper. A query could change a view only through a static field, as the cost says.
+The plainest such case is a helper that hands out one cached array, which the state holds too and the query copies into. The proof does not read the helper, so there it trusts and does not prove.

@@ -12,3 +12,5 @@ showed the old state with no `staleMs`. That was so in 18 seeds of 60.
 **Test** `HeldAnswerTest`. Its case failed as above without the fix, and twelve of its seeds are kept.
 
 **Cost** Where a shard has opened during an outage, the first call to each of its copies after that waits for a round trip to the sequencer.
+
+**Attacked** By reading the change alone: it only widens what a copy doubts. Nothing was found.

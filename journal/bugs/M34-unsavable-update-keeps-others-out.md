@@ -21,3 +21,5 @@ Two older cases there use one too, since half an emoji no longer takes them down
 
 **Attacked** Reading found no bug. But the two older cases had become weaker: they passed without the retry of a checkpoint that they are for, since the one try with half characters stood in for it.
 They now use that try up first, and fail without the retry.
+
+**Checked** Someone who did not write them read the changes to two cases of `UnfitViewTest`. They now fail to save for a comparator, since half a character no longer does, and first send 100 more updates. The count that is expected rose by just those, and no assertion was dropped.
