@@ -140,7 +140,8 @@ final class Nemesis {
           cut(Kind.NODE, node.name(), ms, between(isNode, it -> it.role() != Role.CLIENT));
       case LOSE_PEERS ->
           cut(Kind.NODE, node.name(), ms, between(isNode, it -> it.role() == Role.NODE));
-      case STRAND -> strand(node, ms);
+      case STRAND ->
+          strand(node, pick(region.clients()).process(), world.random().nextBoolean(), ms);
       case LOSE_STORE ->
           cut(Kind.NODE, node.name(), ms, between(isNode, it -> it.role() == Role.STORE));
       case CUT_NODES -> {
@@ -210,11 +211,9 @@ final class Nemesis {
     during(kind, place, ms, () -> cluster.links().remove(cut));
   }
 
-  private void strand(SimNode node, long ms) {
-    SimProcess client = pick(node.region().clients()).process();
+  void strand(SimNode node, SimProcess client, boolean keepsStore, long ms) {
     Predicate<SimProcess> stranded = it -> it == client || it.name().equals(node.name());
     node.region().nodes().forEach(it -> during(Kind.NODE, it.name(), ms, () -> {}));
-    boolean keepsStore = world.random().nextBoolean();
     Predicate<SimProcess> lost =
         it -> it.role() == Role.NODE || (it.role() == Role.STORE && !keepsStore);
     cut(Kind.NODE, node.name(), ms, between(stranded, stranded.negate().and(lost)));

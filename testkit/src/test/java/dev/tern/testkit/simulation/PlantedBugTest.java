@@ -2,8 +2,10 @@ package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.invariant.Violation;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -13,35 +15,48 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A simulator that passes proves something only if it can be made to fail. */
 final class PlantedBugTest {
   private static final int MAX_SEEDS = 1000;
+  private static final int MAX_AMBUSHES = 48;
   private static final int SEEDS_AT_ONCE = 12;
 
   @ParameterizedTest
   @CsvSource({
-    "NO_FENCE, OneOrder",
     "REPLY_BEFORE_COMMIT, OneOrder",
-    "READ_WITHOUT_CHECK, Linearizable",
     "DOUBTFUL_CLAIM, OneOrder"
   })
   void isCaught(PlantedBug bug, String invariant) {
-    assertCaught(LongStream.rangeClosed(1, MAX_SEEDS), bug, invariant);
+    assertCaught(LongStream.rangeClosed(1, MAX_SEEDS), PlantedBugTest::ordinary, bug, invariant);
   }
 
   @ParameterizedTest
   @CsvSource({
     "NO_ALARM, RemindersFire",
     "NO_MAIL_MARK, GoldIsConserved",
-    "NO_TOMBSTONE, DeletedStaysDeleted",
-    "REPLY_BEFORE_COMMIT, LettersArriveOnceAndInOrder"
+    "NO_TOMBSTONE, DeletedStaysDeleted"
   })
   void isCaughtByTheMarket(PlantedBug bug, String invariant) {
     assertCaught(
-        LongStream.rangeClosed(1, MAX_SEEDS).filter(Simulation::hasMarket), bug, invariant);
+        LongStream.rangeClosed(1, MAX_SEEDS).filter(Simulation::hasMarket), PlantedBugTest::ordinary, bug, invariant);
   }
 
-  private static void assertCaught(LongStream seeds, PlantedBug bug, String invariant) {
+  /** Ordinary seeds catch these so seldom that any change of timing would decide the test. */
+  @ParameterizedTest
+  @CsvSource({
+    "READ_WITHOUT_CHECK, STRANDED_READER, Linearizable",
+    "NO_FENCE, STRANDED_WRITER, OneOrder",
+    "REPLY_BEFORE_COMMIT, DEATH_AFTER_ANSWER, LettersArriveOnceAndInOrder"
+  })
+  void isCaughtInAnAmbush(PlantedBug bug, Ambush ambush, String invariant) {
+    assertCaught(LongStream.rangeClosed(1, MAX_AMBUSHES), ambush::play, bug, invariant);
+  }
+
+  private static Report ordinary(long seed, Wiring wiring) {
+    return new Simulation(seed, wiring).run();
+  }
+
+  private static void assertCaught(LongStream seeds, BiFunction<Long, Wiring, Report> play, PlantedBug bug, String invariant) {
     Predicate<Long> breaks =
         seed ->
-            new Simulation(seed, bug).run().failure() instanceof Violation it
+            play.apply(seed, bug).failure() instanceof Violation it
                 && it.invariant().equals(invariant);
     Optional<Long> caught =
         seeds
@@ -51,7 +66,7 @@ final class PlantedBugTest {
             .findFirst();
 
     assertThat(caught).as("a seed in which %s breaks %s", bug, invariant).isPresent();
-    assertThat(new Simulation(caught.get()).run().failure())
+    assertThat(play.apply(caught.get(), Wiring.DIRECT).failure())
         .as("the same seed without the bug")
         .isNull();
     System.out.printf("%s is first caught by seed %d%n", bug, caught.get());

@@ -1,0 +1,23 @@
+# T13. No seed caught the planted read without a fence check
+
+**Showed** `PlantedBugTest` failed: none of seeds 1 to 1,000 caught `READ_WITHOUT_CHECK`. Earlier builds had needed 290 to 500 seeds.
+`NO_FENCE` had come to need 186, and the market's `REPLY_BEFORE_COMMIT` seed 351.
+
+**Cause** The test was wrong, for it left to chance whether the situation came about at all. A stale read needs a host that has been replaced and does not know it,
+a client that still reads there and writes nothing, and a write at the new host. So few seeds have all three that any change of timing decided the test.
+No other guard hides the bug: a host's lease bears on tentative answers, and a confirmed read still rests on the fence check.
+
+**Fix** An `Ambush` goes straight to the situation, with the seed's timing, and ends with the usual checks. The planted bugs and the invariants that must catch them are
+as they were, and the run that catches one must still pass without it. The test allows 48 tries, where it allowed 1,000 seeds. Ordinary seeds draw what they drew before.
+
+| ambush | planted bug | caught by | with the bug | without it |
+| --- | --- | --- | --- | --- |
+| a host and a reading client lose the other nodes for 10 s, while another client writes | `READ_WITHOUT_CHECK` | `Linearizable` | 24 of 24 caught | 24 pass |
+| the same, and both clients write | `NO_FENCE` | `OneOrder` | 24 of 24 caught | 24 pass |
+| a lone node dies again and again as it answers | `REPLY_BEFORE_COMMIT` | `LettersArriveOnceAndInOrder` | 17 of 24 with a market caught | 24 pass |
+
+Of the last row's other seven runs, four broke another invariant first.
+
+**Test** `PlantedBugTest.isCaughtInAnAmbush`.
+
+**Cost** None to the system. No test now requires that ordinary seeds catch these three, and they remain poor at finding a stale read from a replaced host.
