@@ -26,7 +26,9 @@ import java.util.function.BiConsumer;
  * timing, and the run ends with the same checks as any other.
  */
 enum Ambush {
-  /** A client keeps reading at a host that has been replaced, while another writes at the new one. */
+  /**
+   * A client keeps reading at a host that has been replaced, while another writes at the new one.
+   */
   STRANDED_READER {
     @Override
     Report play(long seed, Wiring wiring) {

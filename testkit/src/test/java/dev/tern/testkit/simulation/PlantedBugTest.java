@@ -19,10 +19,7 @@ final class PlantedBugTest {
   private static final int SEEDS_AT_ONCE = 12;
 
   @ParameterizedTest
-  @CsvSource({
-    "REPLY_BEFORE_COMMIT, OneOrder",
-    "DOUBTFUL_CLAIM, OneOrder"
-  })
+  @CsvSource({"REPLY_BEFORE_COMMIT, OneOrder", "DOUBTFUL_CLAIM, OneOrder"})
   void isCaught(PlantedBug bug, String invariant) {
     assertCaught(LongStream.rangeClosed(1, MAX_SEEDS), PlantedBugTest::ordinary, bug, invariant);
   }
@@ -35,7 +32,10 @@ final class PlantedBugTest {
   })
   void isCaughtByTheMarket(PlantedBug bug, String invariant) {
     assertCaught(
-        LongStream.rangeClosed(1, MAX_SEEDS).filter(Simulation::hasMarket), PlantedBugTest::ordinary, bug, invariant);
+        LongStream.rangeClosed(1, MAX_SEEDS).filter(Simulation::hasMarket),
+        PlantedBugTest::ordinary,
+        bug,
+        invariant);
   }
 
   /** Ordinary seeds catch these so seldom that any change of timing would decide the test. */
@@ -53,7 +53,8 @@ final class PlantedBugTest {
     return new Simulation(seed, wiring).run();
   }
 
-  private static void assertCaught(LongStream seeds, BiFunction<Long, Wiring, Report> play, PlantedBug bug, String invariant) {
+  private static void assertCaught(
+      LongStream seeds, BiFunction<Long, Wiring, Report> play, PlantedBug bug, String invariant) {
     Predicate<Long> breaks =
         seed ->
             play.apply(seed, bug).failure() instanceof Violation it
