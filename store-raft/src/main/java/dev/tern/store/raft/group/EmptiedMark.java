@@ -23,6 +23,7 @@ final class EmptiedMark {
   private final Path file;
   private final boolean set;
   private final boolean excused;
+  private volatile Position joinedAt;
 
   /**
    * @param mayFound whether this is a founder's first disk, which has forgotten nothing
@@ -42,6 +43,7 @@ final class EmptiedMark {
     copies.adopt();
     set = Files.exists(file);
     excused = Files.exists(folder.resolve(NEWCOMER));
+    joinedAt = new NoteFile(folder, NEWCOMER).read(Position::read, Position.NONE);
   }
 
   /** Unless the disk can say that it is not. */
@@ -58,13 +60,24 @@ final class EmptiedMark {
     return excused;
   }
 
+  /** Where the group's log ended when this replica came as a newcomer. It does not block. */
+  Position joinedAt() {
+    return joinedAt;
+  }
+
+  /** It does not block, and {@link #excuse} saves it. */
+  void joinAt(Position end) {
+    joinedAt = end;
+  }
+
   void set() throws IOException {
     Files.write(file, new byte[0]);
     Folders.sync(folder);
   }
 
-  /** Turns the mark into a note that this replica is empty because it was never a member. */
+  /** Turns the mark into a note that this replica is empty because it was not a member. */
   void excuse() throws IOException {
+    new NoteFile(folder, NAME).write(joinedAt::write);
     Files.move(file, folder.resolve(NEWCOMER), StandardCopyOption.ATOMIC_MOVE);
     Folders.sync(folder);
   }
