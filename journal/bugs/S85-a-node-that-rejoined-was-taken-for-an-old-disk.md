@@ -7,7 +7,7 @@
 **Fix** A newcomer notes where the group's log ended when it joined, and tells the guard until it has caught up. Sightings up to there are not held against it.
 That alone would let a disk from its first membership go on with it and an empty one. So if no log reaches the place where it joined, it counts as emptied.
 
-**Test** `RejoinedMemberTest`. Its first case fails in 10 of 10 timings without the fix. The other two guard the other side: a newcomer's disk that does go back, and a group in which no disk knows that it left. The seed passes.
+**Test** `RejoinedMemberTest`. Its first case fails in 10 of 10 timings without the fix. The other two guard the other side: a newcomer's disk that does go back, and a group in which no disk knows that it left. Without the rule that it counts as emptied, the last still waited, but only for a listed node. The seed passes.
 
 **Cost** One more position in each answer to the guard (wire format 5), and one more sync when a replica joins. The file `newcomer` was empty and now holds the position; an empty or damaged one is read as before.
 A node that rejoins now counts as one that joins for the first time, so what is open of S7 holds for both alike.
