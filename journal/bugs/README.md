@@ -96,6 +96,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S43](S43-the-witness-is-not-heard.md) | A store that went back while its witness was not heard served, and an actor lived twice. | **partly fixed** | See [S71](S71-a-host-dropped-for-a-moment.md). |
 | [S71](S71-a-host-dropped-for-a-moment.md) | A host that was dropped for a moment vouches for a store that has gone back. | **open, tried** | `UnheardWitnessTest` |
 | [S72](S72-two-sleepers-vouched-for-each-other.md) | Two hosts that had slept through a handover vouched for each other. | fixed | |
+| [S81](S81-a-sleeper-called-the-wrong-roll.md) | A host that woke to a new assignment called the roll of the wrong nodes. | fixed | `StoreTrustTest` |
 | [S73](S73-a-short-outage-counted-as-a-restart.md) | Two seconds without its own network stopped a region for as long as another was down. | fixed | |
 | [S74](S74-a-restart-waits-for-every-region.md) | A region that restarts while any one other is down confirms nothing. | **open** | `UnheardWitnessTest` |
 | [S70](S70-a-client-outlives-an-old-store.md) | A Java client never found some shards again after its region's store had been put back. | fixed | |
@@ -128,6 +129,9 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W21](W21-older-view-after-a-latest-query-threw.md) | After a `latest` query threw, its caller was shown an older view. | fixed | |
 | [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. | fixed | |
 | [M70](M70-a-stand-in-shows-an-overtaken-update.md) | A stand-in showed an update behind a later one of its client. | fixed | |
+| [M82](M82-a-view-goes-back-on-a-slow-store.md) | After a failover onto a slow store, a view went back though its sequencer was well. | fixed | |
+| [M83](M83-a-stand-ins-view-goes-back.md) | A state that only a stand-in has shown can be taken back by a failover. | **open, tried** | `UnsavedViewTest` |
+| [M84](M84-last-updates-move-a-bequeathed-verdict.md) | A leaving region's last updates could have its heir call a decided update lost. | fixed | |
 | [W60](W60-a-tasks-version-is-not-remembered.md) | After a task of a shared actor, its caller was shown an older view. | fixed | |
 | [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | fixed | `OldDirectoryTest` |
 | [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks ran on, stopped the true one, and could grant a name twice. | fixed | `OldDirectoryTest` |
@@ -273,6 +277,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [L60](L60-a-slow-store-was-taken-for-overload.md) | A sequencer's slow store was taken for overload, and updates were refused. | fixed | |
 | [L61](L61-a-tentative-answer-waits-for-a-slow-disk.md) | A tentative answer waited up to a second for a slow disk. | fixed | |
 | [L62](L62-each-copy-waits-after-a-move.md) | After a shard had moved, the first call to each copy waited for another region. | fixed | |
+| [L63](L63-the-hot-lobby-refuses-millions.md) | The hot lobby refuses millions of updates that it used to take. | **partly fixed** | `LongBacklogTest` |
+| [L64](L64-a-held-answer-vouches-for-an-outage.md) | After a failover at the start of a cut, a copy that had missed updates called itself current. | fixed | |
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view showed an update as tentative whose caller had been told its verdict. | fixed | |
 | [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | fixed | |
 | [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. That is still so if no neighbour of its host remembers it. | **partly fixed** | `RepeatedKeyTest` |
@@ -306,7 +312,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E26](E26-the-audits-bad-code-miscounts.md) | The audit's `bad-code` miscounted, and never ran half of its poisons. The scenario then showed [E34](E34-a-leak-costs-a-second-node.md). It has since passed once. | fixed | |
 | [T5](T5-the-audit-passes-broken-promises.md) | The audit passed runs that break promises 2 and 3, and forgot crashes at a restart. The quick audit still enforces no bound of time. | **partly fixed** | `audit/check/rare.test.mjs` |
 | [T6](T6-the-seeds-skip-promise-5.md) | The seeds never judged promise 5 while a region's own store was away. | fixed | |
-| [T4](T4-planted-bugs-that-nothing-catches.md) | Planted bugs were caught by nothing. One still is, so `./tern mutate` cannot pass. | **partly fixed** | `./tern mutate copy-takes-successors-verdicts` |
+| [T4](T4-planted-bugs-that-nothing-catches.md) | Planted bugs were caught by nothing. Those have tests now, but `./tern mutate` has not been seen to pass. | **partly fixed** | `./tern mutate` |
 | [M72](M72-the-seeds-took-a-dormant-copy-for-one-in-memory.md) | The seeds took a dormant copy for one that is surely in memory. | fixed | |
 
 ## Other names of the same bugs
