@@ -43,6 +43,7 @@ final class Channel {
 
   private boolean underWay;
   private int waitMs;
+  private long failingSinceMs;
   private long dueMs = Long.MIN_VALUE;
 
   Channel(ActorId to) {
@@ -73,6 +74,14 @@ final class Channel {
     return waitMs == LONGEST_WAIT_MS;
   }
 
+  /** Starts afresh, if its failures began before then. */
+  void forgetFailuresBefore(long ms) {
+    if (waitMs > 0 && failingSinceMs < ms) {
+      waitMs = 0;
+      dueMs = Long.MIN_VALUE;
+    }
+  }
+
   boolean due(long nowMs) {
     return !underWay && nowMs >= dueMs;
   }
@@ -96,6 +105,7 @@ final class Channel {
 
   void failed(long nowMs) {
     underWay = false;
+    failingSinceMs = waitMs == 0 ? nowMs : failingSinceMs;
     waitMs = Math.clamp(2L * waitMs, FIRST_WAIT_MS, LONGEST_WAIT_MS);
     dueMs = nowMs + waitMs;
   }

@@ -244,8 +244,8 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
   }
 
   @Override
-  public Departures departures() {
-    return affairs == null ? Departures.NONE : affairs.departures();
+  public Departures departures(long returnedAtMs) {
+    return affairs == null ? Departures.NONE : affairs.departures(returnedAtMs);
   }
 
   @Override

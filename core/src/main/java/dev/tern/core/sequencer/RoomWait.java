@@ -7,7 +7,8 @@ import java.util.function.Supplier;
 /**
  * Has a batch wait that found no room for its letters, while those ahead of them are only held for
  * a backup or on their way. It is rejected only if receivers that keep failing have half the room,
- * or if it does not fit even after them.
+ * or if it does not fit even after them. Any receiver may be in a region that has just come back,
+ * so all then get a fresh start.
  */
 final class RoomWait {
   private static final int LOOK_AGAIN_MS = 50;
@@ -21,6 +22,9 @@ final class RoomWait {
 
   /** Whether nothing has been ordered since the last wait. */
   private boolean waited;
+
+  /** When a batch last came from a region that still counted as out of reach. */
+  private long heardAtMs = Long.MIN_VALUE;
 
   /** {@code pause} stops all ordering until what it returns is run. */
   RoomWait(Shard shard, Sequencer.Seat seat, Supplier<Runnable> pause) {
@@ -39,7 +43,7 @@ final class RoomWait {
    * taken back.
    */
   boolean putsOff(int unsavedBefore) {
-    Departures ahead = seat.departures();
+    Departures ahead = seat.departures(returnedAtMs());
     if (ahead.stuck()) {
       return false;
     }
@@ -55,10 +59,23 @@ final class RoomWait {
     return true;
   }
 
+  /** Says that a batch has come. A region's backlog may outrun the heartbeat that ends its cut. */
+  void heardFrom(int region) {
+    if (!shard.site().links().reachable(region, shard.number())) {
+      heardAtMs = shard.site().loop().millis();
+    }
+  }
+
   /** Says that some batches have been saved. */
   void saved() {
     batchesToSave = 0;
     waited = false;
+  }
+
+  private long returnedAtMs() {
+    return shard.site().links().others().stream()
+        .mapToLong(it -> shard.site().cluster().outageEndedAtMs(it.id(), shard.number()))
+        .reduce(heardAtMs, Math::max);
   }
 
   private void await(Departures ahead, Runnable resume) {

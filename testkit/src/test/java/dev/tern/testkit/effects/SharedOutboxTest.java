@@ -13,7 +13,8 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shared actor's update that finds no room for its letters waits, if that can help. */
 final class SharedOutboxTest {
@@ -56,9 +57,42 @@ final class SharedOutboxTest {
   }
 
   @Test
-  @ExpectedToFail("M37")
   void soItIsThoughItsLettersAreForTheReceiverOfThatOne() {
     assertThat(backlogAfterALetterToTheEastHasFailed(cy)).allMatch(SharedOutboxTest::confirmed);
+  }
+
+  /** The cut ends at various points between two heartbeats, and between two deliveries. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 130, 260, 390, 1520, 2650})
+  void soItIsThoughTheRoomWasFilledDuringTheCut(int laterMs) {
+    inEast.cry(bo, 0).join();
+    tern.cutOff("east");
+    repeat(5, () -> inWest.cry(cy, A_FIFTH_BYTES));
+    List<CompletableFuture<?>> verdicts =
+        repeat(10, () -> inEast.tentatively().cry(cy, A_FIFTH_BYTES).join().verdict());
+    tern.advance(ofSeconds(60).plusMillis(laterMs));
+    tern.heal();
+    tern.advance(ofSeconds(30));
+
+    assertThat(verdicts).allMatch(SharedOutboxTest::confirmed);
+    assertThat(DiaryRef.of(tern.in("east"), cy).lines().join()).endsWith("cry 15");
+  }
+
+  @Test
+  void aReceiverThatStaysOutOfReachWhenAnotherRegionReturnsHoldsTheActorUpOnlyOnce() {
+    inWest.cry(bo, 0).join();
+    inEast.cry(bo, 0).join();
+    tern.crash("north");
+    tern.cutOff("east");
+    repeat(5, () -> inWest.cry(bo, A_FIFTH_BYTES));
+    List<CompletableFuture<?>> verdicts =
+        repeat(10, () -> inEast.tentatively().cry(bo, A_FIFTH_BYTES).join().verdict());
+    tern.advance(ofSeconds(60));
+    tern.heal();
+    tern.advance(ofSeconds(25));
+
+    assertThat(verdicts).allMatch(CompletableFuture::isCompletedExceptionally);
+    inWest.cry(bo, 0).join();
   }
 
   @Test
