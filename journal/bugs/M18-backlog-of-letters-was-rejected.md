@@ -12,6 +12,8 @@ if one of their receivers has failed six times in a row, or if the batch does no
 The script now has all 150 confirmed.
 
 **Cost** While one batch waits, so do all the actor's updates: until a backup ends, or for up to about 15 s once a receiver is out of reach.
-One batch whose own letters pass 1 MiB still has its last updates rejected.
 
-**Attacked** One letter that had been failing during the cut brought the bug back: [M36](M36-one-failing-letter-had-a-backlog-rejected.md), which is fixed, and [M37](M37-a-backlog-outruns-the-next-delivery.md), which is open.
+**Left** One batch whose own letters pass 1 MiB still has its last updates rejected: `SharedOutboxTest#soIsOneThatWasAcceptedAllAtOnce` is expected to fail.
+The sequencer would have to save part of a batch, which was not tried.
+
+**Attacked** One letter that had been failing during the cut brought the bug back: [M36](M36-one-failing-letter-had-a-backlog-rejected.md), and [M37](M37-a-backlog-outruns-the-next-delivery.md). Both are fixed.

@@ -4,7 +4,7 @@
 
 **Cause** [M18](M18-backlog-of-letters-was-rejected.md)'s fix gave up waiting as soon as any receiver kept failing, however little room its letters took.
 
-**Fix** A batch waits for the letters of the other receivers, unless those of failing ones have over half the room. What is left is [M37](M37-a-backlog-outruns-the-next-delivery.md).
+**Fix** A batch waits for the letters of the other receivers, unless those of failing ones have over half the room. That left [M37](M37-a-backlog-outruns-the-next-delivery.md).
 
 **Test** `SharedOutboxTest#soItIsThoughOneSmallLetterHasBeenFailingThroughoutTheCut` failed without the fix.
 

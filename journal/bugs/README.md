@@ -269,15 +269,15 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view showed an update as tentative whose caller had been told its verdict. | fixed | |
 | [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | fixed | |
 | [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. That is still so if no neighbour of its host remembers it. | **partly fixed** | `RepeatedKeyTest` |
-| [M18](M18-backlog-of-letters-was-rejected.md) | Sound updates were rejected because their letters had to wait. One batch whose own letters pass 1 MiB still has its last updates rejected. | **partly fixed** | What is left is [M37](M37-a-backlog-outruns-the-next-delivery.md). |
+| [M18](M18-backlog-of-letters-was-rejected.md) | Sound updates were rejected because their letters had to wait. One batch whose own letters pass 1 MiB still has its last updates rejected. | **partly fixed** | `SharedOutboxTest` |
 | [M36](M36-one-failing-letter-had-a-backlog-rejected.md) | One failing letter had a partition's backlog rejected. | fixed | |
-| [M37](M37-a-backlog-outruns-the-next-delivery.md) | After a partition, a backlog is still rejected if its letters are for a receiver that was failing. | **open, not tried** | `SharedOutboxTest` |
+| [M37](M37-a-backlog-outruns-the-next-delivery.md) | After a partition, a backlog was rejected if its letters were for a receiver that had been failing. | fixed | |
 | [M19](M19-a-receipt-goes-back-to-tentative.md) | A receipt said `tentative` after `confirmed`. | fixed | |
 | [P-6](P-6-a-replaced-host-says-tentative.md) | A replaced host said `tentative` of a receipt whose verdict its region had given. | fixed | |
 | [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never heard its verdict. That is still so for an update with a key whose host restarts. | **partly fixed** | `AbsentClientTest` |
 | [M71](M71-a-stopped-decoding-bans-a-query.md) | A stopped decoding was held against a query, and its ban ended a watch. | fixed | |
 | [M7](M7-a-watch-falls-silent-after-a-leave.md) | A watch in a region that had left fell silent. | fixed | |
-| [E19](E19-waiting-letters-close-their-sender.md) | Letters that must wait close their sender to all other receivers. | **open, not tried** | `CloggedSenderTest` |
+| [E19](E19-waiting-letters-close-their-sender.md) | Letters that must wait close their sender to all other receivers. They still do if they are for many receivers, or multiply. | **partly fixed** | `CloggedSenderTest` |
 | [E20](E20-letters-starve-behind-a-cut.md) | A letter to a neighbour did not leave while thousands waited for a cut-off region. | fixed | |
 | [E25](E25-a-fast-clock-fires-reminders.md) | A clock that was ahead for a minute fired reminders days early, and those set meanwhile late. | **partly fixed** | What is left is [E60](E60-a-clock-that-stays-wrong.md). |
 | [E60](E60-a-clock-that-stays-wrong.md) | A clock that stays wrong moves reminders. | **open, not tried** | `SteppedClockTest` |

@@ -74,7 +74,6 @@ final class CloggedSenderTest {
   }
 
   @Test
-  @ExpectedToFail("E19")
   void lettersForACutOffRegionDoNotGetALobbysOtherUpdatesRejected() {
     Town town = new Town(3);
     SimClient ana = town.player(0, "ana");
@@ -88,9 +87,25 @@ final class CloggedSenderTest {
         .isInstanceOf(Answer.Confirmed.class);
   }
 
-  /** As after going back to a build from before that type. */
   @Test
   @ExpectedToFail("E19")
+  void norDoThoseForManyReceiversThere() {
+    Town town = new Town(3);
+    SimClient ana = town.player(0, "ana");
+    SimClient abroad = town.player(2, "far");
+    town.call(ana, PlazaRef.Requests.enter("hub", false));
+    town.cutOff(2);
+    for (int bytes : sizes().toArray()) {
+      town.call(ana, PlazaRef.Requests.tell("hub", abroad.caller().mintKey(), bytes));
+    }
+
+    assertThat(town.call(ana, PlazaRef.Requests.reward("hub", ana.caller().mintKey(), false)))
+        .as("a reward for a player of the lobby's own region")
+        .isInstanceOf(Answer.Confirmed.class);
+  }
+
+  /** As after going back to a build from before that type. */
+  @Test
   void lettersForATypeThatTheBuildLacksDoNotCloseTheirSender() {
     Town town = new Town(1);
     SimClient ana = town.player(0, "ana");

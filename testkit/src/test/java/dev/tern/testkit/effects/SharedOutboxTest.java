@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shared actor's update that finds no room for its letters waits, if that can help. */
 final class SharedOutboxTest {
@@ -49,6 +51,19 @@ final class SharedOutboxTest {
 
     assertThat(verdicts).allMatch(SharedOutboxTest::confirmed);
     assertThat(DiaryRef.of(tern.in("north"), bo).lines().join()).hasSize(32).endsWith("cry 30");
+  }
+
+  @Test
+  @ExpectedToFail("M18")
+  void soIsOneThatWasAcceptedAllAtOnce() {
+    inEast.cry(bo, 0).join();
+    var accepted =
+        Stream.generate(() -> inEast.tentatively().cry(bo, A_FIFTH_BYTES)).limit(12).toList();
+    List<CompletableFuture<?>> verdicts = new ArrayList<>();
+    accepted.forEach(it -> verdicts.add(it.join().verdict()));
+    tern.advance(ofSeconds(20));
+
+    assertThat(verdicts).allMatch(SharedOutboxTest::confirmed);
   }
 
   @Test
@@ -106,6 +121,25 @@ final class SharedOutboxTest {
     assertThat(verdicts.subList(0, 5)).allMatch(SharedOutboxTest::confirmed);
     assertThat(verdicts.subList(5, 8)).allMatch(CompletableFuture::isCompletedExceptionally);
     inWest.cry(bo, 0).join();
+  }
+
+  @Test
+  void norDoesItTakeTheRoomOfOtherReceiversOrGetTheirs() {
+    inWest.cry(bo, 0).join();
+    tern.cutOff("north");
+    repeat(5, () -> inWest.cry(bo, A_FIFTH_BYTES));
+    tern.advance(ofSeconds(60));
+
+    CompletableFuture<?> toOther = inWest.tentatively().cry(cy, A_FIFTH_BYTES).join().verdict();
+    tern.advance(ofSeconds(1));
+    CompletableFuture<?> toSame = inWest.tentatively().cry(bo, A_FIFTH_BYTES).join().verdict();
+    tern.advance(ofSeconds(1));
+    assertThat(toOther).matches(SharedOutboxTest::confirmed);
+    assertThat(toSame).isCompletedExceptionally();
+
+    tern.heal();
+    tern.advance(ofSeconds(30));
+    inWest.cry(bo, 2 * A_FIFTH_BYTES).join();
   }
 
   @Test
