@@ -9,6 +9,7 @@ A batch from a region that still counts as out of reach is such a return too, si
 
 **Test** `SharedOutboxTest#soItIsThoughItsLettersAreForTheReceiverOfThatOne` failed without the fix. `#soItIsThoughTheRoomWasFilledDuringTheCut` ends the cut at six different moments,
 and `#aReceiverThatStaysOutOfReach*` shows that the wait ends. All are simulated; nothing was run with real processes.
+That a backlog can outrun the heartbeat is by reading: with that part taken out, the cut still ended well at 20 further moments.
 
 **Cost** If a receiver is still failing, a shared actor whose room is full waits for about 15 s once more after each return of any region. While one keeps coming and going, that can be so for each batch that lacks room.
 
