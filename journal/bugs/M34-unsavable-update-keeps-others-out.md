@@ -18,3 +18,8 @@ But that is sound only for the update after the *last* state that can be saved, 
 Two older cases there use one too, since half an emoji no longer takes them down their path.
 
 **Cost** None that we know of.
+
+**Attacked** Reading found no bug. But the two older cases had become weaker: they passed without the retry of a checkpoint that they are for, since the one try with half characters stood in for it.
+They now use that try up first, and fail without the retry.
+
+**Checked** Someone who did not write them read the changes to two cases of `UnfitViewTest`. They now fail to save for a comparator, since half a character no longer does, and first send 100 more updates. The count that is expected rose by just those, and no assertion was dropped.

@@ -36,12 +36,10 @@ public final class Lapses {
     return last == null ? shard.ticketBeforeEpoch() : last.ticket();
   }
 
-  /** A region's first answer to this epoch also says what was missed in any outage before it. */
+  /** A region's first answer that comes after an outage may be from before it, so says nothing. */
   public void firstAnswer(int region, long owedPushes) {
-    owed.add(owedPushes);
-    if (shard.site().cluster().outageEndedAtMs(region, shard.number()) > openedAtMs) {
-      outages.put(region, new Outage(shard.site().loop().millis(), shard.ticketBeforeEpoch()));
-    }
+    boolean late = shard.site().cluster().outageEndedAtMs(region, shard.number()) > openedAtMs;
+    owed.add(late ? OwedPushes.ANY_ACTOR : owedPushes);
   }
 
   /** Notes that a push was not taken, because its copy could not be loaded. */
