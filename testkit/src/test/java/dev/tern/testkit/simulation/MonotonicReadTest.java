@@ -65,6 +65,22 @@ final class MonotonicReadTest {
   }
 
   @Test
+  void soItDoesIfTheSaveOfAHeavyPushWaitsForTheOneBefore() {
+    scenario.west.store().slowDown(300);
+    scenario.call(scenario.inEast, append(2));
+    world.runForMs(100);
+    scenario.call(scenario.inEast, MultiProbeRef.Requests.append("m", 3, 100_000));
+    long shown = 0;
+    for (int polls = 0; shown < 3 && polls < 5000; polls++) {
+      shown = version(scenario.call(scenario.inWest, CONFIRMED).getFirst());
+    }
+    cutOffAndRestartWest();
+
+    assertThat(shown).isEqualTo(3);
+    assertThat(version(scenario.settled(scenario.newClientInWest(), CONFIRMED))).isEqualTo(3);
+  }
+
+  @Test
   void aViewWaitsForWhatALatestReadHasShown() {
     scenario.west.store().slowDown(200);
     scenario.call(scenario.inEast, MultiProbeRef.Requests.append("m", 2, 100_000));

@@ -158,6 +158,27 @@ final class ReceiptRecordTest {
     }
   }
 
+  /** No sequencer is asked about this one, so the receipt's age alone decides. */
+  @Test
+  void norIsANumberedUpdateThatOneEpochLostAndTheNextApplied() {
+    SimClient again = scenario.newClientInWest();
+    world.runForMs(2 * 60_000);
+    cutOffStore();
+    List<Answer> first = callAs(scenario.inWest, 1, append(2));
+    scenario.inWest.process().kill();
+    restartWest();
+    List<Answer> repeat = callAs(again, 1, append(2));
+    world.runForMs(2000);
+    assertThat(repeat.getLast()).isInstanceOf(Answer.Confirmed.class);
+    again.caller().close();
+    SimClient asker = scenario.newClientInWest();
+    world.runForMs(45 * 60_000);
+    // Accounts expire only when their copy is saved.
+    scenario.settled(asker, append(3));
+
+    assertThat(scenario.inquire(asker, first)).isInstanceOf(Answer.Invalid.class);
+  }
+
   private void assertAlternating(SimClient asker, List<List<Answer>> calls) {
     for (int i = 0; i < calls.size(); i += 7) {
       assertThat(scenario.inquire(asker, calls.get(i)))

@@ -90,6 +90,25 @@ final class RegressionTest {
             Answer.Confirmed.class, it -> assertThat(it.version()).isEqualTo(2));
   }
 
+  /** A copy that is called asks for what it has missed, so this one is called only when it cannot. */
+  @Test
+  void aSequencersNextHostPushesUnaskedToACopyThatIsBehind() {
+    Scenario scenario = new Scenario(Wiring.DIRECT);
+    Request look = MultiProbeRef.Requests.look("m").withView(View.CONFIRMED);
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.append("m", 1, 0));
+    scenario.settled(scenario.inEast, look);
+    scenario.partition();
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.append("m", 2, 0));
+    restart(scenario, scenario.west);
+    scenario.heal();
+    scenario.world.runForMs(10_000);
+    scenario.partition();
+
+    assertThat(scenario.call(scenario.inEast, look).getFirst())
+        .isInstanceOfSatisfying(
+            Answer.Confirmed.class, it -> assertThat(it.version()).isEqualTo(2));
+  }
+
   private static void restart(Scenario scenario, SimRegion region) {
     region.nodes().forEach(SimNode::crash);
     region.nodes().forEach(SimNode::start);

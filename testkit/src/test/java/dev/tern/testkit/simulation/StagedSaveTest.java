@@ -67,6 +67,25 @@ final class StagedSaveTest {
     assertAllConfirmedOnce();
   }
 
+  /**
+   * The state grows too much to be saved as a delta. The copy is cut off when it reads the save
+   * back, so no push can mend it.
+   */
+  @Test
+  void norDoThoseOfACopy() {
+    scenario.inEast.caller().call(MultiProbeRef.Requests.append(KEY, tags++, 1000), answers::add);
+    assertThat(scenario.world.runUntil(() -> staging(scenario.east), 2000)).isTrue();
+    restart(scenario.east);
+    scenario.partition();
+    restart(scenario.east);
+
+    Answer copied = scenario.settled(scenario.inEast, MultiProbeRef.Requests.look(KEY));
+    assertThat(Objects.requireNonNull(Recorder.sight(copied)).log()).containsExactly(0L, 1L, 2L);
+    scenario.heal();
+    scenario.world.runForMs(5000);
+    assertAllConfirmedOnce();
+  }
+
   @Test
   void aCopyThatCrashesWhileStagingStillGivesItsVerdict() {
     updateUntilStaging(scenario.east);
