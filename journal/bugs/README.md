@@ -124,8 +124,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. | fixed | |
 | [M70](M70-a-stand-in-shows-an-overtaken-update.md) | A stand-in showed an update behind a later one of its client. | fixed | |
 | [W60](W60-a-tasks-version-is-not-remembered.md) | After a task of a shared actor, its caller was shown an older view. | fixed | |
-| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | **partly fixed** | What is left is [G61](G61-a-second-directory-runs-on.md). |
-| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks runs until its region is stopped. | **open, not tried** | `OldDirectoryTest` |
+| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | fixed | `OldDirectoryTest` |
+| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks ran on, stopped the true one, and could grant a name twice. | fixed | `OldDirectoryTest` |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | fixed | |
 | [U40](U40-a-collection-that-changes-when-read.md) | A proved query changed a collection that changes when it is read. | fixed | |
@@ -215,6 +215,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [O63](O63-a-power-cut-after-an-accepted-loss.md) | A power cut just after an accepted loss left a group waiting for good. | fixed | |
 | [S66](S66-one-loss-was-counted-twice.md) | One accepted loss was counted twice. | fixed | |
 | [S65](S65-an-unlisted-node-held-up-a-repair.md) | A node that nobody listed kept a dead member from being replaced. | fixed | |
+| [S80](S80-a-directory-that-came-home-was-never-trusted.md) | A region whose replica of the directory had moved away was refused new plain names for good. | **partly fixed** | `DirectorySpreadTest` |
 | [O20](O20-a-slow-backup-never-ended.md) | A backup to a slow disk never ended. | fixed | |
 | [U11](U11-java-client-never-answered.md) | The Java client never answered after a null key, or an observer that threw. | fixed | |
 | [W12](W12-large-value-kept-client-offline.md) | One large watched value kept the TypeScript client offline for good. | fixed | |
