@@ -90,7 +90,9 @@ final class RegressionTest {
             Answer.Confirmed.class, it -> assertThat(it.version()).isEqualTo(2));
   }
 
-  /** A copy that is called asks for what it has missed, so this one is called only when it cannot. */
+  /**
+   * A copy that is called asks for what it has missed, so this one is called only when it cannot.
+   */
   @Test
   void aSequencersNextHostPushesUnaskedToACopyThatIsBehind() {
     Scenario scenario = new Scenario(Wiring.DIRECT);
