@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The founding region comes back on disks from when it held all of the directory. */
 final class OldDirectoryTest {
@@ -104,6 +105,30 @@ final class OldDirectoryTest {
     ScriptedStore.play(
         (cluster, episodes) -> {
           goBack(cluster, episodes);
+          assertOneDirectory(cluster);
+        });
+  }
+
+  @Test
+  //X@ExpectedToFail("G61")
+  void alsoIfAnOperatorHasAcceptedALossOnThem() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          goBack(cluster, episodes, () -> {}, () -> acceptCopiesOfTheFiles(cluster));
+          assertOneDirectory(cluster);
+        });
+  }
+
+  private static void acceptCopiesOfTheFiles(StoreCluster cluster) {
+    cluster.machines.forEach(it -> it.halt(false));
+    cluster.machines.forEach(it -> it.disk = it.disk.copyOfFiles());
+    cluster.machines.forEach(StoreMachine::start);
+    cluster.world.runForMs(20_000);
+    cluster.machines.forEach(it -> it.ask(node -> node.acceptLoss()));
+    cluster.world.runForMs(20_000);
+  }
+
+  private static void assertOneDirectory(StoreCluster cluster) {
           cluster.world.runForMs(60_000);
           List<Health> replicas =
               cluster.everyone().stream()
@@ -115,7 +140,6 @@ final class OldDirectoryTest {
               .hasSize(3)
               .allMatch(it -> it.detail().startsWith("led by"));
           assertThat(replicas.stream().map(Health::detail).distinct()).hasSize(1);
-        });
   }
 
   private static StoreMachine reachOnlyOldDisksThatKnowEveryRegion(
@@ -131,7 +155,7 @@ final class OldDirectoryTest {
             () ->
                 cluster.machines.stream()
                     .filter(it -> it.health().containsKey("directory"))
-                    .forEach(it -> trueMembers.add(it.self.name())));
+                    .forEach(it -> trueMembers.add(it.self.name())), () -> {});
     assertThat(trueMembers).hasSize(2);
     cluster.links.add(
         (from, to) ->
@@ -141,12 +165,12 @@ final class OldDirectoryTest {
   }
 
   private static StoreMachine goBack(StoreCluster cluster, StoreEpisodes episodes) {
-    return goBack(cluster, episodes, () -> {});
+    return goBack(cluster, episodes, () -> {}, () -> {});
   }
 
   /** Two regions join, and one claims the name. Returns the node of the other. */
   private static StoreMachine goBack(
-      StoreCluster cluster, StoreEpisodes episodes, Runnable justBefore) {
+      StoreCluster cluster, StoreEpisodes episodes, Runnable justBefore, Runnable whileApart) {
     cluster.quiet = true;
     cluster.world.runForMs(3_000);
     List<SimDisk> copies = cluster.machines.stream().map(it -> it.disk.copy()).toList();
@@ -165,6 +189,7 @@ final class OldDirectoryTest {
     }
     cluster.machines.forEach(StoreMachine::start);
     cluster.world.runForMs(20_000);
+    whileApart.run();
     cluster.links.remove(apart);
     return asia;
   }

@@ -4,6 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.store.raft.group.LocalGroup.Node;
 import dev.tern.store.raft.group.log.Folders;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.log.Background;
+import java.nio.ByteBuffer;
+import com.alipay.sofa.jraft.entity.LogId;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -88,6 +95,36 @@ class StoppedReplicaTest {
       Folder.flipBit(survivor.folder.path().resolve("machine/ledger"), 20);
 
       assertThat(read(survivor)).isEqualTo(history.subList(0, 5));
+    }
+  }
+
+  /** As real tables mostly are, these are behind the log. */
+  @Test
+  //X@ExpectedToFail("O40")
+  void anEntryThatNoTableHasYetDoesNotCostThoseAfterIt() throws IOException {
+    Address self = new Address("eu", "eu-1", 7000, 0);
+    Path folder = root.resolve("replica");
+    Machine.Opener opener = it -> new Ledger(it, () -> false);
+    GroupSettings settings = GroupSettings.joining("stopped", folder, List.of(self));
+    Disk disk =
+        new Disk(
+            settings, self, Background.threads(), new DiskCounters(), opener, Disk.Doubt.NONE, _ -> {});
+    for (long number = 1; number <= 20; number++) {
+      LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+      entry.setId(new LogId(number, 1));
+      entry.setData(ByteBuffer.wrap(Ledger.entry(number, 100)));
+      disk.log.appendEntries(List.of(entry));
+    }
+    disk.close();
+    try (StoppedReplica sound = new StoppedReplica(folder, root.resolve("copy"), self, opener)) {
+      assertThat(((Ledger) sound.replay()).numbers()).hasSize(20);
+    }
+
+    new Folder(folder).flipBitIn(Ledger.entry(6, 100));
+
+    try (StoppedReplica damaged = new StoppedReplica(folder, root.resolve("copy"), self, opener)) {
+      StoppedReplica mended = StoppedReplica.histories(List.of(damaged)).getFirst();
+      assertThat(((Ledger) mended.replay()).numbers()).contains(20L);
     }
   }
 
