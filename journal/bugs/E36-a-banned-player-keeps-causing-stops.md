@@ -1,6 +1,7 @@
 # E36. A banned player could go on causing stops through new letters
 
-Partly fixed. He still can from a cut-off region, or through a shared actor's `@OnCreate`. No test shows that.
+Partly fixed. He still can from a cut-off region, or through a shared actor's `@OnCreate`.
+`AftermathTest#norFromARegionThatIsCutOff` is marked as expected to fail. It counts six stops for three. No test shows the way through `@OnCreate`.
 
 **Showed** A ban named the method that was stopped, so its player could still call another that sent it a letter. Each such letter was run and stopped, up to ten a second on each loop, without end.
 

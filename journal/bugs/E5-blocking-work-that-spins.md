@@ -1,6 +1,7 @@
 # E5. Blocking work that spun stopped all other blocking work on its node, and every busy sequencer
 
-Partly fixed. Five runs for each core that spin inside the JDK still hold it up. No test shows that.
+Partly fixed. Five runs for each core that spin inside the JDK still hold it up.
+`BlockingRunTest#fiveSuchRunsForEachCoreLeaveOtherWorkACarrier` is marked as expected to fail. It counts carriers, and starts no such runs.
 
 **Showed** As many tasks as there were cores computed for ever in `context.blocking`. Trivial blocking work of another actor then ended in doubt, and a lobby with a backlog confirmed nothing.
 

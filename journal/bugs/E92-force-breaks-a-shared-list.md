@@ -1,6 +1,7 @@
 # E92. Blocking work that was stopped by force left a shared list without some of its elements
 
-Partly fixed. Force still can, 30 s later. No test shows that.
+Partly fixed. Force still can, 30 s later.
+`BlockingRunTest#aStopInItsComparatorLeavesASharedListItsElements` is marked as expected to fail. Its stop comes at a check, since force cannot be aimed, and 50 elements of 200 are lost.
 
 **Showed** Work was sorting a list as its three minutes ended. In 12 tries of 15, with a shorter limit, the list lost elements.
 

@@ -1,6 +1,7 @@
 # U17. Libraries loaded in one way locally, and in another in production
 
-Partly fixed. `tern check` still misses a library that is in no jar. No test shows that.
+Partly fixed. `tern check` still misses a library that is in no jar.
+`BuildCheckTest#aBuildThatLacksALibraryIsNotFit` is marked as expected to fail.
 
 **Showed** An application had its own version of a class that Tern's libraries have too. Its call was confirmed under `tern up`, and rejected with the same jars in `host.apps`.
 

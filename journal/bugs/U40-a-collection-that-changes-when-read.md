@@ -1,6 +1,7 @@
 # U40. A proved query changed a collection that changes when it is read
 
-Partly fixed. It still can change one of the application's own. No test shows that.
+Partly fixed. It still can change one of the application's own.
+`UnprovedPurityTest#norDoesALookIntoAListOfTheApplicationsOwn` is marked as expected to fail.
 
 **Showed** An update of a large actor stored a `LinkedHashMap` in order of access. A query's `get` moved a key, and the next query saw another order at the same version. Nothing of that was saved.
 

@@ -1,6 +1,7 @@
 # U71. An application's own library was given the node's resources
 
-Partly fixed. `getResources` still lists the node's first. No test shows that.
+Partly fixed. `getResources` still lists the node's first.
+`WeavingLoaderTest#whichComeFirstAmongAllOfTheirName` is marked as expected to fail.
 
 **Showed** By reading the fix of [U17](U17-libraries-load-differently.md), and then in a test. An application had its own version of a library that Tern has too. It got its own classes, but the node's resources and service providers.
 `ServiceLoader` then throws. The weaver too read the ancestors of the node's class, and not of the application's.

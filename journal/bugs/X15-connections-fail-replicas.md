@@ -1,6 +1,7 @@
 # X15. With few file descriptors, a stranger's connections make replicas fail
 
-Partly fixed. They still can if `network.max_sockets` is raised. No test shows that.
+Partly fixed. They still can if `network.max_sockets` is raised.
+`SocketLimitTest#noSettingGivesSocketsTheFilesOfTheStore` is marked as expected to fail. It shows that the setting is taken beyond the files, and opens no connection.
 
 **Showed** The nodes may open only 2,048 files, and a stranger opens connections and sends nothing. Replicas fail with "Too many open files", and rebuild their
 tables. No confirmed update was missing afterwards. Once, a sound replica set its data aside as damaged.

@@ -1,10 +1,14 @@
 package dev.tern.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tern.transport.OpenFiles;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SocketLimitTest {
   @ParameterizedTest
@@ -18,5 +22,21 @@ class SocketLimitTest {
   })
   void theScarcerOfHeapAndFilesDecides(long heapMib, long files, boolean secured, int sockets) {
     assertThat(SocketLimit.of(heapMib << 20, OpenFiles.within(files), secured)).isEqualTo(sockets);
+  }
+
+  /** The node may refuse the setting, or hold fewer than it says. */
+  @Test
+  @ExpectedToFail("X15")
+  void noSettingGivesSocketsTheFilesOfTheStore() {
+    int most = 10_000_000;
+    assumeTrue(OpenFiles.HERE.sockets() < most, "this process has files for any setting");
+    Settings settings = new Settings(Map.of("network.max_sockets", most));
+
+    try {
+      long sockets = NetworkConfig.read(settings, "east", false).maxSockets();
+      assertThat(sockets).isLessThanOrEqualTo(OpenFiles.HERE.sockets());
+    } catch (BadConfig e) {
+      assertThat(e).hasMessageContaining("network.max_sockets");
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.tern.server.guard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.RunStopped;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -15,8 +16,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BlockingRunTest {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -51,6 +54,20 @@ final class BlockingRunTest {
     assertThat(start(() -> "done", NO_LIMIT_MS)).succeedsWithin(PATIENCE);
   }
 
+  /** The runs are only counted, as each is once it has kept its carrier for a turn. */
+  @Test
+  @ExpectedToFail("E5")
+  void fiveSuchRunsForEachCoreLeaveOtherWorkACarrier() {
+    var scheduler = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+    int runs = 5 * Runtime.getRuntime().availableProcessors();
+
+    SpareCarriers.countKept(runs);
+    int carriers = scheduler.getParallelism();
+    SpareCarriers.countKept(-runs);
+
+    assertThat(carriers).isGreaterThan(runs);
+  }
+
   /** Busy cores may hold up some of the stops, but not all. */
   @Test
   void workThatSpinsPastItsLimitWhereNoCheckIsWovenIsStopped() {
@@ -82,6 +99,29 @@ final class BlockingRunTest {
         };
 
     assertThat(start(sorting, 100, 3_600_000)).succeedsWithin(PATIENCE).isEqualTo(50_000);
+  }
+
+  /** Two sorted halves are merged, and the comparator spins in the middle of that. */
+  @Test
+  @ExpectedToFail("E92")
+  void aStopInItsComparatorLeavesASharedListItsElements() {
+    List<Integer> shared =
+        IntStream.range(0, 200)
+            .map(i -> i % 100 * 2 + i / 100)
+            .boxed()
+            .collect(Collectors.toList());
+    Comparator<Integer> spinning =
+        (a, b) -> {
+          if (a == 101 && b == 100) {
+            var _ = spin();
+          }
+          return Integer.compare(a, b);
+        };
+
+    var end = start(Executors.callable(() -> shared.sort(spinning)), 100, 3_600_000);
+
+    assertThat(end).succeedsWithin(PATIENCE).isInstanceOf(RunStopped.class);
+    assertThat(shared.stream().distinct().count()).isEqualTo(200);
   }
 
   @Test

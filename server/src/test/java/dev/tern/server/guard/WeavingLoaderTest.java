@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An application brings a class that its node has too. */
 final class WeavingLoaderTest {
@@ -43,6 +44,18 @@ final class WeavingLoaderTest {
     try (var loader = loader();
         var in = loader.getResourceAsStream(name)) {
       assertThat(in).hasBinaryContent(new byte[] {7});
+    }
+  }
+
+  @Test
+  @ExpectedToFail("U71")
+  void whichComeFirstAmongAllOfTheirName() throws Exception {
+    String name = "META-INF/io.netty.versions.properties";
+    add(name, new byte[] {7});
+
+    try (var loader = loader()) {
+      assertThat(loader.getResources(name).nextElement())
+          .hasToString(app.resolve(name).toUri().toURL().toString());
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AftermathTest {
   @Test
@@ -211,5 +212,23 @@ final class AftermathTest {
     assertThat(Stall.STOPS.get()[0]).as("stops, under %s", town.bans()).isEqualTo(3);
     assertThat(town.call(town.player(2, "ana"), PlazaRef.Requests.reward("p", "x", false)))
         .isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  @ExpectedToFail("E36")
+  void norFromARegionThatIsCutOff() {
+    Town town = new Town(3);
+    SimClient here = town.player(0, "rogue");
+    SimClient there = town.player(2, "rogue");
+    town.confirm(here, PouchRef.Requests.bless("near"));
+    town.confirm(there, PouchRef.Requests.bless("far"));
+    town.cutOff(2);
+
+    IntStream.range(0, 5)
+        .forEach(_ -> town.call(here, PouchRef.Requests.post("near", "near", true)));
+    IntStream.range(0, 5)
+        .forEach(_ -> town.call(there, PouchRef.Requests.post("far", "far", true)));
+
+    assertThat(Stall.STOPS.get()[0]).as("stops, under %s", town.bans()).isEqualTo(3);
   }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Code that the compiler's checks let through, and that changes state outside a good update. */
 final class UnprovedPurityTest {
@@ -112,7 +113,31 @@ final class UnprovedPurityTest {
 
   @Test
   void norThatOfATentativeView() {
-    ActorType<?> shelf = shelf(Instances.MULTI);
+    assertALookChangesNoTentativeView(shelf(Instances.MULTI));
+  }
+
+  @Test
+  @ExpectedToFail("U40")
+  void norDoesALookIntoAListOfTheApplicationsOwn() {
+    ActorType<?> shelf =
+        CompiledActors.type(
+            "Shelf",
+            Instances.MULTI,
+            """
+            static class Recent extends ArrayList<String> {
+              @Override public boolean contains(Object it) { return remove(it) && add((String) it); }
+            }
+            byte[] ballast = new byte[5000];
+            List<String> books = new ArrayList<>();
+            @Update public void fill() { books = new Recent(); books.add("a"); books.add("b"); }
+            @Query public boolean look() { return books.contains("a"); }
+            @Query public String order() { return books.toString(); }
+            """);
+
+    assertALookChangesNoTentativeView(shelf);
+  }
+
+  private void assertALookChangesNoTentativeView(ActorType<?> shelf) {
     scenario.deploy(new Catalog(List.of(shelf)));
     scenario.settled(scenario.inWest, request(shelf, "fill"));
     Request order = request(shelf, "order");

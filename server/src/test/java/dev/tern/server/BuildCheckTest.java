@@ -1,0 +1,46 @@
+package dev.tern.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.server.config.BadConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+final class BuildCheckTest {
+  @TempDir Path app;
+
+  @BeforeEach
+  void compileAnActorAndItsLibrary() throws IOException {
+    Path source =
+        Files.writeString(
+            app.resolve("Hero.java"),
+            """
+            package built;
+            import dev.tern.api.*;
+            @Actor(Instances.SINGLE) public class Hero {
+              long gold;
+              @Update public void earn() { gold += Library.wage(); }
+            }
+            class Library { static long wage() { return 1; } }
+            """);
+    String[] arguments = {"-proc:full", "-d", app.toString(), source.toString()};
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("U17")
+  void aBuildThatLacksALibraryIsNotFit() throws IOException {
+    BuildCheck check = BuildCheck.after(List.of(app));
+    Files.delete(app.resolve("built/Library.class"));
+
+    assertThatThrownBy(() -> check.requireFit(List.of(app))).isInstanceOf(BadConfig.class);
+  }
+}
