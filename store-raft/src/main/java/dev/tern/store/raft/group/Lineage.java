@@ -49,6 +49,16 @@ record Lineage(List<Term> terms) {
     return 0;
   }
 
+  /**
+   * What a log may have at an entry's index, as near to that entry as can be. If the log ends in a
+   * later term than the lineage, it is not known where the lineage's last term ended.
+   */
+  Position nearest(Position entry, Position end) {
+    long term = termAt(entry.index());
+    long latest = endsIn(term) ? Math.max(term, end.term()) : term;
+    return new Position(Math.clamp(entry.term(), term, latest), entry.index());
+  }
+
   /** Whether a log of this lineage has entries of a term that the other knows as another. */
   boolean forksFrom(Lineage other, Position end) {
     return terms.stream()

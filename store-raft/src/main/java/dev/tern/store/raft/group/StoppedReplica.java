@@ -88,8 +88,9 @@ public final class StoppedReplica implements AutoCloseable {
       }
     }
     List<StoppedReplica> histories = new ArrayList<>();
-    for (StoppedReplica replica :
-        replicas.stream().sorted(Comparator.comparing(StoppedReplica::end).reversed()).toList()) {
+    Comparator<StoppedReplica> order =
+        Comparator.comparing(StoppedReplica::end).thenComparing(StoppedReplica::knowsItsTerms);
+    for (StoppedReplica replica : replicas.stream().sorted(order.reversed()).toList()) {
       if (!replica.end().equals(Position.NONE) && histories.stream().allMatch(replica::forksFrom)) {
         histories.add(replica);
       }
@@ -185,8 +186,13 @@ public final class StoppedReplica implements AutoCloseable {
                 further.end(),
                 further.disk.applied(),
                 further.disk.log.positionAt(committed.index()),
-                new Position(theirs.termAt(committed.index()), committed.index()))
+                theirs.nearest(committed, further.end()))
             .anyMatch(it -> committed.index() > 0 && it.term() > 0 && committed.contradicts(it));
+  }
+
+  /** A log that was mended from another may end in a term that its own lineage lacks. */
+  private boolean knowsItsTerms() {
+    return disk.terms.lineage().termAt(end().index()) == end().term();
   }
 
   /** Whether damage keeps it from reaching entries that its disk had. */

@@ -36,6 +36,17 @@ class LineageTest {
   }
 
   @Test
+  void itsLastTermMayHaveEndedAnywhereInALogThatWentFurther() {
+    Position end = new Position(4, 9);
+
+    assertThat(second.nearest(new Position(3, 6), end)).isEqualTo(new Position(3, 6));
+    assertThat(second.nearest(new Position(1, 6), end)).isEqualTo(new Position(2, 6));
+    assertThat(second.nearest(new Position(3, 2), end)).isEqualTo(new Position(1, 2));
+    assertThat(second.nearest(new Position(3, 6), new Position(2, 9)))
+        .isEqualTo(new Position(2, 6));
+  }
+
+  @Test
   void itForgetsItsOldestTerms() {
     Lineage lineage = first;
     for (long term = 2; term <= 1000; term++) {

@@ -109,6 +109,32 @@ class StoppedReplicaTest {
     }
   }
 
+  @Test
+  void aLogThatIsMendedIntoATermItNeverHeardOfIsNoOtherHistory() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node deposed = group.start();
+      for (int batch = 0; batch < 2; batch++) {
+        group.write(10);
+        group.assertNothingLost(group.nodes);
+      }
+      group.isolate(deposed);
+      for (int batch = 0; batch < 2; batch++) {
+        group.write(10, group.others(deposed));
+        group.assertNothingLost(group.others(deposed));
+      }
+      group.cutPower();
+      deposed.folder.flipBitIn(Ledger.entry(group.confirmed.get(5), 100));
+
+      List<Path> both =
+          List.of(deposed.folder.path(), group.others(deposed).getFirst().folder.path());
+      for (List<Path> folders : List.of(both, both.reversed())) {
+        assertThat(historiesIn(root, deposed, folders))
+            .singleElement()
+            .satisfies(it -> assertThat(it).containsAll(group.confirmed));
+      }
+    }
+  }
+
   private List<Long> read(Node node) throws IOException {
     return historiesIn(root, node, List.of(node.folder.path())).getFirst();
   }
