@@ -222,6 +222,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S22](S22-wait-for-a-spare-that-runs.md) | One empty disk beside restarts could leave a group waiting for ever for a spare node that was running. | fixed | |
 | [M60](M60-a-group-restarts-with-two-histories.md) | A group that restarted with disks of two histories waited, and gave the wrong reason. | fixed | |
 | [O63](O63-a-power-cut-after-an-accepted-loss.md) | A power cut just after an accepted loss left a group waiting for good. | fixed | |
+| [O64](O64-a-mended-log-counted-as-another-history.md) | A backup of stopped disks took a log that it had mended for another history, and held the same data twice. | fixed | |
 | [S66](S66-one-loss-was-counted-twice.md) | One accepted loss was counted twice. | fixed | |
 | [S65](S65-an-unlisted-node-held-up-a-repair.md) | A node that nobody listed kept a dead member from being replaced. | fixed | |
 | [S80](S80-a-directory-that-came-home-was-never-trusted.md) | A region whose replica of the directory had moved away was refused new plain names for good. | **partly fixed** | `DirectorySpreadTest` |
@@ -308,6 +309,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [T2](T2-tests-of-runaway-code-failed-on-busy-cores.md) | `HeapIT` and `RunawayCodeIT` failed when the cores were busy. | fixed | |
 | [T3](T3-seeds-missed-a-branch-by-chance.md) | Fixed seeds could miss a rare branch after any change to a protocol, and [the tests of the largest entry](T3-the-largest-entry-failed-on-busy-cores.md) failed on busy cores. | fixed | |
 | [T7](T7-a-full-disk-was-only-slow-at-first.md) | The test of full disks sometimes gave them slow ones first. | fixed | |
+| [T11](T11-a-test-damaged-a-snapshot-that-was-being-written.md) | `DiskFaultsIT` looked for a file to damage while a snapshot was still being written. | fixed | |
 | [E26](E26-the-audits-bad-code-miscounts.md) | The audit's `bad-code` miscounted, and never ran half of its poisons. The scenario then showed [E34](E34-a-leak-costs-a-second-node.md). It has since passed once. | fixed | |
 | [T5](T5-the-audit-passes-broken-promises.md) | The audit passed runs that break promises 2 and 3, and forgot crashes at a restart. The quick audit still enforces no bound of time. | **partly fixed** | `audit/check/rare.test.mjs` |
 | [T6](T6-the-seeds-skip-promise-5.md) | The seeds never judged promise 5 while a region's own store was away. | fixed | |

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.store.raft.StoreSettings.Node;
 import dev.tern.store.raft.group.DiskHealth;
+import dev.tern.store.raft.group.Health;
 import dev.tern.store.raft.group.log.Folders;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -176,19 +178,52 @@ class DiskFaultsIT {
     rig.awaitReady();
     Owner owner = new Owner(rig.caller(founders, 1), 5);
     owner.write(100, 50_000);
-    // For the snapshots that are still due.
-    LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(3));
+    awaitSnapshots();
     return owner;
+  }
+
+  /**
+   * Until every replica has applied all entries and finished the snapshots that they made due. One
+   * may follow another, or wait for a follower, so nothing may have changed for three seconds.
+   */
+  private void awaitSnapshots() {
+    List<Path> seen;
+    do {
+      rig.eventually("no snapshot under way", this::isAtRest);
+      seen = snapshots();
+      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(3));
+    } while (!isAtRest() || !snapshots().equals(seen));
+  }
+
+  private boolean isAtRest() {
+    List<Health> all = founders.stream().map(node -> rig.store(node).health().get(GROUP)).toList();
+    long last = all.stream().mapToLong(Health::lastLogIndex).max().orElseThrow();
+    return all.stream().allMatch(it -> it.appliedIndex() == last)
+        && founders.stream()
+            .map(this::snapshotsOf)
+            .allMatch(it -> it.size() == 1 && !it.getFirst().endsWith("temp"));
+  }
+
+  private List<Path> snapshots() {
+    return founders.stream().flatMap(node -> snapshotsOf(node).stream()).toList();
+  }
+
+  private List<Path> snapshotsOf(Node node) {
+    try {
+      return Folders.list(replica(node).resolve("snapshots"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** While a log still begins at the first entry, a replica can be made from that alone. */
   private Owner fillUntilSnapshotsAreNeeded() throws IOException {
     Owner owner = fill();
     for (Node node : founders) {
-      while (filesUnder(replica(node).resolve("log")).stream()
+      while (Folders.list(replica(node).resolve("log")).stream()
           .anyMatch(file -> file.getFileName().toString().matches("0+1-.*"))) {
         owner.write(10, 50_000);
-        LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(3));
+        awaitSnapshots();
       }
     }
     return owner;
