@@ -35,6 +35,7 @@ In virtual time every shard is served within 890 ms of a pause, which the old co
 
 The roundings had a use that nobody had written down. A candidate last heard the coordinator up to 200 ms before a cut, and the coordinator's copies serve for 750 ms after it. With
 the roundings gone, the successor could speak 680 ms after the cut. So the host that is next in line sends heartbeats every 100 ms, and the planted bug `next-in-line-beats-seldom` takes that out.
+Leases have since made that patch harmless ([T4](bugs/T4-planted-bugs-that-nothing-catches.md)).
 
 **A new coordinator knows the loads.** It placed its predecessor's shards before any host had reported, and so by their number. A host with few shards because one of them is hot
 then got all the rest. Hosts now greet a new coordinator with their last sample, and a shard that nobody has reported counts as the median.

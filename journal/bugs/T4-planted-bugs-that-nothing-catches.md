@@ -13,6 +13,20 @@ now name a test, and one a command. `./tern mutate` tries a patch's test before 
 `copy-takes-successors-verdicts` and `copy-serves-when-deposed` have new cases in `ReplacedHostTest`, `copy-lost-skips-gate` and `copy-repeat-skips-gate` in `RepeatedKeyTest`,
 and `archived-between-bequests` in `RepeatedBequestTest`. Each was seen to fail with its patch.
 
-**Left** Later fixes can hide a patch from its test, as they did some of these. `B1-sent-out-of-turn` and `staged-leftovers-join` were caught only by seeds.
+On `5699c756` each patch that names a test was tried on that test, and 183 were caught. Besides the copies' and two of A14, these were not:
 
-**Test** Each of those 16 patches was applied, and its test was seen to fail. The command of `C5-long-refused-pipeline` was not run, and nor was the whole of `./tern mutate`.
+| patch | why its test passed | now |
+| --- | --- | --- |
+| `A12-heir-adopts-no-keys` | The repeat is taken as new, but its verdict is still the first outcome, and only that was looked at. | `InheritedKeyTest` looks at the first answer. |
+| `B5-verdicts-before-the-save` | Verdicts wait for the save anyway, so the patch only shows a state early. No case crashed before that state was on its way to the store. | A case in `MonotonicReadTest` holds the save up. |
+| `lull-excuses-an-earlier-epoch` | The sequencer is asked about a key, and still knows it. | A case in `ReceiptRecordTest` uses a numbered update. |
+| `sequencer-feed-not-marked` | A copy that is called after an outage asks for what it missed. | A case in `RegressionTest` cuts it off before the call. |
+| `staged-leftovers-join` | A new epoch deletes the pieces as it opens, and no case depended on reading the joined save back. | The patch takes out both defences, and `StagedSaveTest` has a case. |
+| `task-repeats-forgotten-update` | The updates of that test are now kept for as long as their task may repeat them. | It names `OldTaskTest`, where one still ages. |
+| `next-in-line-beats-seldom` | A coordinator's lease runs from a word that most have heard, and its successor waits that out. | Harmless. In 240 cuts with the patch, the coordinator doubted itself at least 119 ms before any fence, and 382 ms before a successor could answer. |
+
+**Left** The 111 patches that name no test were not tried again, and nor was the command of `C5-long-refused-pipeline` or the whole of `./tern mutate`. `B1-sent-out-of-turn` was caught only by seeds.
+Later fixes can hide a patch from its test, as they did these, and only 21 of the 183 were tried again after the fixes that followed `5699c756`; all 21 were caught.
+`thePiecesOfASequencerThatCrashedDoNotJoinTheNextSave` may not test what it says: in the runs of that class that were traced, only copies staged their states.
+
+**Test** Each patch that was given a test here was applied, and that test was seen to fail.
