@@ -21,4 +21,5 @@ They could only be set aside as dead letters, which would then have to take no r
 
 **Cost** Callers can fill an actor with stalled receivers to 1.5 MiB, which leaves what incoming letters send half the room that it had. The 2 MiB stand. No format changed.
 
-**Attacked** Not yet.
+**Attacked** By reading, and nothing new was found. The callers' room never passes the 2 MiB, even if a receiver stops being stalled while another thread orders updates.
+Each change to a channel brings the count of stalled bytes up to date, and no letter is dropped or moved.

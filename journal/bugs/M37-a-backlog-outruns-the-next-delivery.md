@@ -13,4 +13,5 @@ That a backlog can outrun the heartbeat is by reading: with that part taken out,
 
 **Cost** If a receiver is still failing, a shared actor whose room is full waits for about 15 s once more after each return of any region. While one keeps coming and going, that can be so for each batch that lacks room.
 
-**Attacked** Not yet.
+**Attacked** By reading, and nothing was found. A fresh start changes only when a channel is due, never its letters, their numbers or the rule of one delivery at a time.
+Failures are forgotten only before a wait begins, so each wait still ends after six more of them.

@@ -12,3 +12,6 @@ Of replicas that end alike, one whose lineage covers that end stands for the his
 In a loop on busy cores it failed 24 of 27 runs before the fix, and none of 32 after it.
 
 **Cost** None. No format changed.
+
+**Attacked** By reading, for a real fork that it might now hide, and none was found. Mended entries are in the log, and are compared there.
+Where a snapshot has replaced the entry, what that replica has applied still contradicts the other's commit.

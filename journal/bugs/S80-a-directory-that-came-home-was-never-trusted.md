@@ -15,3 +15,7 @@ When the node was back, it got no replica and every claim was refused, in 6 timi
 
 **Left** If the region is cut off in the second of that move, and the first restarts before it is back, it is refused as before: `#alsoIfItMissedTheMoveAndTheOtherRegionHasRestartedSince` is expected to fail.
 Its old replica could compare the two logs, but that comparison is fooled in the cases that G61's page lists, and would then let a name be granted twice. So it was not used.
+
+**Attacked** By reading. A replica that took part in a spread still refuses an old directory's messages, even if its disk is emptied while it runs.
+The flag does not say which spread it saw, and a disk can set it. So if a directory came home and spread again, a replica from the first spread that leads old disks from between the two would be trusted.
+A founder that missed a spread is trusted likewise. Neither was run.

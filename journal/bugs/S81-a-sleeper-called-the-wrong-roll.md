@@ -12,3 +12,6 @@ Had that node handed an actor over and the store gone back, the actor would have
 **Test** `StoreTrustTest` failed before, and passes.
 
 **Cost** None.
+
+**Attacked** By reading. A second lapse in the same turn adds to the roll and drops nobody from it. A host that has never opened a shard looks for no pause, as before, yet passes on what it was told.
+Whether that can mislead another was not tested.

@@ -11,3 +11,6 @@ That alone would let a disk from its first membership go on with it and an empty
 
 **Cost** One more position in each answer to the guard (wire format 5), and one more sync when a replica joins. The file `newcomer` was empty and now holds the position; an empty or damaged one is read as before.
 A node that rejoins now counts as one that joins for the first time, so what is open of S7 holds for both alike.
+
+**Attacked** By reading, and nothing was found. Tried were a crash between the note and its renaming, a torn note, a newcomer's disk that goes back, and an old disk from its first membership.
+An entry that needs the newcomer's word lies after the place where it joined, so a sighting of that is still held against it.
