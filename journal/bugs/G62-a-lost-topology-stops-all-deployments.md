@@ -1,6 +1,6 @@
 # G62. After an accepted loss that took a topology, no new build could ever start
 
-Partly fixed. A region that joins just then is not provided for. No test shows that.
+Fixed.
 
 **Showed** In the simulator, the directory of a cluster of one region lost its last two topologies, as `tern accept-loss` allows. A node on a new build then waited for good. Nor could seeds have been renewed.
 
@@ -8,8 +8,11 @@ Partly fixed. A region that joins just then is not provided for. No test shows t
 
 **Fix** The coordinator of the only region proposes what it knows under each missing version. A directory that merely answered late has that version already, and ignores it.
 
-**Test** `LostTopologyTest` failed before.
+That fix erased a region which had joined in the meantime, or the builds that the directory had lost stayed lost. So the directory now installs no topology with fewer regions than it has.
+A coordinator that finds a region there which it does not know proposes the directory's regions with the builds of both, until the version has passed its own.
 
-**Cost** None. A region that joins in the seconds before the directory has caught up is not provided for.
+**Test** `LostTopologyTest`. Each case failed before its part of the fix. `DirectoryRulesTest#norIsOneThatLacksARegion`.
 
-**Attacked** By reading the change only. Nothing was found.
+**Cost** None.
+
+**Attacked** The first part by reading only. Nothing was found.

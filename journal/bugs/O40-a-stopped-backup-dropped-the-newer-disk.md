@@ -1,6 +1,6 @@
 # O40. A backup of stopped disks dropped the newer disk for old ones of a later term
 
-Partly fixed. It still ends early if no table has that entry. No test shows that.
+Partly fixed. After a crash, it still ends early if no table has that entry.
 
 **Showed** By reading, and then on a real cluster. A region's disks go back, and elect a leader before the other regions stop it. The operator puts back a newer disk, which is kept aside, and follows the runbook.
 The old disks reached entry 109 of term 3, and the kept replica, which alone had 60 confirmed updates, entry 103 of term 2. `tern backup --stopped` would have left those out, and a restore cannot be repeated.
@@ -11,13 +11,16 @@ The old disks reached entry 109 of term 3, and the kept replica, which alone had
 Otherwise the backup holds both histories, and the restore takes each actor's highest version, as it does of two backups. A deposed leader's last entries and what `tern accept-loss` gave up are no history.
 If every log is damaged at one entry, a replica goes on from its tables, if they pass their checksums and have applied that entry, and then from the entries that follow in any log.
 
-An entry that is in no log, snapshot or table is on no disk. The backup then ends before it, and says so. Later entries cannot be applied without it: they hold changes to values that it may have written, in any shard of the group.
+A node that is stopped saves its tables, so they then have every entry that it has applied.
+
+**Left** After a crash, an entry may be in no sound log, snapshot or table, and so on no disk. The backup then ends before it, and says so. No fix is possible, since later entries cannot be applied without it: they hold changes to values that it may have written, in any shard of the group.
+`StoppedReplicaTest#anEntryThatNoTableHasYetDoesNotCostThoseAfterIt` is expected to fail.
 
 **Test** `NewerDiskPutBackTest.aBackupOfTheStoppedDisksHasBothHistories`, `StoppedReplicaTest.twoLogsThatAreDamagedInDifferentPlacesMendEachOther` and
 `StoppedBackupTest.aNewerDiskIsRestoredThoughTheStoreWentOnFromAnOlderOne` fail without their parts of the fix. On the real cluster the restore had all 60 updates.
-`StoppedReplicaTest.logsThatAreAllDamagedAtOneEntryStillGiveAllThatWasConfirmed` fails without the step to the tables. `StoppedReplicasIT` takes that step on RocksDB's.
+`StoppedReplicaTest.logsThatAreAllDamagedAtOneEntryStillGiveAllThatWasConfirmed` fails without the step to the tables. `StoppedReplicasIT` takes that step on RocksDB's, and its second case fails unless a stop saves them.
 
-**Cost** Room for copies of all the replicas of one group at once. An actor that was updated in both histories keeps only one, since they cannot be merged. No format changed.
+**Cost** Room for copies of all the replicas of one group at once. An actor that was updated in both histories keeps only one, since they cannot be merged. A stop takes as much longer as it takes to write the tables that are in memory. No format changed.
 
 **Attacked** The step to the tables was run on RocksDB's, also after a restart that had set the damage aside, and gave all that was confirmed.
-But real tables reach the disk only when their memory fills or a snapshot is taken, and not at a stop. With the damaged entry among the last few megabytes, no disk had it, and the backup ended before it and said so.
+But real tables reached the disk only when their memory filled or a snapshot was taken, and not yet at a stop. With the damaged entry among the last few megabytes, no disk had it, and the backup ended before it and said so.

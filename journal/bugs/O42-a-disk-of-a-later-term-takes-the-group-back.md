@@ -1,6 +1,6 @@
 # O42. A disk of another history won the election, and two sound replicas were kept aside
 
-Partly fixed. That can still be so where the terms of a log are unknown. No test shows that.
+Partly fixed. That can still be so where the terms of a log are unknown, as when both copies of them are damaged.
 
 **Showed** A group has gone on from old disks, as in [S8](S8-a-newer-disk-is-put-back.md), and confirms more. Then a disk is put back whose last term is later than the group's.
 It is elected, and both sound replicas are kept aside. The group then serves without what they had confirmed, or waits for `tern accept-loss`. Nothing is deleted.
@@ -16,7 +16,9 @@ The guard is the place for this, since it hears every member, while the one vote
 **Test** In `NewerDiskPutBackTest`, `…WithALongerLogDoesNotTakeTheGroupBack`, `norDoesItWithTheVoteOfALaggard` and `aGroupThatRestartsWithSuchADisk…` fail without the fix and pass. `HistoryTest`.
 
 **Cost** Each answer and vote request carries up to 256 terms of about 12 bytes. Wire format 5. A group that restarts with two histories now waits for an operator whichever is the further, and so does one in which two newer disks are put back beside a third that went on.
-Where a lineage is missing, as [S8](S8-a-newer-disk-is-put-back.md) lists, only the positions and terms are compared.
 
-**Attacked** The fix had brought [a wait that no operator could end](O63-a-power-cut-after-an-accepted-loss.md), which is mended. By reading, a deposed leader's last entries, a lagging lineage and a disk that has none are not taken for another history.
+**Left** A disk of an older release, or with one damaged copy of its lineage, is now [told apart too](S8-a-newer-disk-is-put-back.md), as `UnknownTermsTest` shows. Where a lineage is still missing, as that page lists, only the positions and terms are compared.
+`UnknownTermsTest#norThoughItsCopyIsDamagedToo` is expected to fail.
+
+**Attacked** The fix had brought [a wait that no operator could end](O63-a-power-cut-after-an-accepted-loss.md), which is mended. By reading, a deposed leader's last entries and a lagging lineage are not taken for another history.
 The changes to `aGroupThatRestartsWithSuchADisk…`, `ReturningReplicaTest` and `RaftFuzzTest` only add a case or follow the wire format.

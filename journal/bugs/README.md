@@ -99,10 +99,10 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S81](S81-a-sleeper-called-the-wrong-roll.md) | A host that woke to a new assignment called the roll of the wrong nodes. | fixed | |
 | [S4](S4-two-nodes-at-one-address.md) | A node that was replaced at its address while it still ran made two majorities. | fixed | |
 | [S50](S50-a-late-acknowledgement-under-a-new-number.md) | A replaced node's late acknowledgement was counted under its new number. | fixed | |
-| [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that was put back after an unnoticed loss was overwritten, or served another history. That can still be so where the terms of a log are unknown. | **partly fixed** | None. |
-| [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md) | A disk of another history won the election, and two sound replicas were kept aside. That can still be so where the terms of a log are unknown. | **partly fixed** | None. |
+| [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that was put back after an unnoticed loss was overwritten, or served another history. That can still be so where the terms of a log are unknown. | **partly fixed** | `UnknownTermsTest` |
+| [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md) | A disk of another history won the election, and two sound replicas were kept aside. That can still be so where the terms of a log are unknown. | **partly fixed** | `UnknownTermsTest` |
 | [S9](S9-the-third-disk-is-useless.md) | With several regions, two lost disks made the sound third one useless. | fixed | |
-| [O40](O40-a-stopped-backup-dropped-the-newer-disk.md) | A backup of stopped disks dropped the newer disk for old ones of a later term, and ended early if every log was damaged at one entry. It still ends early if no table has that entry. | **partly fixed** | None. |
+| [O40](O40-a-stopped-backup-dropped-the-newer-disk.md) | A backup of stopped disks dropped the newer disk for old ones of a later term, and ended early if every log was damaged at one entry. After a crash it still ends early if no table has that entry. | **partly fixed** | `StoppedReplicaTest` |
 | [U7](U7-letter-between-two-reads-of-a-backup.md) | A letter that was delivered between two reads of a backup was lost by a restore. | fixed | |
 | [D21](D21-old-build-with-the-same-schema.md) | An old build served on if the release that moved its value changed no schema. | fixed | |
 | [U42](U42-old-code-built-again-passed-for-new.md) | Old code that was built again served in place of the release that had moved its value. | fixed | |
@@ -132,7 +132,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M84](M84-last-updates-move-a-bequeathed-verdict.md) | A leaving region's last updates could have its heir call a decided update lost. | fixed | |
 | [W60](W60-a-tasks-version-is-not-remembered.md) | After a task of a shared actor, its caller was shown an older view. | fixed | |
 | [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | **partly fixed** | What is left is [G61](G61-a-second-directory-runs-on.md). |
-| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks ran on, stopped the true one, and could grant a name twice. By reading, it still runs on after an accepted loss, or if it has one member. | **partly fixed** | None. |
+| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks ran on, stopped the true one, and could grant a name twice. It still can to its own region, until that hears from another. | **partly fixed** | `OldDirectoryTest` |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | fixed | |
 | [U40](U40-a-collection-that-changes-when-read.md) | A proved query changed a collection that changes when it is read. It still can change one of the application's own. | **partly fixed** | `UnprovedPurityTest` |
@@ -222,10 +222,10 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [O63](O63-a-power-cut-after-an-accepted-loss.md) | A power cut just after an accepted loss left a group waiting for good. | fixed | |
 | [O64](O64-a-mended-log-counted-as-another-history.md) | A backup of stopped disks took a log that it had mended for another history, and held the same data twice. | fixed | |
 | [S70](S70-a-client-outlives-an-old-store.md) | A Java client never found some shards again after its region's store had been put back. | fixed | |
-| [S66](S66-one-loss-was-counted-twice.md) | One accepted loss was counted twice. It still is if a member restarts just then. | **partly fixed** | None. |
+| [S66](S66-one-loss-was-counted-twice.md) | One accepted loss was counted twice. It still is if a member restarts just then. | **partly fixed** | `CountedLossesTest` |
 | [S85](S85-a-node-that-rejoined-was-taken-for-an-old-disk.md) | A node that had rejoined a group was taken for an old disk, and the group waited. | fixed | |
 | [S65](S65-an-unlisted-node-held-up-a-repair.md) | A node that nobody listed kept a dead member from being replaced. | fixed | |
-| [S80](S80-a-directory-that-came-home-was-never-trusted.md) | A region whose replica of the directory had moved away was refused new plain names for good. | **partly fixed** | `DirectorySpreadTest` |
+| [S80](S80-a-directory-that-came-home-was-never-trusted.md) | A region whose replica of the directory had moved away was refused new plain names for good. | fixed | |
 | [O20](O20-a-slow-backup-never-ended.md) | A backup to a slow disk never ended. | fixed | |
 | [U11](U11-java-client-never-answered.md) | The Java client never answered after a null key, or an observer that threw. | fixed | |
 | [W12](W12-large-value-kept-client-offline.md) | One large watched value kept the TypeScript client offline for good. | fixed | |
@@ -239,7 +239,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [X61](X61-a-retired-key-stayed-trusted.md) | A retired token key stayed trusted, if the new file could not be read at first. | fixed | |
 | [X62](X62-replacing-the-authority-cut-nodes-off.md) | Replacing the authority as the documents say cut off clients, commands and nodes. | fixed | |
 | [X63](X63-tern-certs-destroyed-keys.md) | `tern certs` destroyed keys without a word. | fixed | |
-| [G62](G62-a-lost-topology-stops-all-deployments.md) | After an accepted loss that took a topology, no new build could ever start. A region that joins just then is not provided for. | **partly fixed** | None. |
+| [G62](G62-a-lost-topology-stops-all-deployments.md) | After an accepted loss that took a topology, no new build could ever start. | fixed | |
 | [W61](W61-a-secured-gateway-sent-tasks-abroad.md) | In a secured cluster, a shared actor's task with no key ran in its sequencer's region. | fixed | |
 | [E24](E24-a-static-leak-names-nobody.md) | A leak into a static field ended a node, and no log named it. The log now does, and the node still ends. | **partly fixed** | `FullHeapTest` |
 | [K47](K47-an-unknown-type-blocks-a-leave.md) | A region could not finish leaving while it stored a type that a build lacked. | fixed | |

@@ -1,6 +1,6 @@
 # S66. One accepted loss was counted twice
 
-Partly fixed. It still is if a member restarts just then. No test shows that.
+Partly fixed. It still is if a member restarts just then.
 
 **Showed** In the simulator, once it again left `store.seeds` empty at a restart. After one `tern accept-loss` the group's members reopened a second time, and it had used two of the 31 losses that it can accept. The second gave up nothing.
 
@@ -10,6 +10,10 @@ Partly fixed. It still is if a member restarts just then. No test shows that.
 
 **Test** `StoreRegressionTest.aLossIsNotAcceptedOverTheHeadOfAMemberThatTheLaggardNeverHeardOf` fails in its fifth timing without the fix, and passes with it.
 
-**Cost** None. A member that restarts before it has caught up, while the word holds, still counts another loss.
+**Cost** None.
+
+**Left** A member that restarts before it has caught up, while the word holds, still counts another loss. `CountedLossesTest#alsoIfTheEmptiedMemberRestartsBeforeItHasCaughtUp` is expected to fail.
+No safe fix is possible. Its half-filled disk could be an old copy, made at that moment. The member may since have caught up, and confirmed entries in a later term with the one that is now gone, unknown to the leader.
+The guard hears the same answers in both cases, and in the second only a new loss keeps that term from being used twice.
 
 **Attacked** By reading: a later loss still reopens the replica if the group has no leader, or once any log is past it. An overlooked verdict does renew the list of those who admitted the replica, which a dropped answer would not. No harm was found in that.

@@ -1,6 +1,6 @@
 # S8. A newer disk that was put back after an unnoticed loss was overwritten, or served another history
 
-Partly fixed. That can still be so where the terms of a log are unknown. No test shows that.
+Partly fixed. That can still be so where the terms of a log are unknown, as when both copies of them are damaged.
 
 **Showed** After a loss such as [S7](S7-old-disk-beside-a-bad-one.md)'s, the right disk came back. If the group had used the same term again, that replica
 served `5, 6, 7` where its leader had `5, 26, 27`. If the leader's log began after the disk's end, a snapshot replaced the last copy of 20 confirmed entries.
@@ -14,9 +14,15 @@ entry does not fit that list, or whose log has a term that the leader knows unde
 
 **Cost** About 12 bytes in each append, the list in each heartbeat, and one more small fsync for each new leader, which nothing waits for. Wire and disk format 4 changed.
 
-The list is evidence, and where it is missing only the two positions are compared, as before. So it is for terms from before this release or before the last 256,
+The list is saved twice, one file after the other, and is there before a log's first entry. So a log without one is from an older release, and its last term is noted as having no id.
+Releases neither run together nor go back, so such a term contradicts any with an id that is not later. In `UnknownTermsTest` a disk of an older release and one with a damaged list were overwritten before this, and are kept.
+It costs a second small fsync for each leader, and a disk that loses both files may be kept aside though it is sound.
+
+**Left** Where the list is missing only the two positions are compared, as before. So it is if both histories are from before the lists, for terms before the last 256, for a disk that stopped within one fsync of hearing of a term,
+and if both files are damaged. `UnknownTermsTest#orThoughItsCopyIsDamagedToo` is expected to fail. The two files were the attempt at that, and any number of them can be damaged.
+Such a disk looks like that of any follower which has fallen behind. It is not taken for another history, since a sound group that restarts with it would then wait for an operator.
 for those of a group's only member, after a leader has lost its list, and for a disk that stopped within one fsync of hearing of a term.
 
 **Attacked** A cluster of disk format 3, with a laggard, was started on this code, and went through six kills and a move of its group. No disk was kept aside, and all 600 actors were whole.
-By reading, a torn, missing or stale `lineage` only loses evidence. A newer disk that was put back beside two old ones was kept, but [a backup did not read it](O40-a-stopped-backup-dropped-the-newer-disk.md).
+By reading, a torn or stale `lineage` only loses evidence. A newer disk that was put back beside two old ones was kept, but [a backup did not read it](O40-a-stopped-backup-dropped-the-newer-disk.md).
 And a disk of a later term [was elected, and had two sound ones kept aside](O42-a-disk-of-a-later-term-takes-the-group-back.md). Both are mended.

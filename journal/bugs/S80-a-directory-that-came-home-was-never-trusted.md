@@ -1,21 +1,19 @@
 # S80. A region whose replica of the directory had moved away was refused new plain names for good
 
-Partly fixed. It came with the fix of [G61](G61-a-second-directory-runs-on.md).
+Fixed. It came with the fix of [G61](G61-a-second-directory-runs-on.md).
 
 **Showed** By reading, and then in the store's simulator. In a cluster of two regions, the second drained its only node, so the directory went back to the first, which had once restarted.
 When the node was back, it got no replica and every claim was refused, in 6 timings of 10. Disks that fail on all of a region's nodes would do the same.
 
 **Cause** The region took the directory for one on old disks, and offered it no node. But plans come only in answer to offers, so it never heard that its replica had been moved.
 
-**Fix** A leader that has itself held a commit among several regions, since it opened, is on no disk from before that. It says so, as a founder does.
+**Fix** The directory records in its own tables an index at which its members were in several regions, before it tells any region of them. A region always offers its nodes, with the last such index that it was told.
+A directory that is all in one region ignores an offer whose index is beyond its record. The true one has every such record, and old disks lack the later ones.
 
-**Test** `DirectorySpreadTest#aRegionWhoseOnlyNodeWasDrainedClaimsNamesOnceThatIsBack` failed before, and passes. So does `OldDirectoryTest`, unchanged.
+A first fix trusted a leader that had itself seen a spread since it opened. That was forgotten at a restart, did not say which spread it was, and trusted [a founder that had missed one](G61-a-second-directory-runs-on.md). It is gone.
 
-**Cost** None. A flag of `Status` is set more often.
+A region that is leaving has no member either, and was refused likewise once the other had restarted. It now trusts a directory whose topology has no other active region.
 
-**Left** If the region is cut off in the second of that move, and the first restarts before it is back, it is refused as before: `#alsoIfItMissedTheMoveAndTheOtherRegionHasRestartedSince` is expected to fail.
-Its old replica could compare the two logs, but that comparison is fooled in the cases that G61's page lists, and would then let a name be granted twice. So it was not used.
+**Test** In `DirectorySpreadTest`, `aRegionWhoseOnlyNodeWasDrainedClaimsNamesOnceThatIsBack`, `alsoIfItMissedTheMoveAndTheOtherRegionHasRestartedSince` and `aRegionThatIsLeavingClaimsNamesThoughTheOtherHasRestarted` failed before, and pass.
 
-**Attacked** By reading. A replica that took part in a spread still refuses an old directory's messages, even if its disk is emptied while it runs.
-The flag does not say which spread it saw, and a disk can set it. So if a directory came home and spread again, a replica from the first spread that leads old disks from between the two would be trusted.
-A founder that missed a spread is trusted likewise. Neither was run.
+**Cost** One more entry in the directory after each election or change of members, in a cluster of several regions. Wire format 5 has an index in each offer, and disk format 5 the new kind of entry.

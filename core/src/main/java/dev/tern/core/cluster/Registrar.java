@@ -147,11 +147,17 @@ final class Registrar {
   /**
    * The only region may have accepted a loss that took topologies which it knows. No later one
    * could then be installed. A directory that merely answered late has that version, and ignores
-   * this.
+   * this. If a region has joined meanwhile, this one learns of it only from a later version.
    */
   private void bringUpToDate(Topology standing) {
     Topology known = chart.topology();
-    if (standing.version() < known.version() && known.othersThan(chart.region()).length == 0) {
+    if (known.othersThan(chart.region()).length > 0) {
+      return;
+    }
+    if (!known.keepsRegionsOf(standing)) {
+      directory.propose(
+          standing.withSchemas(standing.schemas().afterRestoring(known.schemas())), _ -> {});
+    } else if (standing.version() < known.version()) {
       directory.propose(
           new Topology(standing.version() + 1, known.regions(), known.schemas()), _ -> {});
     }

@@ -22,7 +22,8 @@ public interface Directory {
   void topology(Consumer<Result<Topology>> done);
 
   /**
-   * Installs {@code next} if its version is one above the latest. Answers with the one that stands.
+   * Installs {@code next} if it {@linkplain Topology#follows follows} the latest. Answers with the
+   * one that stands.
    */
   void propose(Topology next, Consumer<Result<Topology>> done);
 }

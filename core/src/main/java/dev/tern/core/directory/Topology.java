@@ -235,6 +235,15 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
     return new Topology(version + 1, regions, next);
   }
 
+  /** Whether the directory may install this. One made before a loss may lack a later region. */
+  public boolean follows(Topology standing) {
+    return version == standing.version + 1 && keepsRegionsOf(standing);
+  }
+
+  public boolean keepsRegionsOf(Topology other) {
+    return regions.size() >= other.regions.size();
+  }
+
   public static Topology read(Input in) {
     return new Topology(
         in.readVarLong(), in.readList(Topology::readRegion), SchemaHistory.read(in));

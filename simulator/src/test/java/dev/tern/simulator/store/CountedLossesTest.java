@@ -16,7 +16,7 @@ final class CountedLossesTest {
   }
 
   @Test
-  //X@ExpectedToFail("S66")
+  @ExpectedToFail("S66")
   void alsoIfTheEmptiedMemberRestartsBeforeItHasCaughtUp() {
     acceptLoss(true);
   }

@@ -8,7 +8,6 @@ import dev.tern.simulator.disk.SimDisk;
 import dev.tern.testkit.world.Links;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What keeps out a directory on old disks must not stop the only one. */
 final class DirectorySpreadTest {
@@ -56,7 +55,6 @@ final class DirectorySpreadTest {
   }
 
   @Test
-  @ExpectedToFail("S80")
   void alsoIfItMissedTheMoveAndTheOtherRegionHasRestartedSince() {
     assertClaimsAfterADrain(
         cluster -> {
@@ -68,6 +66,25 @@ final class DirectorySpreadTest {
           cluster.world.runForMs(10_000);
           restart(cluster);
           cluster.links.remove(apart);
+        });
+  }
+
+  @Test
+  void aRegionThatIsLeavingClaimsNamesThoughTheOtherHasRestarted() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          cluster.quiet = true;
+          episodes.operator.setStanding(
+              cluster.machines.getFirst().self.address().region(), Topology.Standing.ACTIVE);
+          StoreMachine asia = join(cluster, episodes, "as");
+          cluster.world.runForMs(20_000);
+          episodes.operator.setStanding("as", Topology.Standing.LEAVING);
+          cluster.world.runForMs(30_000);
+          assertThat(asia.health()).doesNotContainKey("directory");
+
+          restart(cluster);
+
+          assertThat(OldDirectoryTest.claims(cluster, asia, 1)).as(cluster.status()).isNotEmpty();
         });
   }
 

@@ -87,14 +87,7 @@ final class OldDirectoryTest {
     ScriptedStore.play(
         (cluster, episodes) -> {
           StoreMachine asia = reachOnlyOldDisksThatKnowEveryRegion(cluster, episodes);
-          asia.halt(false);
-          try {
-            WholeFolders.delete(asia.disk.mount().resolve("store/directory"));
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-          asia.disk.unmount();
-          asia.start();
+          removeReplica(asia);
           cluster.world.runForMs(10_000);
           assertThat(claims(cluster, asia, ASIA)).doesNotContain(new Location(ASIA, 1));
         });
@@ -110,13 +103,93 @@ final class OldDirectoryTest {
   }
 
   @Test
-  //X@ExpectedToFail("G61")
   void alsoIfAnOperatorHasAcceptedALossOnThem() {
     ScriptedStore.play(
         (cluster, episodes) -> {
           goBack(cluster, episodes, () -> {}, () -> acceptCopiesOfTheFiles(cluster));
           assertOneDirectory(cluster);
         });
+  }
+
+  @Test
+  void alsoIfEveryNodeThenRestarts() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          StoreMachine asia =
+              goBack(cluster, episodes, () -> {}, () -> acceptCopiesOfTheFiles(cluster));
+          cluster.everyone().forEach(it -> it.crash(false, 100));
+          assertOneDirectory(cluster);
+          assertThat(claims(cluster, asia, ASIA)).containsOnly(new Location(AMERICA, 1));
+        });
+  }
+
+  @Test
+  void alsoIfItHasOneMemberWhoseLogHasOvertakenTheTrueOne() {
+    ScriptedStore.playOnOneNode(
+        (cluster, episodes) -> {
+          StoreMachine asia = goBack(cluster, episodes, () -> {}, () -> overtake(cluster));
+          cluster.everyone().forEach(it -> it.crash(false, 100));
+          assertOneDirectory(cluster);
+          assertThat(claims(cluster, asia, ASIA)).containsOnly(new Location(AMERICA, 1));
+        });
+  }
+
+  @Test
+  @ExpectedToFail("G61")
+  void norIsTheNameGivenToThatRegionItselfBeforeItHearsOfTheOthers() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          StoreMachine own = cluster.machines.getFirst();
+          List<Location> told = new ArrayList<>();
+          goBack(cluster, episodes, () -> {}, () -> told.addAll(claims(cluster, own, 1)));
+          assertThat(told).doesNotContain(new Location(1, 1));
+        });
+  }
+
+  @Test
+  void norIsAFounderTrustedThatWasCutOffWhileTheDirectorySpread() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          cluster.quiet = true;
+          episodes.operator.setStanding("as", Topology.Standing.ACTIVE);
+          episodes.operator.setStanding("us", Topology.Standing.ACTIVE);
+          cluster.world.runForMs(3_000);
+          StoreMachine founder =
+              cluster.machines.stream()
+                  .filter(it -> it.health().get("directory").phase() == Health.Phase.LEADING)
+                  .findFirst()
+                  .orElseThrow();
+          List<StoreMachine> two = cluster.machines.stream().filter(it -> it != founder).toList();
+          List<SimDisk> copies = two.stream().map(it -> it.disk.copy()).toList();
+          Links.Cut alone = episodes.nemesis.isolate(founder);
+          // With the longest log it will lead again.
+          founder.askAdapters(it -> it.directory().follow(ActorId.of(1, "bo"), new Location(1, 2)));
+          StoreMachine asia = join(cluster, episodes, "as");
+          StoreMachine america = join(cluster, episodes, "us");
+          cluster.world.runForMs(30_000);
+          assertThat(claims(cluster, america, AMERICA)).containsOnly(new Location(AMERICA, 1));
+
+          america.halt(false);
+          Links.Cut apart = (from, to) -> !from.region().equals(to.region());
+          cluster.links.add(apart);
+          putBack(two, copies);
+          cluster.links.remove(alone);
+          cluster.world.runForMs(20_000);
+          removeReplica(asia);
+          cluster.links.remove(apart);
+          cluster.world.runForMs(10_000);
+
+          assertThat(claims(cluster, asia, ASIA)).doesNotContain(new Location(ASIA, 1));
+        });
+  }
+
+  private static void overtake(StoreCluster cluster) {
+    StoreMachine only = cluster.machines.getFirst();
+    for (int i = 0; i < 5; i++) {
+      only.crash(false, 100);
+      cluster.world.runForMs(5_000);
+      claims(cluster, only, Topology.FIRST_REGION);
+    }
   }
 
   private static void acceptCopiesOfTheFiles(StoreCluster cluster) {
@@ -129,17 +202,17 @@ final class OldDirectoryTest {
   }
 
   private static void assertOneDirectory(StoreCluster cluster) {
-          cluster.world.runForMs(60_000);
-          List<Health> replicas =
-              cluster.everyone().stream()
-                  .map(it -> it.health().get("directory"))
-                  .filter(Objects::nonNull)
-                  .toList();
-          assertThat(replicas)
-              .as(cluster.status())
-              .hasSize(3)
-              .allMatch(it -> it.detail().startsWith("led by"));
-          assertThat(replicas.stream().map(Health::detail).distinct()).hasSize(1);
+    cluster.world.runForMs(60_000);
+    List<Health> replicas =
+        cluster.everyone().stream()
+            .map(it -> it.health().get("directory"))
+            .filter(Objects::nonNull)
+            .toList();
+    assertThat(replicas)
+        .as(cluster.status())
+        .hasSize(3)
+        .allMatch(it -> it.detail().startsWith("led by"));
+    assertThat(replicas.stream().map(Health::detail).distinct()).hasSize(1);
   }
 
   private static StoreMachine reachOnlyOldDisksThatKnowEveryRegion(
@@ -155,7 +228,8 @@ final class OldDirectoryTest {
             () ->
                 cluster.machines.stream()
                     .filter(it -> it.health().containsKey("directory"))
-                    .forEach(it -> trueMembers.add(it.self.name())), () -> {});
+                    .forEach(it -> trueMembers.add(it.self.name())),
+            () -> {});
     assertThat(trueMembers).hasSize(2);
     cluster.links.add(
         (from, to) ->
@@ -183,15 +257,30 @@ final class OldDirectoryTest {
 
     Links.Cut apart = (from, to) -> !from.region().equals(to.region());
     cluster.links.add(apart);
-    for (int i = 0; i < copies.size(); i++) {
-      cluster.machines.get(i).halt(false);
-      cluster.machines.get(i).disk = copies.get(i);
-    }
-    cluster.machines.forEach(StoreMachine::start);
+    putBack(cluster.machines, copies);
     cluster.world.runForMs(20_000);
     whileApart.run();
     cluster.links.remove(apart);
     return asia;
+  }
+
+  private static void putBack(List<StoreMachine> machines, List<SimDisk> copies) {
+    for (int i = 0; i < copies.size(); i++) {
+      machines.get(i).halt(false);
+      machines.get(i).disk = copies.get(i);
+    }
+    machines.forEach(StoreMachine::start);
+  }
+
+  private static void removeReplica(StoreMachine machine) {
+    machine.halt(false);
+    try {
+      WholeFolders.delete(machine.disk.mount().resolve("store/directory"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    machine.disk.unmount();
+    machine.start();
   }
 
   static StoreMachine join(StoreCluster cluster, StoreEpisodes episodes, String region) {

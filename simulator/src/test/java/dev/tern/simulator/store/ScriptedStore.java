@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Plays a script on a whole store of three nodes and one group, in several timings. */
 final class ScriptedStore {
@@ -43,14 +44,28 @@ final class ScriptedStore {
     assertThat(failures).as("%d of %d timings fail", failures.size(), TIMINGS).isEmpty();
   }
 
+  /** The same, in a region of one node. */
+  static void playOnOneNode(BiConsumer<StoreCluster, StoreEpisodes> script) {
+    assertThat(failuresOf(TIMINGS, 1, episodes -> episodes.operator.found(() -> {}), script))
+        .isEmpty();
+  }
+
   static List<String> failuresOf(BiConsumer<StoreCluster, StoreEpisodes> script) {
     return failuresOf(TIMINGS, script);
   }
 
   static List<String> failuresOf(int timings, BiConsumer<StoreCluster, StoreEpisodes> script) {
+    return failuresOf(timings, 3, StoreEpisodes::begin, script);
+  }
+
+  private static List<String> failuresOf(
+      int timings,
+      int nodes,
+      Consumer<StoreEpisodes> begin,
+      BiConsumer<StoreCluster, StoreEpisodes> script) {
     long scrubMs = ScrubSettings.DEFAULT.intervalMs();
     StoreShape shape =
-        new StoreShape(3, 1, false, List.of(0, 1), 12_000, 1 << 20, scrubMs, Mishaps.NONE);
+        new StoreShape(nodes, 1, false, List.of(0, 1), 12_000, 1 << 20, scrubMs, Mishaps.NONE);
     List<String> failures = new ArrayList<>();
     for (long seed = 1; seed <= timings; seed++) {
       Report report =
@@ -60,7 +75,7 @@ final class ScriptedStore {
               shape,
               cluster -> {
                 StoreEpisodes episodes = new StoreEpisodes(cluster);
-                episodes.begin();
+                begin.accept(episodes);
                 script.accept(cluster, episodes);
               });
       if (report.failure() != null) {

@@ -1,8 +1,8 @@
 package dev.tern.simulator.store;
 
 import static dev.tern.simulator.store.ScriptedStore.GROUP;
-import static dev.tern.simulator.store.ScriptedStore.leaderFirst;
 import static dev.tern.simulator.store.ScriptedStore.failuresOf;
+import static dev.tern.simulator.store.ScriptedStore.leaderFirst;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.simulator.disk.SimDisk;
@@ -10,53 +10,91 @@ import dev.tern.testkit.world.Links;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A group has gone on from old disks. A newer one is put back, with or without its lineage. */
+/** A group has gone on from old disks. A newer one is put back, without its lineage. */
 final class UnknownTermsTest {
   private static final int TIMINGS = 3;
+  private static final String LINEAGE = "store/" + GROUP + "/lineage";
+  private static final String COPY = LINEAGE + "-copy";
 
   @Test
-  void aNewerDiskIsKeptAside() {
-    putBackBehindTheGroup(_ -> {});
+  void aNewerDiskIsKeptAsideThoughItIsFromAnOlderRelease() {
+    putBackBehindTheGroup(UnknownTermsTest::forgetTerms, UnknownTermsTest::forgetTerms);
   }
 
   @Test
-  //X@ExpectedToFail("S8")
-  void alsoIfItsTermsAreUnknown() {
-    putBackBehindTheGroup(UnknownTermsTest::forgetTerms);
+  void orThoughItsLineageIsDamaged() {
+    putBackBehindTheGroup(_ -> {}, disk -> damage(disk, LINEAGE));
   }
 
   @Test
-  void aDiskOfALaterTermDisplacesNoSoundOne() {
-    putBackAheadOfTheGroup(_ -> {});
+  @ExpectedToFail("S8")
+  void orThoughItsCopyIsDamagedToo() {
+    putBackBehindTheGroup(_ -> {}, UnknownTermsTest::damageBoth);
   }
 
   @Test
-  //X@ExpectedToFail("O42")
-  void norIfItsTermsAreUnknown() {
-    putBackAheadOfTheGroup(UnknownTermsTest::forgetTerms);
+  void aDiskOfALaterTermDisplacesNoSoundOneThoughItIsFromAnOlderRelease() {
+    putBackAheadOfTheGroup(UnknownTermsTest::forgetTerms, UnknownTermsTest::forgetTerms);
   }
 
-  private static void putBackBehindTheGroup(Consumer<SimDisk> change) {
-    assertThat(failuresOf(TIMINGS,
+  @Test
+  void norThoughItsLineageIsDamaged() {
+    putBackAheadOfTheGroup(_ -> {}, disk -> damage(disk, LINEAGE));
+  }
+
+  @Test
+  @ExpectedToFail("O42")
+  void norThoughItsCopyIsDamagedToo() {
+    putBackAheadOfTheGroup(_ -> {}, UnknownTermsTest::damageBoth);
+  }
+
+  @Test
+  void anUpgradeKeepsNoDiskAsideThoughOneMemberLags() {
+    ScriptedStore.play(
         (cluster, episodes) -> {
-          StoreMachine returning = putBack(cluster, episodes, 1, 30_000, change);
-          assertThat(keepsData(returning)).as("it is kept:%s", cluster.status()).isTrue();
-        })).isEmpty();
+          cluster.runMs(1_000, 3_000);
+          cluster.any(cluster.machines).halt(true);
+          cluster.runMs(1_000, 5_000);
+          cluster.machines.forEach(it -> it.halt(true));
+          cluster.machines.forEach(it -> forgetTerms(it.disk));
+          cluster.machines.forEach(StoreMachine::start);
+          cluster.runMs(0, 6_000);
+          cluster.machines.forEach(it -> it.crash(true, 100));
+
+          long sinceNanos = cluster.world.nanos();
+          assertThat(cluster.world.runUntil(() -> cluster.isWhole(sinceNanos), 60_000)).isTrue();
+          assertThat(cluster.machines).noneMatch(UnknownTermsTest::keepsData);
+        });
   }
 
-  private static void putBackAheadOfTheGroup(Consumer<SimDisk> change) {
-    assertThat(failuresOf(TIMINGS,
-        (cluster, episodes) -> {
-          StoreMachine returning = putBack(cluster, episodes, 4, 4_000, change);
-          assertThat(cluster.machines)
-              .as(cluster.status())
-              .noneMatch(it -> it != returning && keepsData(it));
-        })).isEmpty();
+  private static void putBackBehindTheGroup(Consumer<SimDisk> toOld, Consumer<SimDisk> toNewer) {
+    assertThat(
+            failuresOf(
+                TIMINGS,
+                (cluster, episodes) -> {
+                  StoreMachine returning = putBack(cluster, episodes, 1, 30_000, toOld, toNewer);
+                  assertThat(keepsData(returning)).as("it is kept:%s", cluster.status()).isTrue();
+                }))
+        .isEmpty();
+  }
+
+  private static void putBackAheadOfTheGroup(Consumer<SimDisk> toOld, Consumer<SimDisk> toNewer) {
+    assertThat(
+            failuresOf(
+                TIMINGS,
+                (cluster, episodes) -> {
+                  StoreMachine returning = putBack(cluster, episodes, 4, 4_000, toOld, toNewer);
+                  assertThat(cluster.machines)
+                      .as(cluster.status())
+                      .noneMatch(it -> it != returning && keepsData(it));
+                }))
+        .isEmpty();
   }
 
   private static StoreMachine putBack(
@@ -64,7 +102,8 @@ final class UnknownTermsTest {
       StoreEpisodes episodes,
       int elections,
       int goesOnMs,
-      Consumer<SimDisk> change) {
+      Consumer<SimDisk> toOld,
+      Consumer<SimDisk> toNewer) {
     List<StoreMachine> order = leaderFirst(cluster);
     List<StoreMachine> two = order.subList(0, 2);
     StoreMachine returning = two.getFirst();
@@ -81,6 +120,7 @@ final class UnknownTermsTest {
     for (int i = 0; i < two.size(); i++) {
       two.get(i).disk = old.get(i);
     }
+    order.forEach(it -> toOld.accept(it.disk));
     long nowNanos = cluster.world.nanos();
     // The loss itself goes unnoticed, so what follows is checked as another life.
     cluster.regionLife++;
@@ -91,7 +131,7 @@ final class UnknownTermsTest {
 
     cluster.quiet = true;
     returning.halt(false);
-    change.accept(newer);
+    toNewer.accept(newer);
     returning.disk = newer;
     returning.start();
     if (elections > 1) {
@@ -104,7 +144,23 @@ final class UnknownTermsTest {
   /** As on a disk of format 3. */
   private static void forgetTerms(SimDisk disk) {
     try {
-      Files.delete(disk.mount().resolve("store/" + GROUP + "/lineage"));
+      Path root = disk.mount();
+      Files.deleteIfExists(root.resolve(LINEAGE));
+      Files.deleteIfExists(root.resolve(COPY));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    disk.unmount();
+  }
+
+  private static void damageBoth(SimDisk disk) {
+    damage(disk, LINEAGE);
+    damage(disk, COPY);
+  }
+
+  private static void damage(SimDisk disk, String file) {
+    try {
+      Files.write(disk.mount().resolve(file), new byte[8]);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -23,12 +23,21 @@ class StoppedReplicasIT {
 
   @Test
   void logsThatAreAllDamagedAtOneEntryGoOnFromTheirTables() throws IOException {
+    damageEveryLogBefore(400);
+  }
+
+  @Test
+  void alsoIfOnlyTheStopBroughtThoseToTheDisk() throws IOException {
+    damageEveryLogBefore(1);
+  }
+
+  private void damageEveryLogBefore(int laterWrites) throws IOException {
     try (Rig rig = new Rig(folder)) {
       List<Node> founders = rig.nodes("home", 3);
       founders.forEach(node -> rig.start(settings(node, founders)));
       Owner owner = new Owner(rig.caller(founders, 1), 5);
       owner.write(30, 100);
-      owner.write(400, 50_000); // The tables reach the disk only when their memory is full.
+      owner.write(laterWrites, 50_000);
       founders.forEach(node -> owner.verify(rig.callerBeside(node)));
       founders.forEach(rig::stop);
       for (Node node : founders) {

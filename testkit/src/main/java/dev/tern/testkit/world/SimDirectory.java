@@ -90,7 +90,7 @@ public final class SimDirectory {
   }
 
   private Topology install(Topology next) {
-    if (next.version() == topology().version() + 1) {
+    if (next.follows(topology())) {
       topologies.add(new Since<>(world.nanos(), next));
     }
     return topology();

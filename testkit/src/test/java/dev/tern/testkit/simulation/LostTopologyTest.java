@@ -8,7 +8,8 @@ import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.world.World;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The only region has accepted a loss, which took the directory's last topologies. */
 final class LostTopologyTest {
@@ -16,8 +17,8 @@ final class LostTopologyTest {
   private final SimCluster cluster = new SimCluster(world, Simulation.PROBES, Wiring.DIRECT);
 
   LostTopologyTest() {
- cluster.start(new RegionShape("west", 1, 1, 1, 1 << 20));
-}
+    cluster.start(new RegionShape("west", 1, 1, 1, 1 << 20));
+  }
 
   @Test
   void aNewBuildCanStillBeDeployed() {
@@ -32,25 +33,28 @@ final class LostTopologyTest {
     assertThat(cluster.directory().topology().schemas().builds()).hasSize(4);
   }
 
-  @org.junit.jupiter.params.ParameterizedTest
-  @org.junit.jupiter.params.provider.ValueSource(ints={0,1,2,3,4,5})
-  void alsoIfARegionJoinsJustThen(int v) {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aRegionThatJoinsJustThenStaysAMember(int lost) {
     assertThat(cluster.awaitReady(20_000)).isTrue();
-    long kept = cluster.directory().topology().version();
     assertThat(deploys(1)).isTrue();
     assertThat(deploys(2)).isTrue();
+    assertThat(deploys(3)).isTrue();
+    long kept = cluster.directory().topology().version() - lost;
 
-    world.runForMs(v==1?5000:v==2?7300:0);
-    if (v==5) kept = cluster.directory().topology().version()-1;
-    cluster.directory().loseTopologiesAfter(kept);
-    var west = cluster.nodes();
-    if (v>2) west.forEach(SimNode::crash);
     cluster.start(new RegionShape("east", 1, 1, 1, 1 << 20));
-    world.runForMs(v==4?1000:10000);
-    if (v>2) west.forEach(SimNode::start);
+    for (int ms = 0; ms < 20_000 && regions() == 1; ms++) {
+      cluster.directory().loseTopologiesAfter(kept); // So that it comes before the mending.
+      world.runForMs(1);
+    }
+    assertThat(world.runUntil(() -> regions() < 2, 10_000)).as("it is dropped").isFalse();
+    assertThat(cluster.directory().topology().schemas().builds()).hasSize(4);
 
-    assertThat(cluster.awaitReady(60_000)).as("both regions serve").isTrue();
-    assertThat(deploys(3)).as("the new build starts").isTrue();
+    assertThat(deploys(4)).as("the new build starts").isTrue();
+  }
+
+  private int regions() {
+    return cluster.directory().topology().regions().size();
   }
 
   private boolean deploys(long digest) {

@@ -71,10 +71,6 @@ final class Finder {
     return mayBeOutgrown;
   }
 
-  private static boolean isInOneRegion(GroupView view) {
-    return view.members().stream().map(Address::region).distinct().count() == 1;
-  }
-
   @Nullable Contact contact(Address address) {
     return contacts.get(address);
   }
@@ -139,7 +135,7 @@ final class Finder {
       // A deposed leader that has not noticed has a lower term than the one known.
       if (leads && (leader == null || sender == leader || view.term() > term)) {
         follow(sender, view);
-        mayBeOutgrown = !status.missedNoSpread() && !sender.inRegion() && isInOneRegion(view);
+        mayBeOutgrown = !status.staysHome() && !sender.inRegion() && view.isInOneRegion();
       } else if (sender == leader) {
         depose(sender);
       }

@@ -31,9 +31,14 @@ record History(Position end, Position committed, Lineage lineage) {
     }
     // Its note of an entry that was given up lasts until it has noted a later one.
     Position kept = Guard.predatesLoss(other.committed, now) ? Position.NONE : other.committed;
-    long termThere = lineage.termAt(kept.index());
-    boolean lacks = kept.contradicts(end) || (termThere != 0 && termThere != kept.term());
-    return (lacks && !kept.equals(Position.NONE)) || lineage.forksFrom(other.lineage, end);
+    return departsFrom(kept, other.lineage);
+  }
+
+  /** Whether this log, which goes further than another, lacks an entry or has used a term again. */
+  boolean departsFrom(Position entry, Lineage ofOther) {
+    long termThere = lineage.termAt(entry.index());
+    boolean lacks = entry.contradicts(end) || (termThere != 0 && termThere != entry.term());
+    return (lacks && !entry.equals(Position.NONE)) || lineage.forksFrom(ofOther, end);
   }
 
   static History read(Input in) {

@@ -18,9 +18,27 @@ record Lineage(List<Term> terms) {
 
   /**
    * @param fromIndex the log is of this term from here until the next
-   * @param id drawn by its leader, so that two terms of one number differ
+   * @param id drawn by its leader, so that two terms of one number differ; or 0 if that ran a
+   *     release which drew none
    */
-  record Term(long number, long fromIndex, long id) {}
+  record Term(long number, long fromIndex, long id) {
+    /**
+     * Releases do not run together or go back, so every term with no id precedes those with one.
+     */
+    boolean contradicts(Term other) {
+      if (id == 0) {
+        return other.id != 0 && other.number <= number;
+      }
+      return other.id == 0 ? other.contradicts(this) : number == other.number && !equals(other);
+    }
+  }
+
+  /** That of a log from a release which kept no lineage. */
+  static Lineage ofOlderRelease(Position end) {
+    return end.equals(Position.NONE)
+        ? UNKNOWN
+        : new Lineage(List.of(new Term(end.term(), end.index(), 0)));
+  }
 
   /** That of a new leader, whose log ended at a position when it stood. */
   Lineage then(Position end, long term, long id) {
@@ -63,10 +81,7 @@ record Lineage(List<Term> terms) {
   boolean forksFrom(Lineage other, Position end) {
     return terms.stream()
         .filter(own -> own.number() <= end.term() && own.fromIndex() <= end.index())
-        .anyMatch(
-            own ->
-                other.terms.stream()
-                    .anyMatch(it -> it.number() == own.number() && !it.equals(own)));
+        .anyMatch(own -> other.terms.stream().anyMatch(own::contradicts));
   }
 
   boolean endsIn(long term) {

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
  */
 final class LineageNote {
   private final NoteFile file;
+  private final NoteFile copy;
   private final Executor background;
   private volatile Lineage lineage;
   private volatile Lineage onDisk;
@@ -25,10 +26,15 @@ final class LineageNote {
   private long stoodInTerm;
   private Position stoodAt = Position.NONE;
 
-  LineageNote(Path folder, Executor background) {
+  /** The file is there before the first entry, so a log without one is from an older release. */
+  LineageNote(Path folder, Position end, Executor background) throws IOException {
     this.background = background;
     file = new NoteFile(folder, "lineage");
-    onDisk = file.read(Lineage::read, Lineage.UNKNOWN);
+    copy = new NoteFile(folder, "lineage-copy");
+    if (file.isMissing() && copy.isMissing()) {
+      write(Lineage.ofOlderRelease(end));
+    }
+    onDisk = file.read(Lineage::read, copy.read(Lineage::read, Lineage.UNKNOWN));
     lineage = onDisk;
   }
 
@@ -39,6 +45,11 @@ final class LineageNote {
   /** Completes once no write is under way. Any thread may ask. */
   CompletableFuture<Void> saved() {
     return saved;
+  }
+
+  /** A group's only member takes the next term as it starts, and sends no request. */
+  void electedAlone(Position end, long term, long id) {
+    adopt(lineage.then(end, term, id));
   }
 
   /** A write that failed is tried again at the next heartbeat. */
@@ -52,11 +63,17 @@ final class LineageNote {
   private void save() {
     Lineage latest = lineage;
     try {
-      file.write(latest::write);
+      write(latest);
       onDisk = latest;
     } catch (IOException _) {
       // The other notes report a disk that takes none.
     }
+  }
+
+  /** One after the other, so that a power cut tears only one. */
+  private void write(Lineage latest) throws IOException {
+    file.write(latest::write);
+    copy.write(latest::write);
   }
 
   /**
@@ -96,7 +113,7 @@ final class LineageNote {
     } else if (term == stoodInTerm) {
       adopt(lineage.then(stoodAt, term, id));
     } else if (term == end.term()) {
-      // A group's only member asks for no votes, so it is not known where its term began.
+      // It won alone, in another term than it expected, so it is not known where that began.
       adopt(Lineage.UNKNOWN.then(new Position(term, end.index() - 1), term, id));
     } else {
       return Lineage.UNKNOWN;

@@ -68,6 +68,9 @@ public interface Machine extends AutoCloseable {
     return 0;
   }
 
+  /** Saves all that it has applied, so that the log is no longer the only copy of that. */
+  default void flush() throws IOException {}
+
   /** Says that it is about to be closed, so that a {@link #save} should not take its time. */
   default void hurry() {}
 

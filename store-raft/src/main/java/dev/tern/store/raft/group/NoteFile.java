@@ -27,6 +27,10 @@ final class NoteFile {
     file = folder.resolve(name);
   }
 
+  boolean isMissing() {
+    return Files.notExists(file);
+  }
+
   <T> T read(Function<Input, T> reader, T nothing) {
     try {
       return Files.exists(file)

@@ -40,7 +40,7 @@ final class Occupants {
    * @param known others that it has heard of, so that a member which restarts learns of them again
    * @param admittedBy the numbers of those on whose answers it passed the guard, its own included;
    *     none until it has
-   * @param homebound whether the members were then all in its own region, and it knows of no other
+   * @param homebound whether the members that it knows are all in its own region
    */
   record Stamp(long sender, List<Occupant> known, List<Long> admittedBy, boolean homebound) {
     /** Of a node that has no replica, or is too old to number it. It is always heeded. */
@@ -96,6 +96,11 @@ final class Occupants {
 
   boolean isHomebound() {
     return homebound;
+  }
+
+  /** Notes that this replica's disk names members of its own region alone. */
+  void stayHome() {
+    homebound = true;
   }
 
   /** Notes that this replica's history takes in the group's spread to other regions. */

@@ -53,9 +53,6 @@ public interface Replica {
   /** Whether its own log shows the group on other nodes. Call it on the loop. */
   boolean sawItsRemoval();
 
-  /** Whether it has, since it opened, held a commit among several regions. Call it on the loop. */
-  boolean sawSpread();
-
   Health health();
 
   /** Runs the listener on the loop when the leader, the members or {@link #caughtUp} change. */

@@ -2,7 +2,6 @@ package dev.tern.store.raft.group;
 
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.Envelope.Kind;
-import dev.tern.store.raft.group.guard.Guard;
 import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.guard.Roster;
 import java.io.IOException;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a group that has spread over regions apart from what it was before. A region that once had
  * all its members may come back on disks of that time, and they pass the guard by themselves. So a
- * replica that was admitted by its own region alone says so on every message, and one that knows of
+ * replica that knows only members of its own region says so on every message, and one that knows of
  * the spread takes none of those. It answers with what the group has committed since. Whoever lacks
  * that leaves its members, and tells them in turn. Use it on the loop.
  */
@@ -24,7 +23,8 @@ final class Spread {
   /** Up to an entry that was committed while the members were in several regions. */
   private @Nullable History known;
 
-  private boolean tookPart;
+  /** The last run whose disk was found to have gone on from there. */
+  private @Nullable Run vouchedFor;
 
   Spread(Wire wire, Run.Owner owner, Supplier<@Nullable Run> current) {
     this.wire = wire;
@@ -38,14 +38,9 @@ final class Spread {
         && roster.everyone().stream().allMatch(it -> it.region().equals(wire.self().region()));
   }
 
-  /** See {@link Replica#sawSpread}. */
-  boolean tookPart() {
-    return tookPart;
-  }
-
   /** Whether the message has been dealt with, and must reach nothing else. */
   boolean intercepts(Envelope message) {
-    if (message.stamp().homebound() || wire.occupants().isHomebound()) {
+    if (wire.settings().isWideArea()) {
       review();
     }
     if (message.kind() == Kind.OUTGROWN) {
@@ -70,32 +65,45 @@ final class Spread {
       History own = History.of(disk);
       Position committed = own.committed();
       if (committed.index() >= disk.log.rosterIndex() && committed.index() > 0) {
-        known = new History(committed, committed, own.lineage().upTo(committed));
-        tookPart = true;
+        // A loss may cost the true group its last entries, but old disks lack even the members.
+        Position members = disk.log.positionAt(disk.log.rosterIndex());
+        Position proof = members.equals(Position.NONE) ? committed : members;
+        known = new History(committed, proof, own.lineage().upTo(committed));
       }
     } else if (known instanceof History since) {
       History own = History.of(disk);
       if (isPast(disk, since)) {
         known = null;
-        wire.occupants().leaveHome();
-      } else if (own.wouldUndo(since, disk.term()) || since.wouldUndo(own, since.end().term())) {
+        vouchFor(run);
+      } else if (own.end().reaches(since.end()) || since.wouldUndo(own, since.end().term())) {
         wire.occupants().startOver();
         owner.failed(run, Diverged.fromOtherRegions(own.end()), Disk.Doubt.DIVERGED);
       }
+    } else if (run.member() == null
+        && !run.equals(vouchedFor)
+        && isHomebound(wire, disk.roster())) {
+      // The true members may be asking too, and their guard would trust the furthest log.
+      wire.occupants().stayHome();
     }
+  }
+
+  private void vouchFor(Run run) {
+    vouchedFor = run;
+    wire.occupants().leaveHome();
   }
 
   private void told(History since, @Nullable Run run) {
     if (run != null && run.disk() instanceof Disk disk && isPast(disk, since)) {
-      wire.occupants().leaveHome();
+      vouchFor(run);
       return;
     }
     boolean news = known == null;
     if (known == null || since.end().reaches(known.end())) {
       known = since;
     }
+    review();
     if (wire.occupants().isHomebound() && (news || !followsNeighbour(run))) {
-      // It may only have fallen behind. The guard tells, and the next review whether it has forked.
+      // It may only have fallen behind, which the guard will tell.
       wire.occupants().startOver();
       if (run != null) {
         String cause = "the group has gained members in other regions, unknown to this replica";
@@ -113,11 +121,13 @@ final class Spread {
         && leader.region().equals(wire.self().region());
   }
 
-  /** Whether the disk has gone on from there, so that the other regions have left or been lost. */
+  /**
+   * Whether the disk has gone on from there, so that the other regions have left or been lost. An
+   * accepted loss excuses nothing, for the operator's word was not about those regions.
+   */
   private static boolean isPast(Disk disk, History since) {
     History own = History.of(disk);
-    return Guard.predatesLoss(since.end(), own.end())
-        || (own.end().reaches(since.end()) && !own.wouldUndo(since, own.end().term()));
+    return own.end().reaches(since.end()) && !own.departsFrom(since.committed(), since.lineage());
   }
 
   private static boolean spansRegions(Roster roster) {

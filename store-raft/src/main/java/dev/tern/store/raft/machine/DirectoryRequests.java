@@ -15,13 +15,15 @@ public final class DirectoryRequests {
   enum Kind {
     CLAIM,
     FOLLOW,
-    TOPOLOGY
+    TOPOLOGY,
+    SPREAD
   }
 
   /** A question's first byte. */
   enum Question {
     LOOK_UP,
-    TOPOLOGY
+    TOPOLOGY,
+    SPREAD_AND_TOPOLOGY
   }
 
   private DirectoryRequests() {}
@@ -38,6 +40,16 @@ public final class DirectoryRequests {
 
   public static void addTopology(Output entry, Topology next) {
     next.write(entry.writeByte(Kind.TOPOLOGY.ordinal()));
+  }
+
+  /** An entry that records an index at which the members were in several regions. */
+  public static byte[] noteSpread(long index) {
+    return new Output().writeByte(Kind.SPREAD.ordinal()).writeVarLong(index).toBytes();
+  }
+
+  /** Asks for the highest such index, and then the topology. */
+  public static byte[] spreadAndTopology() {
+    return new byte[] {(byte) Question.SPREAD_AND_TOPOLOGY.ordinal()};
   }
 
   public static byte[] lookUp(ActorId actor) {

@@ -21,6 +21,7 @@ import java.util.function.Consumer;
  */
 public record DirectoryRules() implements Rules {
   private static final byte[] TOPOLOGY_KEY = {'t'};
+  private static final byte[] SPREAD_KEY = {'s'};
   private static final Kind[] KINDS = Kind.values();
   private static final Question[] QUESTIONS = Question.values();
 
@@ -31,6 +32,7 @@ public record DirectoryRules() implements Rules {
         case CLAIM -> validate(ActorId.read(entry), claimed(entry));
         case FOLLOW -> validate(ActorId.read(entry), Location.read(entry));
         case TOPOLOGY -> Topology.read(entry);
+        case SPREAD -> entry.readVarLong();
       }
     }
   }
@@ -58,6 +60,10 @@ public record DirectoryRules() implements Rules {
         }
         case FOLLOW -> raise(ActorId.read(entry), Location.read(entry), tables, writer);
         case TOPOLOGY -> install(Topology.read(entry), tables, writer).write(answer);
+        case SPREAD -> {
+          long index = Math.max(entry.readVarLong(), spreadIndex(tables));
+          put(Store.SYSTEM_SHARD, SPREAD_KEY, out -> out.writeVarLong(index), tables, writer);
+        }
       }
     }
     return answer.toBytes();
@@ -83,7 +89,7 @@ public record DirectoryRules() implements Rules {
   private static Topology install(Topology next, Tables tables, Tables.Writer writer)
       throws IOException {
     Topology standing = topology(tables);
-    if (next.version() != standing.version() + 1) {
+    if (!next.follows(standing)) {
       return standing;
     }
     put(Store.SYSTEM_SHARD, TOPOLOGY_KEY, next::write, tables, writer);
@@ -100,6 +106,7 @@ public record DirectoryRules() implements Rules {
     switch (question.readEnum(QUESTIONS)) {
       case LOOK_UP -> locate(ActorId.read(question), tables).write(answer);
       case TOPOLOGY -> topology(tables).write(answer);
+      case SPREAD_AND_TOPOLOGY -> topology(tables).write(answer.writeVarLong(spreadIndex(tables)));
     }
     return Standing.ANSWERED;
   }
@@ -112,6 +119,11 @@ public record DirectoryRules() implements Rules {
   private static Topology topology(Tables tables) throws IOException {
     byte[] value = tables.get(Store.SYSTEM_SHARD, TOPOLOGY_KEY);
     return value == null ? Topology.EMPTY : Topology.read(new Input(value));
+  }
+
+  private static long spreadIndex(Tables tables) throws IOException {
+    byte[] value = tables.get(Store.SYSTEM_SHARD, SPREAD_KEY);
+    return value == null ? 0 : new Input(value).readVarLong();
   }
 
   private static int countRegions(Tables tables) throws IOException {

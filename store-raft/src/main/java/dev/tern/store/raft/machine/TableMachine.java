@@ -123,6 +123,11 @@ public final class TableMachine implements Machine {
   }
 
   @Override
+  public void flush() throws IOException {
+    open().flush();
+  }
+
+  @Override
   public List<Path> files() {
     inUse.readLock().lock();
     try {

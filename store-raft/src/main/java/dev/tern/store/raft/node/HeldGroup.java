@@ -27,7 +27,9 @@ final class HeldGroup {
 
   final LeaderSeekers seekers = new LeaderSeekers();
 
-  private final boolean founded;
+  /** See {@link Status#staysHome}. The directory's planner sets it. */
+  boolean staysHome;
+
   private final int group;
   private final Address self;
   private final Rules rules;
@@ -56,7 +58,6 @@ final class HeldGroup {
     this.group = group;
     this.self = self;
     this.rules = rules;
-    founded = settings.founding();
     this.storage = storage;
     replica = replicas.open(settings, this::openMachine);
   }
@@ -88,14 +89,8 @@ final class HeldGroup {
   void announceIfLeading(long nowMs) {
     if (replica.leads() && servingMachine() != null) {
       GroupView view = view();
-      seekers.answerAll(
-          nowMs, askedAtMs -> new Status(self, view, true, missedNoSpread(), askedAtMs));
+      seekers.answerAll(nowMs, askedAtMs -> new Status(self, view, true, staysHome, askedAtMs));
     }
-  }
-
-  /** Whether it is surely on no disk from before its group spread to other regions. */
-  boolean missedNoSpread() {
-    return founded || replica.sawSpread();
   }
 
   GroupView view() {

@@ -45,8 +45,8 @@ public final class ReplicaService {
     HeldGroup group = holdings.get(where.group());
     boolean serves = group != null && group.servingMachine() != null;
     GroupView view = group != null && serves ? group.view() : lastKnown(where.group(), group);
-    boolean missedNoSpread = group != null && group.missedNoSpread();
-    from.send(new Status(self, view, serves, missedNoSpread, where.askedAtMs()));
+    boolean staysHome = group != null && group.staysHome;
+    from.send(new Status(self, view, serves, staysHome, where.askedAtMs()));
     if (group != null && !group.replica().leads()) {
       group.seekers.asked(from, where.askedAtMs(), loop.millis());
     }

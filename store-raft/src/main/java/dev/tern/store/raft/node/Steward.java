@@ -11,6 +11,7 @@ import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.adapter.GroupClient;
+import dev.tern.store.raft.group.Outcome;
 import dev.tern.store.raft.machine.DirectoryRequests;
 import dev.tern.store.raft.placement.DirectoryPlanner;
 import dev.tern.store.raft.placement.RegionPlanner;
@@ -61,6 +62,9 @@ public final class Steward {
 
   private @Nullable DirectoryPlanner directoryPlanner;
   private @Nullable Plan directoryPlan;
+
+  /** The latest spread that this node's replica of the directory has on record. */
+  private long spreadIndex;
 
   public Steward(
       Loop loop, Network network, StoreSettings settings, Holdings holdings, Workers workers) {
@@ -122,9 +126,15 @@ public final class Steward {
     }
   }
 
-  /** As the directory's planner, takes a region's offer. */
+  /**
+   * As the directory's planner, takes a region's offer, unless that knows of a spread which this
+   * directory does not. It is then on old disks. It could pass for the true one once it had grown,
+   * and its plan would retire the true one's replica.
+   */
   public void consider(Peer from, Offer offer) {
-    if (directoryPlanner != null) {
+    if (directoryPlanner != null
+        && holdings.get(DIRECTORY) instanceof HeldGroup group
+        && (offer.spreadIndex() <= spreadIndex || !group.view().isInOneRegion())) {
       directoryPlanner.heard(offer, loop.millis());
       if (directoryPlan != null && directoryPlanner.plansFor(offer.region())) {
         from.send(new DirectoryPlan(directoryPlan));
@@ -178,35 +188,18 @@ public final class Steward {
       published = new Layout(loop.random().nextLong(), plans);
     }
     regionPlanner
-        .offer(settings.self().address().region(), forDirectory.view().members())
-        .ifPresent(this::offer);
-  }
-
-  /**
-   * A region that has had a member offers none to a directory that may be from before. That could
-   * pass for the true one once it had grown, and its plan would retire the true one's replica.
-   */
-  private void offer(Offer offer) {
-    if (directoryGroup.mayBeOutgrown() && hasHadMember()) {
-      directoryGroup.refresh();
-    } else {
-      directoryGroup.tell(offer);
-    }
-  }
-
-  /** A view of term 0 names the founders, and this store may be a later life of their region. */
-  private boolean hasHadMember() {
-    String region = settings.self().address().region();
-    return holdings.summary().layout().stream()
-        .filter(view -> view.group() == DIRECTORY && view.term() > 0)
-        .flatMap(view -> view.members().stream())
-        .anyMatch(member -> member.region().equals(region));
+        .offer(
+            settings.self().address().region(),
+            forDirectory.view().members(),
+            holdings.spreadIndex())
+        .ifPresent(directoryGroup::tell);
   }
 
   private void planDirectory() {
     if (!leads(DIRECTORY)) {
       directoryPlanner = null;
       directoryPlan = null;
+      spreadIndex = 0;
       return;
     }
     if (directoryPlanner == null) {
@@ -215,7 +208,7 @@ public final class Steward {
     // From this very replica. If it runs on old disks, another's topology would have it take the
     // true directory's members for its own, and replace what they hold.
     Questions topology =
-        new Questions(DIRECTORY, List.of(new Question(0, DirectoryRequests.topology())));
+        new Questions(DIRECTORY, List.of(new Question(0, DirectoryRequests.spreadAndTopology())));
     Peer self =
         answers -> {
           asLeaderOf(DIRECTORY, () -> planDirectory(((Answers) answers).replies().getFirst()));
@@ -230,14 +223,39 @@ public final class Steward {
         && group != null
         && group.replica().leads() // If it has closed since it asked, it names no members.
         && directoryPlanner != null) {
-      Topology topology = Topology.read(new Input(reply.body()));
+      Input answer = new Input(reply.body());
+      spreadIndex = answer.readVarLong();
+      Topology topology = Topology.read(answer);
+      group.staysHome = topology.regions().stream().allMatch(this::takesNoMemberAway);
       GroupView view = group.view();
+      if (view.spreadIndex() > spreadIndex) {
+        recordSpread(group, view.spreadIndex());
+        return;
+      }
       Plan plan =
           new Plan(
               view, true, directoryPlanner.plan(view.leaderLast(), topology, loop.millis()), null);
       directoryPlan = plan;
       holdings.carryOut(group, plan);
     }
+  }
+
+  private boolean takesNoMemberAway(Topology.Region region) {
+    return region.standing() != Topology.Standing.ACTIVE
+        || region.name().equals(settings.self().address().region());
+  }
+
+  /** Before any region is told of it, so that the true directory knows of all that they do. */
+  private void recordSpread(HeldGroup group, long index) {
+    group
+        .replica()
+        .propose(
+            DirectoryRequests.noteSpread(index),
+            outcome -> {
+              if (outcome instanceof Outcome.Done) {
+                planDirectory();
+              }
+            });
   }
 
   /** A planner that fails a check stops the replica that it plans for, and another takes over. */

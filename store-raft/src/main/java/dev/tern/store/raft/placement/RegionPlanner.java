@@ -93,7 +93,7 @@ public final class RegionPlanner {
   }
 
   /** What the directory's leader needs to know of this region, once that is known. */
-  public Optional<Offer> offer(String region, List<Address> directoryMembers) {
+  public Optional<Offer> offer(String region, List<Address> directoryMembers, long spreadIndex) {
     Predicate<Address> spare = node -> !directoryMembers.contains(node);
     boolean hasChoice = roster.usableNodes().stream().anyMatch(spare.and(allowed));
     List<Address> usable =
@@ -107,7 +107,7 @@ public final class RegionPlanner {
             .filter(node -> node.region().equals(region) && roster.unwanted(node))
             .toList();
     return roster.settled() || !usable.isEmpty()
-        ? Optional.of(new Offer(region, usable, unwanted))
+        ? Optional.of(new Offer(region, usable, unwanted, spreadIndex))
         : Optional.empty();
   }
 

@@ -55,6 +55,9 @@ public interface Tables extends AutoCloseable {
   /** Saves all that has been applied to a new folder, while writes go on. */
   void checkpoint(Path folder) throws IOException;
 
+  /** Saves all that has been applied in place, unless closing does that. */
+  default void flush() throws IOException {}
+
   /** The sorted files in use just now. They never change, but may be deleted at any time. */
   List<Path> files();
 

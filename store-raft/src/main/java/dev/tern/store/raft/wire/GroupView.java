@@ -37,6 +37,15 @@ public record GroupView(
     return members.stream().sorted(Comparator.comparing(member -> member.equals(leader))).toList();
   }
 
+  public boolean isInOneRegion() {
+    return members.stream().map(Address::region).distinct().count() == 1;
+  }
+
+  /** An entry that was committed while the members were in several regions, or 0. */
+  public long spreadIndex() {
+    return isInOneRegion() ? 0 : committedIndex;
+  }
+
   public static GroupView read(Input in) {
     return new GroupView(
         in.readVarInt(),

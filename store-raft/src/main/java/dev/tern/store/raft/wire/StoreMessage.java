@@ -42,7 +42,11 @@ public sealed interface StoreMessage extends Message {
               in.readLong());
       case Layout.TAG -> new Layout(in.readLong(), in.readList(Plan::read));
       case Offer.TAG ->
-          new Offer(in.readString(), in.readList(Address::read), in.readList(Address::read));
+          new Offer(
+              in.readString(),
+              in.readList(Address::read),
+              in.readList(Address::read),
+              in.readVarLong());
       case DirectoryPlan.TAG -> new DirectoryPlan(Plan.read(in));
       default -> throw new Malformed("no store message is numbered " + tag);
     };
@@ -67,10 +71,9 @@ public sealed interface StoreMessage extends Message {
    * Answers {@link Where}. The view names the sender as leader only if it leads.
    *
    * @param serves whether the sender has a replica that has caught up
-   * @param missedNoSpread whether, in this process, that replica founded its group or saw it spread
+   * @param staysHome whether the directory's topology has no other active region to spread to
    */
-  record Status(
-      Address from, GroupView view, boolean serves, boolean missedNoSpread, long askedAtMs)
+  record Status(Address from, GroupView view, boolean serves, boolean staysHome, long askedAtMs)
       implements ToCaller {
     static final int TAG = 1;
 
@@ -83,7 +86,7 @@ public sealed interface StoreMessage extends Message {
     public void write(Output out) {
       from.write(out.writeByte(TAG));
       view.write(out);
-      out.writeBoolean(serves).writeBoolean(missedNoSpread).writeLong(askedAtMs);
+      out.writeBoolean(serves).writeBoolean(staysHome).writeLong(askedAtMs);
     }
   }
 
@@ -188,15 +191,18 @@ public sealed interface StoreMessage extends Message {
    *
    * @param usable a few nodes that could hold a replica, best first
    * @param unwanted members of the directory that are draining or gone
+   * @param spreadIndex {@link GroupView#spreadIndex} of the last plan that the region was told
    */
-  record Offer(String region, List<Address> usable, List<Address> unwanted)
+  record Offer(String region, List<Address> usable, List<Address> unwanted, long spreadIndex)
       implements StoreMessage {
     static final int TAG = 8;
 
     @Override
     public void write(Output out) {
       out.writeByte(TAG).writeString(region);
-      out.writeList(usable, Address::write).writeList(unwanted, Address::write);
+      out.writeList(usable, Address::write)
+          .writeList(unwanted, Address::write)
+          .writeVarLong(spreadIndex);
     }
   }
 

@@ -36,6 +36,17 @@ class LineageTest {
   }
 
   @Test
+  void aTermOfAnOlderReleaseForksALogThatNamedItOrAnEarlierOne() {
+    Position end = new Position(2, 9);
+    Lineage older = Lineage.ofOlderRelease(end);
+    Lineage upgraded = Lineage.ofOlderRelease(new Position(2, 12)).then(new Position(2, 12), 3, 33);
+
+    assertThat(older.forksFrom(upgraded, end)).isFalse();
+    assertThat(older.forksFrom(first, end)).isTrue();
+    assertThat(first.forksFrom(older, new Position(1, 3))).isTrue();
+  }
+
+  @Test
   void itsLastTermMayHaveEndedAnywhereInALogThatWentFurther() {
     Position end = new Position(4, 9);
 

@@ -2,21 +2,21 @@ package dev.tern.store.raft.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.store.raft.group.LocalGroup.Node;
-import dev.tern.store.raft.group.log.Folders;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
-import dev.tern.core.port.Address;
-import dev.tern.store.raft.group.log.Background;
-import java.nio.ByteBuffer;
 import com.alipay.sofa.jraft.entity.LogId;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.LocalGroup.Node;
+import dev.tern.store.raft.group.log.Background;
+import dev.tern.store.raft.group.log.Folders;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is left of a group is read while none of it runs. */
 class StoppedReplicaTest {
@@ -98,9 +98,9 @@ class StoppedReplicaTest {
     }
   }
 
-  /** As real tables mostly are, these are behind the log. */
+  /** As real tables mostly are after a crash, these are behind the log. */
   @Test
-  //X@ExpectedToFail("O40")
+  @ExpectedToFail("O40")
   void anEntryThatNoTableHasYetDoesNotCostThoseAfterIt() throws IOException {
     Address self = new Address("eu", "eu-1", 7000, 0);
     Path folder = root.resolve("replica");
@@ -108,7 +108,13 @@ class StoppedReplicaTest {
     GroupSettings settings = GroupSettings.joining("stopped", folder, List.of(self));
     Disk disk =
         new Disk(
-            settings, self, Background.threads(), new DiskCounters(), opener, Disk.Doubt.NONE, _ -> {});
+            settings,
+            self,
+            Background.threads(),
+            new DiskCounters(),
+            opener,
+            Disk.Doubt.NONE,
+            _ -> {});
     for (long number = 1; number <= 20; number++) {
       LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
       entry.setId(new LogId(number, 1));

@@ -50,6 +50,16 @@ class DirectoryRulesTest {
     assertThat(propose(5, first)).isEqualTo(second);
   }
 
+  @Test
+  void norIsOneThatLacksARegion() throws IOException {
+    Topology first = Topology.EMPTY.with(region(1, "eu"));
+    Topology joined = first.with(region(2, "us"));
+    propose(1, first);
+    propose(2, joined);
+
+    assertThat(propose(3, new Topology(3, first.regions(), first.schemas()))).isEqualTo(joined);
+  }
+
   private Topology propose(long index, Topology next) throws IOException {
     Output entry = new Output();
     DirectoryRequests.addTopology(entry, next);

@@ -69,7 +69,7 @@ class DirectoryPlannerTest {
         if (!cutOff.contains(region.name())) {
           List<Address> usable = nodes(region.name()).filter(node -> !gone.contains(node)).toList();
           List<Address> unwanted = nodes(region.name()).filter(gone::contains).toList();
-          planner.heard(new Offer(region.name(), usable, unwanted), nowMs);
+          planner.heard(new Offer(region.name(), usable, unwanted, 0), nowMs);
         }
       }
       members = planner.plan(members, new Topology(1, regions, SchemaHistory.NONE), nowMs);
