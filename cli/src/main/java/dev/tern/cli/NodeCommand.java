@@ -25,6 +25,9 @@ final class NodeCommand implements Callable<Integer> {
           "Only check the file, and the jars and certificates that it names. Exits with 2 if they are wrong.")
   boolean check;
 
+  // Saves the step of 'tern init'; the gain has no figure. Off, since a node that founds by itself
+  // would take a lost disk for a new region. Give it once, at a first start by hand. See
+  // journal/identity.md.
   @Option(
       names = "--init",
       description =

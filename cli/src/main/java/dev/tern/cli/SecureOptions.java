@@ -18,6 +18,8 @@ final class SecureOptions {
   private static final Map<String, ?> OWN_ACTORS =
       Map.of("actor", "*", "key", "{sub}", "methods", List.of("*", "@move"));
 
+  // Lets rules and tokens be tried locally. Off, since every call then needs a token, and it costs
+  // 18% of the calls a CPU-second. Turn it on to test rules. See journal/security.md.
   @Option(
       names = "--secure",
       description = "Use TLS everywhere, and ask for tokens ('tern token').")

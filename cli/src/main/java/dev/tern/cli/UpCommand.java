@@ -70,6 +70,9 @@ final class UpCommand extends ClusterCommand implements Runnable {
       description = "The heap of each node (default: by the memory here).")
   @Nullable Integer heapMib;
 
+  // Lets 'tern fault' cut power, and spoil disks and clocks. Off, since it needs Linux and gcc; a
+  // synced write took 51 to 56 µs with it, and 49 to 52 without. Turn it on to try those faults.
+  // See journal/local-cluster.md.
   @Option(
       names = "--fault-shim",
       description = "Allow faults of power, disk, clock and isolation. Needs Linux and gcc.")

@@ -231,10 +231,16 @@ public final class TernClient implements Tern, AutoCloseable {
     private final List<Address> seeds = new ArrayList<>();
     private String cluster = "tern";
     private CallerSettings settings = CallerSettings.defaults();
+    // In an echo at 130,000 messages a second, 1 ms cut their CPU from about 3 µs each to 0.67.
+    // Off, since it added 0.5 ms to the median round trip. Turn it on in a client that makes
+    // thousands of calls a second. See journal/transport.md.
     private Duration linger = Duration.ZERO;
     private @Nullable Supplier<Tls> tls;
     private String token = "";
     private UnaryOperator<Routes> routing = UnaryOperator.identity();
+    // Joins calls to the application's traces. Off, since only the application knows its current
+    // trace; what a traced call costs was not measured. Set it if the nodes send spans to a
+    // collector. See journal/sight.md.
     private Supplier<@Nullable String> traceparent = () -> null;
     private Duration connectTimeout = Duration.ofSeconds(30);
 

@@ -130,9 +130,16 @@ public record ClusterSpec(
     private List<Path> apps = List.of();
     private List<String> jvmOptions = List.of();
     private Map<String, Object> settings = Map.of();
+    // Allows faults of power, disk, clock and isolation, for about 3 µs a synced write. Off, since
+    // it needs Linux and gcc. Turn it on for those faults. See journal/local-cluster.md.
     private boolean faultShim;
     private SyncDelay syncDelay = SyncDelay.NONE;
+    // Lets one node's compiler yield to another's calls; that gain alone was not measured. Off, so
+    // that a cluster outlives the terminal that started it. Turn it on for measurements. See
+    // journal/failover.md.
     private boolean attached;
+    // Brings TLS and tokens. Off, since each call then needs a token, and it costs 18% of the calls
+    // a CPU-second. Turn it on to test or measure security. See journal/security.md.
     private boolean secured;
 
     private Builder() {}

@@ -80,16 +80,25 @@ public final class BenchCommand extends BenchStep {
   @Option(names = "--logs", paramLabel = "D", description = "Keep the nodes' logs in this folder.")
   @Nullable Path logs;
 
+  // Runs a scale that the estimate refuses; it has no measured gain. Off, since a run that does not
+  // fit measures the machine and not Tern. Turn it on if the estimate is too careful. No journal
+  // entry is about it; journal/one-machine.md has scales that were run.
   @Option(
       names = "--force",
       description = "Run even if the scale does not seem to fit this machine.")
   boolean force;
 
+  // Gives an actor's cost in heap, which resident memory hides. Off, since its full collections
+  // delay the start, by a time that was not measured. Turn it on to size heaps, at two scales for
+  // the slope. See journal/hot-lobby.md.
   @Option(
       names = "--measure-heap",
       description = "Measure the live heap for each actor, by full collections before the run.")
   boolean measureHeap;
 
+  // Measures a cluster as it runs in production. Off, so that runs compare with the recorded ones:
+  // it costs 18% of the calls a CPU-second. Turn it on to size a secured cluster. See
+  // journal/security.md.
   @Option(names = "--secure", description = "Use TLS everywhere, and signed tokens.")
   boolean secure;
 

@@ -13,6 +13,9 @@ final class NodeSettings {
       description = "A setting for every node, such as store.memory_mib=512. May be repeated.")
   Map<String, String> given = new LinkedHashMap<>();
 
+  // Shows what a user gets who tunes nothing; its effect alone was not measured. Off, since it
+  // refuses the settings and JVM flags that experiments need. Turn it on for figures that will be
+  // published. See journal/one-machine.md.
   @Option(
       names = "--defaults",
       description =

@@ -56,6 +56,9 @@ public final class RestoreCommand implements Runnable {
           "Takes the lost regions' minted keys, and any actor whose region's name has not joined again.")
   String heir;
 
+  // Lets a restore go on from backups that were not taken together; the gain has no figure. Off,
+  // since letters between their regions are lost. Give it only if no backup of the whole cluster
+  // exists. See journal/bugs/U7-letter-between-two-reads-of-a-backup.md.
   @Option(
       names = "--accept-data-loss",
       description =

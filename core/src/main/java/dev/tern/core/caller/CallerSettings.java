@@ -82,6 +82,9 @@ public record CallerSettings(
     return new CallerSettings(deadlineMs, retries, outstanding, tentative, resubmitsLost, observer);
   }
 
+  // Saves the application from submitting a lost update again; that gain was not measured. Off,
+  // since the update then has a second receipt, and its listener a second tentative answer. Turn it
+  // on if nothing keeps the first receipt. See journal/submission-order.md.
   public CallerSettings withResubmitsLost(boolean resubmits) {
     return new CallerSettings(
         deadlineMs, retries, maxOutstanding, maxTentative, resubmits, observer);

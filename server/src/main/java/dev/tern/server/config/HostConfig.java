@@ -40,7 +40,15 @@ public record HostConfig(
         (long) settings.number("host.memory_mib", memoryMib, LEAST_MEMORY_MIB, 1 << 24) << 20,
         settings.list("host.apps", List.of(), path -> base.resolve(Values.text(path))),
         settings.number("host.commit_interval_us", 4000, 0, 1_000_000) * 1000L,
+        // Packs more messages into a write: in an echo at 130,000 a second, 1 ms cut their CPU from
+        // about 3 µs each to 0.67. The gain of a whole node was not measured. Off, since it added
+        // 0.5 ms to the median round trip. Turn it on if sending takes much of a busy node's CPU.
+        // See journal/transport.md.
         settings.number("host.linger_us", 0, 0, 100_000) * 1000L,
+        // Lets reads skip the fence check: 500 ms cut the median call from 6.6 to 2.7 ms, and saved
+        // no CPU. Off, since every failover and move waits a term, and a machine that is suspended
+        // with its clock can serve a stale read. Turn it on only for mostly-read work on slow disks
+        // (not measured), on machines that are never suspended. See journal/reads.md.
         settings.number("host.lease_ms", 0, 0, 1000),
         settings.number("host.leave_s", 30, 1, 86_400),
         settings.number("host.run_limit_ms", 400, 10, 3_600_000));

@@ -34,6 +34,9 @@ public record NetworkConfig(
     InetAddress bind = resolve(settings.get("network.bind", host, Values::text));
     int port = settings.number("network.port", 7100, 1, 65_535);
     int httpPort = settings.number("network.http_port", 7101, 1, 65_535);
+    // trust_everyone lets a node listen beyond loopback unsecured, which spares the 18% of calls a
+    // CPU-second that security costs. Off, since whoever reaches a port can then change every
+    // actor. Turn it on only where no untrusted machine can. See journal/security.md.
     if (!settings.flag("network.trust_everyone") && !secured && !bind.isLoopbackAddress()) {
       throw new BadConfig(
           "this node would listen on "
@@ -50,6 +53,9 @@ public record NetworkConfig(
     if (port == httpPort) {
       throw new BadConfig("network.port and network.http_port are both " + port + "; change one");
     }
+    // Reaches other regions where only a proxy may; it has no measured gain. Off, since it adds a
+    // hop that can fail. Set it on such a network, or to emulate distant links. See
+    // journal/local-cluster.md.
     Address proxy = settings.optional("network.region_proxy", it -> Values.addressIn(region, it));
     return new NetworkConfig(
         host,

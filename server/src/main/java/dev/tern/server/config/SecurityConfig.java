@@ -31,6 +31,9 @@ public record SecurityConfig(
    * anyone pose as a node, and certificates without tokens would let anyone in as a client.
    */
   static @Nullable SecurityConfig read(Settings settings, String cluster, Path base) {
+    // The table brings TLS, tokens and rules. Off, since it needs certificates and keys; it also
+    // costs 18% of the calls a CPU-second, and about 1 ms. Give it wherever an untrusted machine
+    // can reach a node. See journal/security.md.
     if (!settings.hasTable("security")) {
       return null;
     }

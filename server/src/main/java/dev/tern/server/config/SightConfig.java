@@ -22,8 +22,13 @@ public record SightConfig(
     return new SightConfig(
         settings.get(
             "sight.log_format", LogFormat.TEXT, it -> Values.choice(it, LogFormat.values())),
+        // Shows where a call's time went, across nodes. Off, since it needs a collector; what a
+        // traced call costs was not measured. Set it if you run one. See journal/sight.md.
         settings.optional("sight.otlp_url", SightConfig::collector),
         settings.number("sight.spans_a_second", 1000, 1, 1_000_000),
+        // Lets each late call be matched with its stall, however short; the gain has no figure.
+        // Off, since a busy node then logs nearly every second: about 300 lines in one run of
+        // failover.toml. Turn it on while tracing late calls. See journal/late-calls.md.
         settings.flag("sight.log_every_stall"));
   }
 

@@ -54,6 +54,10 @@ public record StoreConfig(
         (long) settings.number("store.memory_mib", thirdOfHeapMib, 32, 1 << 24) << 20,
         settings.number("store.replace_after_s", 300, 1, 31_536_000) * 1000L,
         (long) settings.number("store.snapshot_log_mib", 256, 1, 1 << 20) << 20,
+        // "direct" spares a restart the replay of up to a snapshot's worth of log; that gain was
+        // not measured. Off, since it served 57,000 to 74,000 calls a CPU-second against 87,000 to
+        // 112,000. Turn it on only if restarts must be short and CPU is plentiful. See
+        // journal/store.md and journal/collector.md.
         settings.get(
             "store.write_path", WritePath.FOLDED, it -> Values.choice(it, WritePath.values())),
         settings.number("store.batch_gap_us", 2000, 0, 20_000),
@@ -64,6 +68,10 @@ public record StoreConfig(
   }
 
   private static @Nullable String postgresUrl(Settings settings) {
+    // Keeps the shards in a database that the studio already runs. It gains no speed, and is off
+    // since it needs that server, took about 1.5 times the CPU of three Raft replicas, and had a
+    // longer tail. Set it when founding a region whose data must be in PostgreSQL. See
+    // journal/postgres.md.
     String url = settings.optional("store.postgres_url", Values::text);
     // Checked here, because a parser's complaint would repeat the value.
     if (url != null && url.toLowerCase(Locale.ROOT).contains("password=")) {
