@@ -40,6 +40,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M2](M2-view-leaves-out-updates.md) | While a spilled journal drained, the view left out updates from the middle of its queue. | fixed | |
 | [M8](M8-one-key-through-two-regions.md) | One idempotency key was applied twice if it was sent through two regions. | fixed | |
 | [W2](W2-one-key-split-between-doors.md) | One idempotency key was two, over HTTP and over a socket. | fixed | |
+| [W100](W100-a-json-caller-erased-an-optional-component.md) | An old JSON caller erased a record's new optional component, and was confirmed. | fixed | |
 | [W3](W3-query-threw-on-an-older-view.md) | A query that threw was answered from a view older than its caller had seen. | fixed | |
 | [W6](W6-key-of-another-method.md) | A key that was used again for another method was sometimes confirmed, and nothing ran. | fixed | |
 | [E6](E6-a-long-cut-pays-twice.md) | A task that was retried all through a long cut paid twice, or could not be finished. | fixed | |
@@ -309,6 +310,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | --- | --- | --- | --- |
 | [T2](T2-tests-of-runaway-code-failed-on-busy-cores.md) | `HeapIT` and `RunawayCodeIT` failed when the cores were busy. | fixed | |
 | [T3](T3-seeds-missed-a-branch-by-chance.md) | Fixed seeds could miss a rare branch after any change to a protocol, and [the tests of the largest entry](T3-the-largest-entry-failed-on-busy-cores.md) failed on busy cores. | fixed | |
+| [P-16](P-16-the-hostile-player-spoke-an-old-format.md) | The check's hostile player spoke an old wire format, so his attacks were not made. | fixed | |
 | [T13](T13-no-seed-caught-a-stale-read.md) | After a change of timing, no seed caught the planted read without a fence check. | fixed | |
 | [T7](T7-a-full-disk-was-only-slow-at-first.md) | The test of full disks sometimes gave them slow ones first. | fixed | |
 | [T11](T11-a-test-damaged-a-snapshot-that-was-being-written.md) | `DiskFaultsIT` looked for a file to damage while a snapshot was still being written. | fixed | |
@@ -320,7 +322,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 
 ## Other names of the same bugs
 
-P-1 to P-15 are the findings of [the check of the promises](../../audit/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
+P-1 to P-16 are the findings of [the check of the promises](../../audit/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
 
 | id | is |
 | --- | --- |

@@ -98,7 +98,7 @@ record OlderCall(ActorType<Object> type, ActorMethod method, Update update, Omit
     return new Answer.Rejected(
         "the caller's build lacks "
             + what.formatted(field.owner(), field.name())
-            + "; build the caller again",
+            + "; build the caller again, or in JSON give every field",
         false);
   }
 }

@@ -197,17 +197,18 @@ final class FromJson {
         throw problem("has no field " + shorten(entry.getKey()) + "; its fields are " + names);
       }
     }
-    Sizes.write(fields.size(), out);
+    // What the caller left out stays out. He may not know of it, and a null would erase its value.
+    Sizes.write(value.size(), out);
     for (Field field : fields) {
       JsonNode given = value.get(field.name());
       boolean optional =
           field.shape() instanceof Shape.OrNull || field.shape() instanceof Shape.OptionalOf;
-      if (given == null && !optional) {
+      if (given != null) {
+        field.writeHeader(out);
+        writeAt(field.name(), field.shape(), given);
+      } else if (!optional) {
         throw problem("lacks its field " + field.shape().describe() + " " + field.name());
       }
-      field.writeHeader(out);
-      writeAt(
-          field.name(), field.shape(), given == null ? JsonNodeFactory.instance.nullNode() : given);
     }
   }
 

@@ -67,10 +67,7 @@ final class JsonSchemas {
           ArrayNode required = schema.putArray("required");
           for (Field field : struct.fields().get()) {
             properties.set(field.name(), of(field.shape()));
-            if (!(field.shape() instanceof Shape.OrNull
-                || field.shape() instanceof Shape.OptionalOf)) {
-              required.add(field.name());
-            }
+            required.add(field.name());
           }
         });
   }

@@ -35,7 +35,7 @@ class DescriptionsTest {
     JsonNode description = new ObjectMapper().readTree(OpenApi.of(ECHO));
 
     JsonNode card = description.at("/components/schemas/Card");
-    assertThat(card.path("required")).hasToString("[\"rank\",\"suit\",\"under\"]");
+    assertThat(card.path("required")).hasToString("[\"rank\",\"suit\",\"note\",\"under\"]");
     assertThat(card.at("/properties/under/items/$ref").asText())
         .isEqualTo("#/components/schemas/Card");
     JsonNode repeat = description.path("paths").path("/v1/actors/Echo/{key}/repeat");

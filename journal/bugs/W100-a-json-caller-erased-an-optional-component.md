@@ -1,0 +1,15 @@
+# W100. An old JSON caller erased a record's new optional component
+
+**Showed** A build added `Optional<String> rune` to `Sword`. During `tern upgrade` an HTTP caller read `{"edge":1}` through an old node, and passed it to `wield` through a new one.
+That was confirmed, and the rune was gone, in all 46 such calls of one run. An old page did the same after the upgrade.
+
+**Found by** A tester, on real processes.
+
+**Cause** `FromJson` wrote an `Optional` or `@Nullable` field that was left out as a null. So the guard of [K11](K11-old-caller-erased-a-component.md) saw nothing missing.
+
+**Fix** What the caller leaves out stays out of the encoded arguments, and is judged like any call of an older build. The OpenAPI description now requires every field, as the TypeScript types did already.
+
+**Test** `JsonCallsTest.aFieldThatIsLeftOutIsNotTakenForNull` failed before. In the tester's run, repeated, all 45 such calls were rejected and no rune was lost.
+
+**Cost** Nothing tells an old caller from a current one who leaves the field out on purpose. So his update is rejected too if its actor holds a value of that field, and he must send `null`.
+Such an update also runs up to three times. The field of a class that is left out has its initial value, where it was null.
