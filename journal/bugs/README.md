@@ -41,6 +41,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M8](M8-one-key-through-two-regions.md) | One idempotency key was applied twice if it was sent through two regions. | fixed | |
 | [W2](W2-one-key-split-between-doors.md) | One idempotency key was two, over HTTP and over a socket. | fixed | |
 | [W100](W100-a-json-caller-erased-an-optional-component.md) | An old JSON caller erased a record's new optional component, and was confirmed. | fixed | |
+| [W101](W101-a-nullable-list-was-erased.md) | An old caller's letter or task erased a new component that was a `@Nullable` collection. | fixed | |
+| [W102](W102-an-old-page-repeated-an-update.md) | Once a query had become an update, an old page applied one call twice, or was told that an applied one was refused. | fixed | |
 | [W3](W3-query-threw-on-an-older-view.md) | A query that threw was answered from a view older than its caller had seen. | fixed | |
 | [W6](W6-key-of-another-method.md) | A key that was used again for another method was sometimes confirmed, and nothing ran. | fixed | |
 | [E6](E6-a-long-cut-pays-twice.md) | A task that was retried all through a long cut paid twice, or could not be finished. | fixed | |
@@ -89,6 +91,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S6](S6-gone-beside-an-old-disk.md) | Declaring a node gone could put a single-instance actor in two regions. | fixed | |
 | [S5](S5-old-disks-and-a-move.md) | Disks from before a move went on without the node that the group moved to, and deleted its replica. | **partly fixed** | `SilentLossesTest` |
 | [S20](S20-sighting-beyond-every-log.md) | A group went on without an entry that one of its members knew to be committed. | fixed | |
+| [S120](S120-a-forgotten-name-was-granted-again.md) | After an accepted loss, a region that joined created a second instance of actors that had lost nothing. | fixed | |
+| [S121](S121-letters-after-an-accepted-loss-were-dropped.md) | After an accepted loss, the letters of new confirmed updates were dropped in silence. | fixed | |
 | [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart. | **partly fixed** | `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState`. No fix of that is possible. |
 | [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. It still is not if it lacks only the last updates of a host that died with it. | **partly fixed** | `OnlyRegionGoesBackTest` |
 | [S40](S40-an-epoch-granted-again.md) | A running host took an epoch again from a store that had gone back, and served its old state. | fixed | |

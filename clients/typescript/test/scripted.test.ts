@@ -121,7 +121,8 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
       return JSON.parse(socket.requests[0]!).minVersion;
     };
 
-    assert.equal(await leastOfNextQuery(7), undefined);
+    // Even the first says 0, which a node refuses if the method has become an update.
+    assert.equal(await leastOfNextQuery(7), 0);
     // Only an actor that was restored answers with less.
     assert.equal(await leastOfNextQuery(3), 7);
     assert.equal(await leastOfNextQuery(3), 3);

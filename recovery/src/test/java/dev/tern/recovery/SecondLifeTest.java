@@ -19,6 +19,7 @@ import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.world.SimProcess;
+import dev.tern.testkit.world.SimStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An actor that is in no backup starts afresh. It must do so once, and as a new actor. */
 final class SecondLifeTest {
@@ -91,6 +94,34 @@ final class SecondLifeTest {
     next.world.runForMs(5000);
 
     assertThat(versionOf(next, "friend")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void andThoseOfASenderThatAcceptedLossesTookBack(int giftsKept) {
+    Drill alone = new Drill(4, "tern", 0, "east");
+    deployTheMarket(alone);
+    SimStore store = alone.region("east").store();
+    String sender = traderIn(0);
+    String friend = traderIn(1023);
+    int tag = 0;
+    while (tag < giftsKept) {
+      give(alone, "east", sender, friend, ++tag);
+    }
+    alone.world.runForMs(1000);
+    SimStore.Copy older = store.copy();
+
+    for (int losses = 0; losses < 3; losses++) {
+      for (int gifts = 0; gifts < 5; gifts++) {
+        give(alone, "east", sender, friend, ++tag);
+      }
+      alone.world.runForMs(100);
+      assertThat(versionOf(alone, friend)).as("gifts that arrived").isEqualTo(tag);
+      alone.cluster.nodes().forEach(SimNode::crash);
+      store.acceptLoss(0, older);
+      alone.cluster.nodes().forEach(SimNode::start);
+      alone.world.runForMs(10_000);
+    }
   }
 
   @Test

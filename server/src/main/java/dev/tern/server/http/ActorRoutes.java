@@ -88,7 +88,9 @@ final class ActorRoutes {
       return 0;
     }
     if (method.kind() != ActorMethod.Kind.QUERY) {
-      throw BadRequest.malformed(method.name() + " is not a query; leave minVersion out");
+      throw BadRequest.malformed(
+          method.name()
+              + " is not a query; generate the client's types again, or leave minVersion out");
     }
     return version("minVersion", least);
   }

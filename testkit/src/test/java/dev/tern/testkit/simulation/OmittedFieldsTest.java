@@ -11,6 +11,8 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.codec.OmittedFields;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a task passes on of components that its caller left out. A state stands for an argument. */
 final class OmittedFieldsTest {
@@ -28,6 +30,23 @@ final class OmittedFieldsTest {
   void whatWouldBeReadOtherwiseStays() {
     ActorType<?> set = newer("new Gem(3, 1, \"\", null, 0L)");
 
+    assertThat(passedOn(set)).isEqualTo(written(set));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "List<Long>, List.of()",
+    "Set<Long>, Set.of()",
+    "'Map<Long, Long>', Map.of()",
+    "Optional<Long>, Optional.empty()"
+  })
+  void whatMayBeNullIsUnsetIfItIsNullAndNotIfItIsEmpty(String type, String empty) {
+    String record =
+        "record Gem(int size, @org.jspecify.annotations.Nullable %s marks) {}".formatted(type);
+    ActorType<?> set = type(record, "new Gem(3, " + empty + ")");
+
+    assertThat(passedOn(type(record, "new Gem(3, null)")))
+        .isEqualTo(written(type(OLDER, "new Gem(3)")));
     assertThat(passedOn(set)).isEqualTo(written(set));
   }
 

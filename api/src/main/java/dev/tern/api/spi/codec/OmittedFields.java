@@ -250,7 +250,10 @@ public final class OmittedFields {
   private static boolean isZero(Shape shape, Input in) {
     Input value = ahead(in);
     if (!(shape instanceof Shape.Primitive primitive)) {
-      boolean readAsNull = shape.arguments().isEmpty() || shape.bare() instanceof Shape.Boxed;
+      boolean readAsNull =
+          shape.arguments().isEmpty()
+              || shape instanceof Shape.Boxed
+              || shape instanceof Shape.OrNull;
       return Sizes.read(value) == (readAsNull ? Sizes.NULL : 0);
     }
     int bits = 0;

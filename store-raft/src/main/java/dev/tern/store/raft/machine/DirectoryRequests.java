@@ -13,10 +13,12 @@ import dev.tern.core.directory.Topology;
 public final class DirectoryRequests {
   /** A change's first byte. Ordinals are on disk. */
   enum Kind {
-    CLAIM,
+    /** A claim in a log of disk format 4 or less, which must be granted again as it was then. */
+    OLD_CLAIM,
     FOLLOW,
     TOPOLOGY,
-    SPREAD
+    SPREAD,
+    CLAIM
   }
 
   /** A question's first byte. */

@@ -9,6 +9,7 @@ import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.store.Commit.Operation;
 import dev.tern.core.store.Store;
+import dev.tern.store.raft.group.guard.Guard;
 import dev.tern.store.raft.machine.DirectoryRequests.Kind;
 import dev.tern.store.raft.machine.DirectoryRequests.Question;
 import dev.tern.store.raft.table.Tables;
@@ -29,7 +30,7 @@ public record DirectoryRules() implements Rules {
   public void validate(Input entry) {
     while (entry.remaining() > 0) {
       switch (entry.readEnum(KINDS)) {
-        case CLAIM -> validate(ActorId.read(entry), claimed(entry));
+        case CLAIM, OLD_CLAIM -> validate(ActorId.read(entry), claimed(entry));
         case FOLLOW -> validate(ActorId.read(entry), Location.read(entry));
         case TOPOLOGY -> Topology.read(entry);
         case SPREAD -> entry.readVarLong();
@@ -52,9 +53,13 @@ public record DirectoryRules() implements Rules {
     Output answer = new Output();
     int regions = -1;
     while (entry.remaining() > 0) {
-      switch (entry.readEnum(KINDS)) {
-        case CLAIM -> {
-          raise(ActorId.read(entry), claimed(entry), tables, writer).write(answer);
+      Kind kind = entry.readEnum(KINDS);
+      switch (kind) {
+        case CLAIM, OLD_CLAIM -> {
+          ActorId actor = ActorId.read(entry);
+          Location asked = claimed(entry);
+          raise(actor, kind == Kind.CLAIM ? grantable(asked, term) : asked, tables, writer)
+              .write(answer);
           regions = regions < 0 ? countRegions(tables) : regions;
           answer.writeVarLong(regions);
         }
@@ -71,6 +76,15 @@ public record DirectoryRules() implements Rules {
 
   private static Location claimed(Input entry) {
     return new Location(entry.readVarInt(), 1);
+  }
+
+  /**
+   * A loss may have taken the claims of actors that live on. It is accepted only in a cluster of
+   * one region, which is the first or its heir, so from then on only that can tell if a name is
+   * new.
+   */
+  private static Location grantable(Location asked, long term) {
+    return Guard.lossesBefore(term) == 0 ? asked : new Location(Topology.FIRST_REGION, 1);
   }
 
   /**

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.store.raft.table.BlockCache;
 import dev.tern.store.raft.table.Compaction;
@@ -17,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DirectoryRulesTest {
+  private static final long TERM_AFTER_LOSS = 1_000_000_001;
+
   @TempDir Path folder;
   private BlockCache cache;
   private TableMachine machine;
@@ -58,6 +62,34 @@ class DirectoryRulesTest {
     propose(2, joined);
 
     assertThat(propose(3, new Topology(3, first.regions(), first.schemas()))).isEqualTo(joined);
+  }
+
+  @Test
+  void afterAnAcceptedLossANameThatItLacksStaysWithTheFirstRegion() throws IOException {
+    assertThat(claim(1, 1, "kept")).isEqualTo(2);
+
+    assertThat(claim(2, TERM_AFTER_LOSS, "kept")).isEqualTo(2);
+    assertThat(claim(3, TERM_AFTER_LOSS, "forgotten")).isEqualTo(Topology.FIRST_REGION);
+  }
+
+  @Test
+  void aClaimInTheLogOfAnOlderReleaseIsAppliedAsItWasThen() throws IOException {
+    Output entry = new Output();
+    DirectoryRequests.addClaim(entry, ActorId.of(7, "ana"), 2);
+    byte[] older = entry.toBytes();
+    older[0] = 0;
+
+    byte[] answer = machine.apply(1, TERM_AFTER_LOSS, new Input(older));
+
+    assertThat(Location.read(new Input(answer)).region()).isEqualTo(2);
+  }
+
+  /** The region that has the name once the second has claimed it. */
+  private int claim(long index, long term, String name) throws IOException {
+    Output entry = new Output();
+    DirectoryRequests.addClaim(entry, ActorId.of(7, name), 2);
+    byte[] answer = machine.apply(index, term, new Input(entry.toBytes()));
+    return Location.read(new Input(answer)).region();
   }
 
   private Topology propose(long index, Topology next) throws IOException {

@@ -1,0 +1,13 @@
+# S121. After an accepted loss, the letters of new updates were dropped
+
+**Showed** One of a region's two groups accepted a loss. Afterwards, with no fault, 5 of 24 senders each confirmed five updates whose letters never had a turn. Nothing was logged.
+
+**Found by** A tester, on real processes.
+
+**Cause** The sender's numbers had gone back with its group, and the receiver's had not, so it took the new letters for repeats. Only a restore skipped numbers ([O1](O1-letters-of-a-fresh-name-were-dropped.md)).
+
+**Fix** A sender's header says how many of its shard's accepted losses its numbers allow for. For each further one it skips 2³² numbers, before its next letter or its next move.
+
+**Test** `SecondLifeTest.andThoseOfASenderThatAcceptedLossesTookBack` failed before. The tester's script now passes.
+
+**Cost** Up to 8 bytes more in each header of a shard that has accepted a loss, as part of disk format 5, and 4 for each letter's number.

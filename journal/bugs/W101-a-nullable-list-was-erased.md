@@ -1,0 +1,14 @@
+# W101. An old caller's letter erased a new `@Nullable` list
+
+**Showed** A build added `@Nullable List<String> runes` to `Sword`. An old Java client's sword was passed on by a letter, or by a task. Both were confirmed, and the receiver's runes became null.
+The same client was rejected by an actor whose runes were all null.
+
+**Found by** A tester, on real processes.
+
+**Cause** The guard of [K11](K11-old-caller-erased-a-component.md) took an absent collection to be read as empty. One that is `@Nullable` is read as null.
+
+**Fix** `OmittedFields` counts null as the unset value of whatever is `@Nullable`.
+
+**Test** `OmittedFieldsTest.whatMayBeNullIsUnsetIfItIsNullAndNotIfItIsEmpty` failed before, for a list, a set, a map and an `Optional`. The tester's script now passes.
+
+**Cost** None.
