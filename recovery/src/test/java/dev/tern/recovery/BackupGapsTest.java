@@ -7,6 +7,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
+import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.market.ArchiveRef;
@@ -18,6 +19,7 @@ import dev.tern.testkit.market.SingleTraderType;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimProcess.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -68,6 +70,41 @@ final class BackupGapsTest {
     Drill next = new Drill(2, "tern-2", 3, "east");
     next.restore("east", folder());
     assertThat(next.confirm("east", SingleProbeRef.Requests.look(ana))).startsWith(1L, 2L, 3L);
+  }
+
+  @Test
+  void anActorOnItsWayToARegionThatHasLeftIsLookedForAtTheHeir() {
+    String ana = keysIn(0, SingleProbeType.INSTANCE.id(), 1).getFirst();
+    drill.confirm("west", append(ana, 1));
+    drill.client("south").caller().call(SingleProbeRef.Requests.look(ana).withMoveHere(), _ -> {});
+    drill.world.runUntil(() -> drill.cluster.count(Stats.Event.HANDOVER_STARTED) > 0, 5000);
+    Links.Cut cut =
+        (from, to) ->
+            from.region().equals("west") && !to.region().equals("west") && to.role() == Role.NODE;
+    drill.cluster.links().add(cut);
+    drill.region("south").nodes().getFirst().requestLeave("east");
+    assertThat(drill.world.runUntil(() -> drill.region("south").is(Standing.LEFT), 120_000))
+        .isTrue();
+
+    // The heir is read before she comes, and the west after she has gone.
+    List<Runnable> scans = new ArrayList<>();
+    drill.slowScan = new Drill.SlowRead(ActorId.of(SingleProbeType.INSTANCE.id(), ana), scans);
+    CompletableFuture<Manifest> backup = begin();
+    drill.world.runForMs(500);
+    assertThat(scans).isNotEmpty();
+    assertThat(drill.cluster.count(Stats.Event.HANDOVER_TAKEN)).isZero();
+    drill.cluster.links().remove(cut);
+    assertThat(
+            drill.world.runUntil(() -> drill.cluster.count(Stats.Event.HANDOVER_TAKEN) > 0, 10_000))
+        .isTrue();
+    drill.world.runForMs(500);
+    drill.slowScan = null;
+    scans.forEach(Runnable::run);
+    assertThat(drill.await(backup).inTransit()).as("the backup says that it is whole").isZero();
+
+    Drill next = new Drill(2, "tern-2", 3, "east");
+    next.restore("east", folder());
+    assertThat(next.confirm("east", SingleProbeRef.Requests.look(ana))).containsExactly(1L);
   }
 
   @Test
