@@ -21,6 +21,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D2](D2-actors-drew-the-same-numbers.md) | Updates of different actors drew the very same random numbers. | fixed | |
 | [D1](D1-old-node-writes-into-a-new-schema.md) | A node wrote into the PostgreSQL schema that had replaced its own. | fixed | |
 | [O2](O2-a-leave-strands-tasks.md) | A leave or a move left tasks half done for good. | fixed | |
+| [O120](O120-a-survivors-actor-was-created-afresh.md) | After a leaver's heir was lost and restored, actors of a surviving region were created afresh, and their state deleted. | fixed | |
 | [U2](U2-restore-from-a-backup-without-the-region.md) | A restore from a backup that lacked the lost region gave all its actors up. | fixed | |
 | [O1](O1-letters-of-a-fresh-name-were-dropped.md) | After a restore into a new cluster, the letters of a name that the backup lacked were dropped. | fixed | |
 | [U4](U4-old-disk-and-old-jar.md) | A node that came back with an old disk and an old jar, or a region that was cut off through two releases, confirmed updates that were then dropped. | fixed | |

@@ -1,5 +1,7 @@
 package dev.tern.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.recovery.Sighting;
@@ -51,9 +53,22 @@ sealed interface Fate {
     if (survives(topology, latest) && latest.generation() <= 1) {
       return new Untouched();
     }
-    return survives(topology, latest) && topology.passesLoss(latest.region())
-        ? new Orphaned(latest)
-        : new Stranded(latest);
+    if (!survives(topology, latest) || !topology.passesLoss(latest.region())) {
+      return new Stranded(latest);
+    }
+    if (topology.lost(latest.region())) {
+      return new Orphaned(latest);
+    }
+    // If a survivor still knows of a move to this leaver, the earlier restore found it under way.
+    return living.stream().anyMatch(it -> it.location().generation() == latest.generation())
+        ? new Stranded(latest)
+        : new Orphaned(new Location(lostHeir(topology, latest.region()), latest.generation() + 1));
+  }
+
+  /** An heir creates an actor only if its pointer names the lost region itself. */
+  private static int lostHeir(Topology topology, int leaver) {
+    int heir = requireNonNull(topology.region(leaver)).heir();
+    return topology.lost(heir) ? heir : lostHeir(topology, heir);
   }
 
   private static boolean survives(Topology topology, Location location) {

@@ -12,6 +12,7 @@ import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.SimProcess;
+import dev.tern.testkit.world.SimProcess.Role;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -185,6 +186,28 @@ final class OneLifeTest {
 
   /** Were the first to end, actors would move and be created while the second still installs. */
   @Test
+  void anActorOnItsWayToALeaverWhoseHeirIsLostIsNotCreatedAfresh() {
+    Links.Cut cut = holdBoOnHisWayToALeaverWhoseHeirIsLost();
+
+    drill.call("east", SingleProbeRef.Requests.look("bo"));
+    drill.cluster.links().remove(cut);
+    drill.world.runForMs(10_000);
+
+    assertOneLife(drill, "bo", List.of(1L), "east", "west");
+  }
+
+  @Test
+  void andComesFromABackupIfItsSenderIsLostToo() {
+    holdBoOnHisWayToALeaverWhoseHeirIsLost();
+    BackupFolder backup = drill.backUp(folder, "west");
+    loseWest();
+
+    drill.restore("east", backup);
+
+    assertOneLife(drill, "bo", List.of(1L), "east");
+  }
+
+  @Test
   void ofTwoRestoresIntoOneHeirOnlyTheLaterCanEnd() {
     loseWest();
     CompletableFuture<Restore.Tally> first = drill.beginRestore("south");
@@ -254,6 +277,26 @@ final class OneLifeTest {
     small.silence("west", "east");
 
     assertThatThrownBy(() -> small.backUp(folder)).hasMessageContaining("which regions there are");
+  }
+
+  /** He goes from the west to the south, which leaves to the north. The east takes that over. */
+  private Links.Cut holdBoOnHisWayToALeaverWhoseHeirIsLost() {
+    drill.confirm("west", append("bo", 1));
+    drill.confirm("south", append("anchor", 1));
+    drill.client("south").caller().call(SingleProbeRef.Requests.look("bo").withMoveHere(), _ -> {});
+    awaitHandover();
+    Links.Cut cut =
+        (from, to) ->
+            from.region().equals("west") && !to.region().equals("west") && to.role() == Role.NODE;
+    drill.cluster.links().add(cut);
+    drill.region("south").nodes().getFirst().requestLeave("north");
+    drill.world.runUntil(() -> drill.region("south").is(Standing.LEAVING), 5000);
+    drill.region("north").destroy();
+    drill.declareLost("north");
+    drill.restore("east");
+    assertThat(drill.world.runUntil(() -> drill.region("south").is(Standing.LEFT), 120_000)).isTrue();
+    drill.world.runForMs(3000);
+    return cut;
   }
 
   private void awaitHandover() {
