@@ -161,6 +161,7 @@ final class Attendance {
     dropDueInMs = reign.tick();
     touch.wasInTouchAt(reign.inTouchAtMs());
     touch.leasedAt(reign.backedAtMs());
+    touch.heardOfStore(reign.office(), 0);
     parts.abroad().scout();
     if (clock.since(summonedAtMs) >= SUMMON_MS) {
       summon(reign);
@@ -358,6 +359,7 @@ final class Attendance {
 
   private void follow(Office theirs, Report report) {
     coordinatorsTopology = report.topologyVersion();
+    touch.heardOfStore(theirs, report.officeAgeMs());
     if (election.follow(theirs, report.officeAgeMs())) {
       uplink.trust(false);
       beat(samples.lastWork());

@@ -305,6 +305,8 @@ sealed interface ClusterMessage extends Message {
    * @param question of the sender's {@link RollCall}, which every host answers, or 0
    * @param answers the receiver's question, or 0
    * @param vouched the shards for which the other regions or an operator have spoken
+   * @param retired whether the sender has drained, and will never vouch again
+   * @param unawareMs see {@link DroppedWitnesses}
    * @param evidence that the store has gone back, or empty
    */
   record Trust(
@@ -315,6 +317,8 @@ sealed interface ClusterMessage extends Message {
       long question,
       long answers,
       BitSet vouched,
+      boolean retired,
+      int unawareMs,
       String evidence)
       implements ClusterMessage {
     static Trust read(Input in) {
@@ -327,6 +331,8 @@ sealed interface ClusterMessage extends Message {
               in.readLong(),
               in.readLong(),
               BitSet.valueOf(in.readBytes()),
+              in.readBoolean(),
+              in.readVarInt(),
               in.readString());
       if (trust.vouched.length() > Limits.SHARDS) {
         throw new Malformed("there is no shard " + (trust.vouched.length() - 1));
@@ -339,7 +345,8 @@ sealed interface ClusterMessage extends Message {
       from.write(out.writeByte(6));
       out.writeLong(run).writeVarLong(region).writeVarLong(assignment);
       out.writeLong(question).writeLong(answers);
-      out.writeBytes(vouched.toByteArray()).writeString(evidence);
+      out.writeBytes(vouched.toByteArray()).writeBoolean(retired).writeVarLong(unawareMs);
+      out.writeString(evidence);
     }
   }
 

@@ -22,15 +22,17 @@ final class Drain {
   private final Loop loop;
   private final Holdings holdings;
   private final BooleanSupplier nobodyLeft;
+  private final Runnable emptied;
   private final Runnable done;
   private final long startedAtMs;
   private long progressAtMs;
   private long held;
 
-  Drain(Loop loop, Holdings holdings, BooleanSupplier nobodyLeft, Runnable done) {
+  Drain(Loop loop, Holdings holdings, BooleanSupplier nobodyLeft, Runnable emptied, Runnable done) {
     this.loop = loop;
     this.holdings = holdings;
     this.nobodyLeft = nobodyLeft;
+    this.emptied = emptied;
     this.done = done;
     this.startedAtMs = loop.millis();
     progressAtMs = startedAtMs;
@@ -47,6 +49,7 @@ final class Drain {
     }
     held = holdings.held();
     if (holdings.empty() || elapsedMs >= GIVE_UP_MS) {
+      emptied.run();
       loop.scheduleMs(LINGER_MS, done);
     } else {
       loop.scheduleMs(POLL_MS, this::poll);

@@ -50,7 +50,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
     this.watchers = new Watchers(loop);
     this.storeTrust =
         new StoreTrust(
-            loop, network, self, chart, this::isolated, this::tellListeners, this::releaseAll);
+            loop, network, self, chart, this::isolated, this::mayBeForgotten, this::tellListeners, this::releaseAll);
     Clearance clearance = new Clearance(loop, chart, this::cleared);
     this.parts =
         new Parts(loop, network, store, directory, settings, self, chart, clearance, abroad);
@@ -89,7 +89,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
   public void drain(Runnable done) {
     if (running instanceof Running(Holdings holdings, Attendance attendance, _)) {
       attendance.drain();
-      new Drain(loop, holdings, attendance::noVacancy, done).poll();
+      new Drain(loop, holdings, attendance::noVacancy, storeTrust::retire, done).poll();
     } else {
       loop.execute(done);
     }
@@ -259,6 +259,10 @@ public final class Membership extends ChartedRoutes implements Cluster {
   /** Whether this host has lost touch with its region for longer than any failover takes. */
   public boolean isolated() {
     return running != null && running.attendance().isolated();
+  }
+
+  private boolean mayBeForgotten() {
+    return running != null && running.attendance().touch().mayBeForgotten();
   }
 
   @Override

@@ -28,6 +28,7 @@ final class SystemShard {
   private boolean checking;
   private long checkedAtMs = Pace.NEVER;
   private long confirmedAtMs = Pace.NEVER;
+  private long heldAtMs = Pace.NEVER;
   private boolean failing;
   private long failingSinceMs;
 
@@ -51,6 +52,11 @@ final class SystemShard {
     return confirmedAtMs;
   }
 
+  /** How long ago it was last known to be held, counting pauses, and only as far as matters. */
+  int unconfirmedMs() {
+    return (int) Math.min(loop.millis() - heldAtMs, Pace.STORELESS_MS);
+  }
+
   /** For how long every request has failed. */
   long failingMs() {
     return failing ? clock.since(failingSinceMs) : 0;
@@ -62,6 +68,7 @@ final class SystemShard {
         done -> store.fence(Store.SYSTEM_SHARD, 0, done),
         granted -> {
           epoch = granted;
+          heldAtMs = loop.millis();
           checkedAtMs = clock.nowMs();
           load(opened);
         });
@@ -97,6 +104,7 @@ final class SystemShard {
       return;
     }
     checking = true;
+    long sentMs = loop.millis();
     checkedAtMs = clock.nowMs();
     store.check(
         0,
@@ -107,6 +115,7 @@ final class SystemShard {
           if (result instanceof Result.Ok<int[]>(int[] stale)) {
             deposed |= stale.length > 0;
             confirmedAtMs = deposed ? confirmedAtMs : checkedAtMs;
+            heldAtMs = deposed ? heldAtMs : sentMs;
           }
         });
   }

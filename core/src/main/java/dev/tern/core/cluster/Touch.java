@@ -25,6 +25,9 @@ final class Touch {
   /** For how long the host had been paused in all when it got that lease. */
   private long pausedBeforeLeaseMs;
 
+  /** When, by the loop's clock, the store last bore out a coordinator that this host followed. */
+  private long storeHeardAtMs = Pace.NEVER;
+
   private long backInTouchAtMs = Long.MIN_VALUE;
   private long waryUntilMs = Pace.NEVER;
 
@@ -52,6 +55,15 @@ final class Touch {
 
   boolean mayBeReplaced() {
     return leaseAgeMs() > Pace.UNSURE_MS || loop.millis() < waryUntilMs;
+  }
+
+  /** Whether the region may have gone on without this host for as long as a handover waits. */
+  boolean mayBeForgotten() {
+    return leaseAgeMs() > Pace.UNLEASED_MS || loop.millis() - storeHeardAtMs >= Pace.STORELESS_MS;
+  }
+
+  void heardOfStore(Office coordinator, long ageMs) {
+    storeHeardAtMs = Math.max(storeHeardAtMs, loop.millis() - ageMs - coordinator.storelessMs());
   }
 
   /** See {@link Cluster#doubtedAtMs}. */

@@ -67,7 +67,7 @@ final class LocalWitnesses {
     while (!waiters.isEmpty() && allHold(waiters.element().mark())) {
       shard.run(waiters.remove().then());
     }
-    return unfinished;
+    return unfinished || !waiters.isEmpty();
   }
 
   /** Tells them where the epoch ended, before the next one asks. */
@@ -85,7 +85,8 @@ final class LocalWitnesses {
   }
 
   private boolean allHold(CommitMark mark) {
-    return neighbours.stream().noneMatch(it -> mark.isAfter(it.holds));
+    return neighbours.stream().noneMatch(it -> mark.isAfter(it.holds))
+        && !shard.site().cluster().storeTrust().holdsHandovers();
   }
 
   private void tell(Neighbour it) {

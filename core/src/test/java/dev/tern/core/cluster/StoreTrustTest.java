@@ -6,6 +6,7 @@ import dev.tern.core.cluster.ClusterMessage.Trust;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Protocol;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,6 +39,20 @@ final class StoreTrustTest {
     assertThat(woken.trust.vouchedFor(0)).isEqualTo(!restarted);
   }
 
+  @Test
+  void aHostThatHasOpenedNoShardDoubtsItsWordAfterAPauseToo() {
+    world.serving("a", 1, 1);
+    world.serving("b", 1, 1);
+    Host idle = new Host(sleeper);
+    idle.assign(1, other);
+    idle.trust.vouch();
+
+    idle.loop.pause(10_000);
+    world.run(12_000);
+
+    assertThat(idle.trust.vouchedFor(0)).isFalse();
+  }
+
   private final class Host {
     final Chart chart = new Chart(_ -> {});
     final FakeLoop loop;
@@ -45,7 +60,7 @@ final class StoreTrustTest {
 
     Host(Member self) {
       loop = new FakeLoop(world, self.address());
-      trust = new StoreTrust(loop, loop, self, chart, () -> false, () -> {}, () -> {});
+      trust = new StoreTrust(loop, loop, self, chart, () -> false, () -> false, () -> {}, () -> {});
       loop.listen(Protocol.CLUSTER, (_, in) -> trust.heard((Trust) ClusterMessage.read(in)));
     }
 

@@ -177,7 +177,6 @@ final class UnheardWitnessTest {
   }
 
   @Test
-  @ExpectedToFail("S71")
   void norOneThatWasDroppedForUnderASecond() {
     SimStore.Copy old = fillThePurse();
     cluster.links().loseBehindCuts();
@@ -203,6 +202,79 @@ final class UnheardWitnessTest {
     assertThat(List.of(move.getLast(), ask(inWest, append(3))))
         .as("the updates of both purses")
         .anyMatch(it -> !(it instanceof Answer.Confirmed));
+  }
+
+  /** Neither the pause nor the cut after it need be long enough to cast doubt by itself. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 600, 1200})
+  void norOneThatReturnsAsSoonAsThePurseHasMoved(int pausedMs) {
+    SimStore.Copy old = fillThePurse();
+    cluster.links().loseBehindCuts();
+    SimNode absent = bystander();
+    Links.Cut away = (from, to) -> (from == absent.process()) != (to == absent.process());
+    absent.process().pause(pausedMs + 50);
+    world.runForMs(pausedMs);
+    cluster.links().add(away);
+    Answer move = moveAsSoonAsAllowed();
+    loseAllBut(absent, old);
+    cluster.links().remove(away);
+
+    assertOnePurse(move);
+  }
+
+  /** They hear each other, and are most of the region. The third goes on with the store. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 20_000})
+  void norTwoThatWereCutOffTogetherFromTheStore(int beforeMoveMs) {
+    SimStore.Copy old = fillThePurse();
+    cluster.links().loseBehindCuts();
+    SimNode giver = hostOfPurse(west);
+    List<SimProcess> two =
+        west.nodes().stream().filter(it -> it != giver).map(SimNode::process).toList();
+    Links.Cut apart = (from, to) -> two.contains(from) != two.contains(to);
+    cluster.links().add(apart);
+    world.runForMs(beforeMoveMs);
+    Answer move = moveAsSoonAsAllowed();
+    sever("west", "east");
+    giver.losePower();
+    west.store().putBack(old);
+    cluster.links().remove(apart);
+
+    assertOnePurse(move);
+  }
+
+  @Test
+  void thePurseIsServedAtHomeWhileItsMoveWaitsForAHostThatHasDied() {
+    fillThePurse();
+    bystander().crash();
+    world.runForMs(600);
+    inEast.caller().call(append(2).withMoveHere(), _ -> {});
+    world.runForMs(300);
+    List<Answer> atHome = new ArrayList<>();
+    inWest.caller().call(append(3), atHome::add);
+    world.runForMs(100);
+
+    assertThat(atHome).singleElement().isInstanceOf(Answer.Confirmed.class);
+    assertThat(moveAsSoonAsAllowed()).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noMoveWaitsForAHostThatHasDrainedOrStartedAgain(boolean drains) {
+    fillThePurse();
+    SimNode node = bystander();
+    if (drains) {
+      node.stop();
+      assertThat(world.runUntil(() -> !node.process().alive(), 10_000)).isTrue();
+    } else {
+      node.crash();
+      node.start();
+    }
+    world.runForMs(400);
+    inEast.caller().call(append(2).withMoveHere(), _ -> {});
+    world.runForMs(600);
+
+    assertThat(cluster.count(Stats.Event.HANDOVER_TAKEN)).isOne();
   }
 
   @Test
@@ -231,6 +303,52 @@ final class UnheardWitnessTest {
 
     Request first = SingleProbeRef.Requests.append(inSouth.caller().mintKey(), 1, 0);
     assertThat(ask(inSouth, first)).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  /** A node of the west that neither has the purse nor coordinates. */
+  private SimNode bystander() {
+    SimNode giver = hostOfPurse(west);
+    return west.nodes().stream()
+        .filter(it -> it != giver && !it.name().equals(giver.status().coordinator().host()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Answer moveAsSoonAsAllowed() {
+    List<Answer> confirmed = new ArrayList<>();
+    for (int tag = 100; tag < 200 && confirmed.isEmpty(); tag++) {
+      inEast
+          .caller()
+          .call(
+              append(tag).withMoveHere(),
+              answer -> {
+                if (answer instanceof Answer.Confirmed) {
+                  confirmed.add(answer);
+                }
+              });
+      world.runUntil(() -> !confirmed.isEmpty(), 200);
+    }
+    assertThat(cluster.count(Stats.Event.HANDOVER_TAKEN)).isOne();
+    return confirmed.getFirst();
+  }
+
+  /** The purse's host restarts and the third loses power, so that they go one at a time. */
+  private void loseAllBut(SimNode survivor, SimStore.Copy old) {
+    SimNode giver = hostOfPurse(west);
+    sever("west", "east");
+    giver.crash();
+    west.nodes().stream().filter(it -> it != survivor).forEach(SimNode::losePower);
+    west.store().putBack(old);
+    giver.start();
+  }
+
+  /** A client that knows an assignment which the store has lost would not find the old one. */
+  private void assertOnePurse(Answer move) {
+    SimClient newcomer = west.connect(CallerSettings.defaults());
+    world.runForMs(15_000);
+    assertThat(List.of(move, ask(newcomer, append(3))))
+        .as("the updates of both purses")
+        .anyMatch(it -> !(it instanceof Answer.Confirmed));
   }
 
   private void restartBesideTheNorthAlone(boolean purseMoves) {
