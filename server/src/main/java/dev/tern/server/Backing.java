@@ -2,6 +2,7 @@ package dev.tern.server;
 
 import dev.tern.core.port.Loop;
 import dev.tern.core.store.Store;
+import dev.tern.core.witness.MarkDisk;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.store.postgres.Database;
 import dev.tern.store.postgres.PostgresStore;
@@ -12,6 +13,7 @@ import dev.tern.store.raft.identity.ShardDatabase;
 import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.transport.NodeIds;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -28,12 +30,15 @@ final class Backing implements AutoCloseable {
 
   private final @Nullable String url;
   private final String schema;
+  private final @Nullable MarkFile markFile;
   private final List<PostgresStore> opened = new CopyOnWriteArrayList<>();
   private volatile @Nullable IdentityAgent agent;
 
-  Backing(NodeConfig config) {
+  Backing(NodeConfig config, Path marks) {
     url = config.store().postgresUrl();
     schema = Database.schemaOf(config.cluster(), config.region());
+    // A disk that has the shards themselves would go back together with its marks.
+    markFile = url != null || !config.is(NodeConfig.Role.STORE) ? new MarkFile(marks) : null;
   }
 
   /** Uses the store that the agent finds, and has the node stop if the database is not that one. */
@@ -65,6 +70,13 @@ final class Backing implements AutoCloseable {
   /** The store of this node, once it knows it. */
   @Nullable StoreIdentity identity() {
     return agent instanceof IdentityAgent known ? known.store() : null;
+  }
+
+  /** Where this node notes how far the store has come. Ask once it knows its store. */
+  MarkDisk marks() {
+    return markFile != null && identity() instanceof StoreIdentity store
+        ? markFile.of(store.id())
+        : MarkDisk.NONE;
   }
 
   NodeIds ids() {
@@ -105,5 +117,8 @@ final class Backing implements AutoCloseable {
   @Override
   public void close() {
     opened.forEach(PostgresStore::close);
+    if (markFile != null) {
+      markFile.close();
+    }
   }
 }

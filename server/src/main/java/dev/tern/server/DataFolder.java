@@ -157,6 +157,10 @@ final class DataFolder implements AutoCloseable {
     return path.resolve("stuck-runs");
   }
 
+  Path marks() {
+    return path.resolve("marks");
+  }
+
   Path store() {
     return path.resolve("store");
   }

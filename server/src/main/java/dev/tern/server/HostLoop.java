@@ -70,7 +70,14 @@ record HostLoop(
     host.awaitReplicas(caughtUp);
     host.quarantine().setBuildDigest(build.digest());
     // A host that cannot reach the store must not be given shards.
-    var _ = identity.known().thenRunAsync(() -> membership.start(host, build), loop::execute);
+    Runnable start =
+        () -> {
+          if (loop.id() == 0) {
+            host.keepMarksOn(backing.marks());
+          }
+          membership.start(host, build);
+        };
+    var _ = identity.known().thenRunAsync(start, loop::execute);
     return new HostLoop(
         loop,
         stores,

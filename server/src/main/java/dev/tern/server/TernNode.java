@@ -71,7 +71,7 @@ public final class TernNode implements AutoCloseable {
       stops.push(folder::close);
       Access access = new Access(config, catalog);
       stops.push(access::close);
-      Backing backing = new Backing(config);
+      Backing backing = new Backing(config, folder.marks());
       stops.push(backing::close);
       Transport transport = listen(config, access, backing);
       stops.push(transport::close);

@@ -15,12 +15,15 @@ public record LocalWitness(Address address, long run) {
   /** Every host writes to each of them, so a large region has only a few. */
   private static final int MOST = 5;
 
-  /** They are taken from each zone in turn, so that most of them outlive the loss of one. */
+  /**
+   * They are taken from each zone in turn, so that most of them outlive the loss of one; and by
+   * name, so that after a restart those are asked whose disks hold the marks.
+   */
   static List<LocalWitness> among(Assignment assignment) {
     Map<String, Integer> taken = new HashMap<>();
     Map<Member, Integer> turns = new HashMap<>();
     List<Member> hosts =
-        firstHosts(assignment).sorted(Comparator.comparingLong(Member::run)).toList();
+        firstHosts(assignment).sorted(Comparator.comparing(Member::node)).toList();
     for (Member host : hosts) {
       turns.put(host, taken.merge(host.zone(), 1, Integer::sum));
     }

@@ -43,6 +43,7 @@ import dev.tern.core.sight.Dossier;
 import dev.tern.core.sight.Meters;
 import dev.tern.core.state.ActorFailures;
 import dev.tern.core.store.Store;
+import dev.tern.core.witness.MarkDisk;
 import dev.tern.core.witness.MarkExchange;
 import java.util.List;
 import java.util.Map;
@@ -143,6 +144,11 @@ public final class Host implements Tenant {
         Protocol.RECOVERY, (from, message) -> desk.receive(from, RecoveryMessage.read(message)));
     cluster.onChange(this::clusterChanged);
     slots.startTidying();
+  }
+
+  /** For a node's first host, which is the one that its neighbours tell their marks. */
+  public void keepMarksOn(MarkDisk disk) {
+    site.marks().keepOn(disk);
   }
 
   /** Asks for no shard that has another owner until the node's replicas have caught up. */

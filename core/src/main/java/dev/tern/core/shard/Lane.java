@@ -54,6 +54,7 @@ public final class Lane {
   private long sealAtNanos;
   private boolean sealScheduled;
   private boolean resendScheduled;
+  private boolean advanceScheduled;
 
   /**
    * From a failure until nothing is in flight. A new commit could overtake one whose failure is not
@@ -90,6 +91,19 @@ public final class Lane {
     Flight oldest = flights.peek();
     long soFarNanos = oldest == null ? 0 : site.loop().nanos() - oldest.sealedNanos;
     return Math.max(lastTookNanos, soFarNanos) / 1_000_000;
+  }
+
+  /** Says that a {@link WitnessWait} may be over. */
+  public void witnessed() {
+    if (!advanceScheduled) {
+      advanceScheduled = true;
+      site.loop()
+          .execute(
+              () -> {
+                advanceScheduled = false;
+                advance();
+              });
+    }
   }
 
   /** Counts the commits sealed so far, and so names the one now open. */
@@ -211,11 +225,10 @@ public final class Lane {
       case Result.Ok<int[]> ok -> {
         flight.stale = ok.value();
         resendMs = FIRST_RESEND_MS;
-        while (!flights.isEmpty() && flights.element().stale != null) {
-          confirm(flights.remove());
+        if (flight.written instanceof long[] written) {
+          flight.witnesses = new WitnessWait(flight.shards, written, ok.value());
         }
-        draining &= !flights.isEmpty();
-        scheduleSeal();
+        advance();
       }
       case Result.Failed<int[]> refusal when refusal.forGood() -> abandon(flight, refusal.reason());
       case Result.Failed<int[]> failure -> {
@@ -233,6 +246,14 @@ public final class Lane {
         }
       }
     }
+  }
+
+  private void advance() {
+    while (!flights.isEmpty() && flights.element().settled()) {
+      confirm(flights.remove());
+    }
+    draining &= !flights.isEmpty();
+    scheduleSeal();
   }
 
   /** Gives up the epochs of a commit that can never succeed, so that the lane's others go on. */
@@ -312,11 +333,16 @@ public final class Lane {
     final boolean writes;
     final List<Shard> shards;
     final long[] sequences;
+
+    /** Each shard's {@link Shard#writtenSequence}, if the commit must be witnessed. */
+    final long @Nullable [] written;
+
     final OutputGate gate;
     boolean failed;
     boolean resent;
     boolean sentFirst;
     int @Nullable [] stale;
+    @Nullable WitnessWait witnesses;
 
     Flight(Commit commit, boolean writes, List<Shard> shards, OutputGate gate) {
       this.commit = commit;
@@ -325,6 +351,14 @@ public final class Lane {
       this.gate = gate;
       this.sequences = new long[shards.size()];
       Arrays.setAll(sequences, i -> shards.get(i).sealedSequence());
+      this.written =
+          writes && site.store().mayFailOverToALateCopy()
+              ? shards.stream().mapToLong(Shard::writtenSequence).toArray()
+              : null;
+    }
+
+    boolean settled() {
+      return stale != null && (witnesses == null || witnesses.over());
     }
 
     /** Whether the store had confirmed every earlier batch of its shards when this was sent. */

@@ -65,6 +65,14 @@ public interface Store {
     return false;
   }
 
+  /**
+   * Whether a failover that Tern has no part in may put a copy in its place which lacks the latest
+   * commits. A commit then counts only once other hosts hold its marks.
+   */
+  default boolean mayFailOverToALateCopy() {
+    return false;
+  }
+
   /** Each group holds one run of consecutive shards. */
   static int groupOf(int shard, int groups) {
     return shard == SYSTEM_SHARD ? 0 : shard * groups / Limits.SHARDS;

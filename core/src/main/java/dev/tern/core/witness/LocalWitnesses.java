@@ -4,6 +4,7 @@ import dev.tern.core.cluster.LocalWitness;
 import dev.tern.core.shard.Shard;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** One open shard's marks with those hosts of its own region that keep them in memory. */
 final class LocalWitnesses {
@@ -35,6 +36,9 @@ final class LocalWitnesses {
   private List<LocalWitness> hosts = List.of();
   private List<Neighbour> neighbours = List.of();
 
+  /** The latest mark for which a commit waits, if any does. */
+  private CommitMark urgent = CommitMark.NONE;
+
   LocalWitnesses(Shard shard, MarkExchange exchange, CommitHistory history) {
     this.shard = shard;
     this.exchange = exchange;
@@ -43,8 +47,35 @@ final class LocalWitnesses {
 
   /** Half of them have run since they were told any mark, or the store is no longer vouched for. */
   boolean mostAnswered() {
-    long silent = current().stream().filter(it -> !it.answered).count();
-    return silent == 0 || 2 * silent < shard.site().cluster().storeTrust().witnessCount();
+    return most(it -> it.answered);
+  }
+
+  /** Where a mark need not have reached all, one that has restarted must not outvote its holder. */
+  boolean enoughAnswered() {
+    return shard.site().store().mayFailOverToALateCopy()
+        ? current().stream().allMatch(it -> it.answered)
+        : mostAnswered();
+  }
+
+  boolean mostHold(CommitMark mark) {
+    return most(it -> !mark.isAfter(it.holds));
+  }
+
+  private boolean most(Predicate<Neighbour> have) {
+    long rest = current().stream().filter(have.negate()).count();
+    return rest == 0 || 2 * rest < shard.site().cluster().storeTrust().witnessCount();
+  }
+
+  /** Has {@link #attend} tell them of what is committed by now, without the usual pause. */
+  void hurry() {
+    urgent = history.committed();
+  }
+
+  /** Has the lane look again at a commit that waits for this shard's witnesses. */
+  void wakeLane() {
+    if (!urgent.equals(CommitMark.NONE)) {
+      shard.lane().witnessed();
+    }
   }
 
   /** Has {@link #attend} run a turn once they all hold the mark of what is confirmed by now. */
@@ -59,10 +90,14 @@ final class LocalWitnesses {
       if (!it.answered || history.committed().isAfter(it.holds)) {
         unfinished = true;
         if (nowMs() >= it.nextNoteMs
+            || urgent.isAfter(it.told)
             || (!waiters.isEmpty() && waiters.getLast().mark().isAfter(it.told))) {
           tell(it);
         }
       }
+    }
+    if (!urgent.equals(CommitMark.NONE) && mostHold(urgent)) {
+      urgent = CommitMark.NONE;
     }
     while (!waiters.isEmpty() && allHold(waiters.element().mark())) {
       shard.run(waiters.remove().then());

@@ -42,9 +42,11 @@ public final class RollbackSimulation {
     for (String name : NAMES.subList(0, regions)) {
       int nodes = world.random().nextInt(regions == 1 ? 2 : 1, 4);
       int groups = world.random().nextInt(1, 3);
-      cluster
-          .start(new RegionShape(name, nodes, 1, groups, 1 << 20))
-          .connect(CallerSettings.defaults());
+      SimRegion region = cluster.start(new RegionShape(name, nodes, 1, groups, 1 << 20));
+      if (world.chance(0.4)) {
+        region.store().makeDatabase();
+      }
+      region.connect(CallerSettings.defaults());
     }
     victim = any(cluster.regions());
     actors = new MovingActors(cluster);
@@ -83,7 +85,6 @@ public final class RollbackSimulation {
     require(!stopped(), "a region stopped though its store had lost nothing");
 
     SimStore.Copy newest = victim.store().copy();
-    actors.excuseLast(MARKED_WITHIN_MS);
     cluster.links().remove(unaware);
     goBackTo(old);
     world.runForMs(8000);
@@ -134,7 +135,10 @@ public final class RollbackSimulation {
       world.count("rollback: in a partition");
       cluster.links().add(cut);
     }
-    switch (world.random().nextInt(alone() ? 2 : 3)) {
+    int fault = world.random().nextInt(alone() ? 2 : 3);
+    boolean witnessRunsOn = fault == 0 || (fault == 1 && victim.nodes().size() > 1);
+    actors.excuseLast(witnessRunsOn && victim.store().isDatabase() ? 0 : MARKED_WITHIN_MS);
+    switch (fault) {
       case 0 -> world.count("rollback: under running nodes");
       case 1 -> any(victim.nodes()).crash();
       default -> victim.nodes().forEach(SimNode::losePower);
@@ -146,9 +150,9 @@ public final class RollbackSimulation {
     cluster.links().remove(cut);
   }
 
-  /** The only region of a cluster has no witness but those of its own hosts that run on. */
+  /** An only region with no database has no witness but those of its own hosts that run on. */
   private boolean alone() {
-    return cluster.regions().size() == 1;
+    return cluster.regions().size() == 1 && !victim.store().isDatabase();
   }
 
   private boolean stopped() {

@@ -15,6 +15,7 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.store.Store;
+import dev.tern.core.witness.MarkDisk;
 import dev.tern.testkit.world.Internet;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
@@ -37,6 +38,9 @@ public final class SimNode {
 
   /** As the mark in a node's data folder. */
   private long lastServed;
+
+  /** As the file of that name. Only a node beside a database has one. */
+  private byte[] marks = {};
 
   private String refusal = "";
 
@@ -142,7 +146,14 @@ public final class SimNode {
                       .withThresholds(cluster.thresholds)));
       cluster.stats.add(host.stats());
       loops.add(new Run(loop, network, membership, host));
-      loop.execute(() -> membership.start(host, build));
+      boolean first = i == 0;
+      loop.execute(
+          () -> {
+            if (first && region.store().isDatabase()) {
+              host.keepMarksOn(new MarkFile());
+            }
+            membership.start(host, build);
+          });
     }
   }
 
@@ -154,6 +165,11 @@ public final class SimNode {
   /** As if its next run were on an empty disk. */
   public void forgetBuild() {
     lastServed = 0;
+  }
+
+  /** Deletes the marks from its data folder, as an operator does to accept a loss. */
+  public void forgetMarks() {
+    marks = new byte[0];
   }
 
   /** Kills the process. Its peers hear their connections break. */
@@ -246,6 +262,18 @@ public final class SimNode {
 
   private SimProcess newProcess() {
     return new SimProcess(cluster.world, region.name(), name, SimProcess.Role.NODE);
+  }
+
+  private final class MarkFile implements MarkDisk {
+    @Override
+    public byte[] found() {
+      return marks;
+    }
+
+    @Override
+    public void save(byte[] latest) {
+      marks = latest;
+    }
   }
 
   private final class MarkedBuild implements NodeBuild {

@@ -22,7 +22,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The database of a cluster's only region fails over to a standby that lacks an update. */
+/** The store of a cluster's only region goes back to a copy that lacks an update. */
 final class OnlyRegionGoesBackTest {
   private final World world = new World(1);
   private final SimCluster cluster = new SimCluster(world, Simulation.PROBES, Wiring.DIRECT);
@@ -73,7 +73,7 @@ final class OnlyRegionGoesBackTest {
   }
 
   @Test
-  @ExpectedToFail("K8")
+  @ExpectedToFail("K7")
   void anUpdateThatWasConfirmedAsItsHostDiedIsMissedToo() {
     world.runForMs(500);
     SimStore.Copy late = only.store().copy();

@@ -1,0 +1,61 @@
+package dev.tern.core.witness;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.Limits;
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.port.Loop;
+import java.util.Arrays;
+
+/** For each shard of its own region, the latest mark that a host has made or been told. */
+final class RememberedMarks {
+  /** Less than a host lingers after it has drained, so that its last marks are saved. */
+  private static final int SAVE_AFTER_MS = 100;
+
+  private final Loop loop;
+  private final Cluster cluster;
+  private final CommitMark[] marks = new CommitMark[Limits.SHARDS];
+  private MarkDisk disk = MarkDisk.NONE;
+  private int region = -1;
+  private boolean saveDue;
+
+  RememberedMarks(Loop loop, Cluster cluster) {
+    this.loop = loop;
+    this.cluster = cluster;
+  }
+
+  void keepOn(MarkDisk own) {
+    disk = own;
+    region = -1;
+  }
+
+  CommitMark of(int shard) {
+    if (region != cluster.region()) {
+      region = cluster.region();
+      Input found = new Input(disk.found());
+      boolean ours = found.remaining() > 0 && found.readVarInt() == region;
+      Arrays.setAll(marks, _ -> ours ? CommitMark.read(found) : CommitMark.NONE);
+    }
+    return marks[shard];
+  }
+
+  void add(int shard, CommitMark mark) {
+    if (mark.isAfter(of(shard))) {
+      marks[shard] = mark;
+      if (!saveDue && disk != MarkDisk.NONE) {
+        saveDue = true;
+        loop.scheduleMs(SAVE_AFTER_MS, this::save);
+      }
+    }
+  }
+
+  /** What was written to a store that has gone back would keep the right one from serving. */
+  private void save() {
+    saveDue = false;
+    if (!cluster.storeTrust().stopped()) {
+      Output out = new Output().writeVarLong(region);
+      Arrays.stream(marks).forEach(it -> it.write(out));
+      disk.save(out.toBytes());
+    }
+  }
+}
