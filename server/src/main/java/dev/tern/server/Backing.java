@@ -73,9 +73,9 @@ final class Backing implements AutoCloseable {
   }
 
   /** Where this node notes how far the store has come. Ask once it knows its store. */
-  MarkDisk marks() {
+  MarkDisk marks(Loop loop) {
     return markFile != null && identity() instanceof StoreIdentity store
-        ? markFile.of(store.id())
+        ? markFile.of(store.id(), loop::execute)
         : MarkDisk.NONE;
   }
 

@@ -73,7 +73,7 @@ record HostLoop(
     Runnable start =
         () -> {
           if (loop.id() == 0) {
-            host.keepMarksOn(backing.marks());
+            host.keepMarksOn(backing.marks(loop));
           }
           membership.start(host, build);
         };

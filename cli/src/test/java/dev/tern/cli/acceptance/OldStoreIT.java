@@ -7,11 +7,12 @@ import dev.tern.local.ClusterSpec;
 import dev.tern.local.FileTrees;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A region's only disk is put back to an old copy. Only the other region can tell. */
+/** A region's store is put back to an old copy while its only node is down. */
 class OldStoreIT {
   private final TestCluster cluster = new TestCluster(OldStoreIT.class);
 
@@ -45,6 +46,40 @@ class OldStoreIT {
     untilStatusSays("store has gone back in time");
     assertThat(at("virginia-1").entries("log")).matches(it -> !it.served(), "not served");
     assertThat(cluster.attempt("vouch virginia-1").output()).contains("tern lose");
+  }
+
+  @Test
+  void theOnlyRegionOfAClusterTellsAnOldDatabaseByItsNodesDisk() throws IOException {
+    try (PostgresServer server = new PostgresServer()) {
+      cluster.run(
+          "up --regions 1 --nodes 1 --heap-mib 384 --postgres %s --base-port %d"
+              .formatted(server.url(), ClusterSpec.freeBasePort()));
+      until("an append", () -> at("virginia-1").append("log", "old"), Reply::served);
+      cluster.run("fault kill virginia-1");
+      copyTables(server, "tern_virginia.", "old_");
+      cluster.run("fault start virginia-1");
+      until("an append", () -> at("virginia-1").append("log", "new"), Reply::served);
+      cluster.run("fault kill virginia-1");
+      copyTables(server, "tern_virginia.", "newest_");
+
+      copyTables(server, "old_", "tern_virginia.");
+      cluster.attempt("fault start virginia-1");
+      untilStatusSays("store has gone back in time");
+      assertThat(at("virginia-1").entries("log")).matches(it -> !it.served(), "not served");
+
+      cluster.run("fault kill virginia-1");
+      copyTables(server, "newest_", "tern_virginia.");
+      cluster.run("fault start virginia-1");
+      until("a read", () -> at("virginia-1").entries("log"), Reply::served);
+    }
+  }
+
+  private static void copyTables(PostgresServer server, String from, String to) {
+    for (String table : List.of("shards", "entries")) {
+      server.execute(
+          "CREATE TABLE IF NOT EXISTS %2$s (LIKE %1$s); TRUNCATE %2$s; INSERT INTO %2$s TABLE %1$s"
+              .formatted(from + table, to + table));
+    }
   }
 
   private void untilStatusSays(String words) {

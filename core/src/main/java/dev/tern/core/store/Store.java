@@ -67,7 +67,7 @@ public interface Store {
 
   /**
    * Whether a failover that Tern has no part in may put a copy in its place which lacks the latest
-   * commits. A commit then counts only once other hosts hold its marks.
+   * commits. A commit then counts only once its marks are on the nodes' own disks.
    */
   default boolean mayFailOverToALateCopy() {
     return false;

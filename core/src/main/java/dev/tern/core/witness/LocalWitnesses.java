@@ -18,6 +18,7 @@ final class LocalWitnesses {
 
     CommitMark told = CommitMark.NONE;
     CommitMark holds = CommitMark.NONE;
+    CommitMark saved = CommitMark.NONE;
     boolean answered;
     long nextNoteMs = Long.MIN_VALUE;
 
@@ -36,8 +37,13 @@ final class LocalWitnesses {
   private List<LocalWitness> hosts = List.of();
   private List<Neighbour> neighbours = List.of();
 
-  /** The latest mark for which a commit waits, if any does. */
+  /** The latest mark for which a commit has had to wait, if any has. */
   private CommitMark urgent = CommitMark.NONE;
+
+  /** What is on this host's own disk. It is asked for only if there is no other witness. */
+  private CommitMark savedHere = CommitMark.NONE;
+
+  private CommitMark savingHere = CommitMark.NONE;
 
   LocalWitnesses(Shard shard, MarkExchange exchange, CommitHistory history) {
     this.shard = shard;
@@ -57,8 +63,8 @@ final class LocalWitnesses {
         : mostAnswered();
   }
 
-  boolean mostHold(CommitMark mark) {
-    return most(it -> !mark.isAfter(it.holds));
+  boolean mostSaved(CommitMark mark) {
+    return current().isEmpty() ? !mark.isAfter(savedHere) : most(it -> !mark.isAfter(it.saved));
   }
 
   private boolean most(Predicate<Neighbour> have) {
@@ -66,14 +72,14 @@ final class LocalWitnesses {
     return rest == 0 || 2 * rest < shard.site().cluster().storeTrust().witnessCount();
   }
 
-  /** Has {@link #attend} tell them of what is committed by now, without the usual pause. */
+  /** Has {@link #attend} tell them at once of what is committed by now, and ask them to save it. */
   void hurry() {
     urgent = history.committed();
   }
 
   /** Has the lane look again at a commit that waits for this shard's witnesses. */
   void wakeLane() {
-    if (!urgent.equals(CommitMark.NONE)) {
+    if (commitsWait()) {
       shard.lane().witnessed();
     }
   }
@@ -87,7 +93,7 @@ final class LocalWitnesses {
   boolean attend() {
     boolean unfinished = false;
     for (Neighbour it : current()) {
-      if (!it.answered || history.committed().isAfter(it.holds)) {
+      if (!it.answered || history.committed().isAfter(it.holds) || urgent.isAfter(it.saved)) {
         unfinished = true;
         if (nowMs() >= it.nextNoteMs
             || urgent.isAfter(it.told)
@@ -96,8 +102,8 @@ final class LocalWitnesses {
         }
       }
     }
-    if (!urgent.equals(CommitMark.NONE) && mostHold(urgent)) {
-      urgent = CommitMark.NONE;
+    if (neighbours.isEmpty() && urgent.isAfter(savingHere)) {
+      saveHere(urgent);
     }
     while (!waiters.isEmpty() && allHold(waiters.element().mark())) {
       shard.run(waiters.remove().then());
@@ -115,8 +121,23 @@ final class LocalWitnesses {
       if (it.question == answer.answers()) {
         it.answered = true;
         it.holds = it.holds.orLater(answer.sender().committed());
+        it.saved = answer.onDisk() ? it.saved.orLater(answer.sender().committed()) : it.saved;
       }
     }
+  }
+
+  private boolean commitsWait() {
+    return !urgent.equals(CommitMark.NONE);
+  }
+
+  private void saveHere(CommitMark mark) {
+    savingHere = mark;
+    exchange.afterSave(
+        mark.run(),
+        () -> {
+          savedHere = mark;
+          shard.lane().witnessed();
+        });
   }
 
   private boolean allHold(CommitMark mark) {
@@ -128,7 +149,7 @@ final class LocalWitnesses {
     it.told = history.committed();
     it.nextNoteMs = nowMs() + TELL_EVERY_MS;
     Postmark own = new Postmark(shard.epoch(), it.told);
-    exchange.send(it.host, new MarkNote(shard.number(), own, Postmark.NONE, it.question, 0));
+    exchange.send(it.host, new MarkNote(shard.number(), own, Postmark.NONE, it.question, 0, commitsWait()));
   }
 
   private List<Neighbour> current() {

@@ -10,12 +10,14 @@ public interface MarkDisk {
         }
 
         @Override
-        public void save(byte[] marks) {}
+        public void save(byte[] marks, Runnable saved) {
+ saved.run();
+ }
       };
 
   /** What an earlier run saved last, or no bytes. */
   byte[] found();
 
-  /** Returns at once, and makes the bytes durable soon. */
-  void save(byte[] marks);
+  /** Calls back on the loop once the bytes are durable. The next save must wait for that. */
+  void save(byte[] marks, Runnable saved);
 }

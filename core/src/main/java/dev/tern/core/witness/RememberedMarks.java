@@ -6,6 +6,9 @@ import dev.tern.core.Limits;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.port.Loop;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /** For each shard of its own region, the latest mark that a host has made or been told. */
 final class RememberedMarks {
@@ -15,9 +18,11 @@ final class RememberedMarks {
   private final Loop loop;
   private final Cluster cluster;
   private final CommitMark[] marks = new CommitMark[Limits.SHARDS];
+  private final Map<Long, Runnable> waiting = new LinkedHashMap<>();
   private MarkDisk disk = MarkDisk.NONE;
   private int region = -1;
-  private boolean saveDue;
+  private boolean unsaved;
+  private boolean saving;
 
   RememberedMarks(Loop loop, Cluster cluster) {
     this.loop = loop;
@@ -42,20 +47,38 @@ final class RememberedMarks {
   void add(int shard, CommitMark mark) {
     if (mark.isAfter(of(shard))) {
       marks[shard] = mark;
-      if (!saveDue && disk != MarkDisk.NONE) {
-        saveDue = true;
+      if (!unsaved && disk != MarkDisk.NONE) {
+        unsaved = true;
         loop.scheduleMs(SAVE_AFTER_MS, this::save);
       }
     }
   }
 
-  /** What was written to a store that has gone back would keep the right one from serving. */
-  private void save() {
-    saveDue = false;
-    if (!cluster.storeTrust().stopped()) {
-      Output out = new Output().writeVarLong(region);
-      Arrays.stream(marks).forEach(it -> it.write(out));
-      disk.save(out.toBytes());
+  /** Runs a task once the present marks are on disk, unless its asker has a later one by then. */
+  void afterSave(long asker, Runnable then) {
+    if (waiting.isEmpty()) {
+      loop.execute(this::save);
     }
+    waiting.put(asker, then);
+  }
+
+  /** Marks of a store that has gone back are not saved. They would stop the right one too. */
+  private void save() {
+    if (saving || (!unsaved && waiting.isEmpty()) || cluster.storeTrust().stopped()) {
+      return;
+    }
+    List<Runnable> served = List.copyOf(waiting.values());
+    waiting.clear();
+    unsaved = false;
+    saving = true;
+    Output out = new Output().writeVarLong(region);
+    Arrays.stream(marks).forEach(it -> it.write(out));
+    disk.save(
+        out.toBytes(),
+        () -> {
+          saving = false;
+          served.forEach(Runnable::run);
+          save();
+        });
   }
 }

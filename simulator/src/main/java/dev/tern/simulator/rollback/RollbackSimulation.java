@@ -85,6 +85,7 @@ public final class RollbackSimulation {
     require(!stopped(), "a region stopped though its store had lost nothing");
 
     SimStore.Copy newest = victim.store().copy();
+    actors.excuseLast(victim.store().isDatabase() ? 0 : MARKED_WITHIN_MS);
     cluster.links().remove(unaware);
     goBackTo(old);
     world.runForMs(8000);
@@ -135,10 +136,7 @@ public final class RollbackSimulation {
       world.count("rollback: in a partition");
       cluster.links().add(cut);
     }
-    int fault = world.random().nextInt(alone() ? 2 : 3);
-    boolean witnessRunsOn = fault == 0 || (fault == 1 && victim.nodes().size() > 1);
-    actors.excuseLast(witnessRunsOn && victim.store().isDatabase() ? 0 : MARKED_WITHIN_MS);
-    switch (fault) {
+    switch (world.random().nextInt(alone() ? 2 : 3)) {
       case 0 -> world.count("rollback: under running nodes");
       case 1 -> any(victim.nodes()).crash();
       default -> victim.nodes().forEach(SimNode::losePower);

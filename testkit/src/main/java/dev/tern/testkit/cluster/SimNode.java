@@ -150,7 +150,7 @@ public final class SimNode {
       loop.execute(
           () -> {
             if (first && region.store().isDatabase()) {
-              host.keepMarksOn(new MarkFile());
+              host.keepMarksOn(new MarkFile(loop));
             }
             membership.start(host, build);
           });
@@ -265,14 +265,27 @@ public final class SimNode {
   }
 
   private final class MarkFile implements MarkDisk {
+    private static final long SYNC_NANOS = 500_000;
+
+    private final Loop loop;
+
+    MarkFile(Loop loop) {
+      this.loop = loop;
+    }
+
     @Override
     public byte[] found() {
       return marks;
     }
 
     @Override
-    public void save(byte[] latest) {
-      marks = latest;
+    public void save(byte[] latest, Runnable saved) {
+      loop.schedule(
+          SYNC_NANOS,
+          () -> {
+            marks = latest;
+            saved.run();
+          });
     }
   }
 

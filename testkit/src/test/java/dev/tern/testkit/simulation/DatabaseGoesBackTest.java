@@ -21,8 +21,8 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The database of a cluster's only region loses its last update, and hosts die with it. */
 final class DatabaseGoesBackTest {
@@ -58,30 +58,9 @@ final class DatabaseGoesBackTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3, 12})
-  void nodesThatAllRestartNoticeByTheirOwnDisks(int nodes) {
-    Only it = new Only(nodes);
-    it.world.runForMs(150);
-    it.restartOn(it.late);
-
-    it.assertStops();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void soDoNodesThatWereStoppedJustAfterTheUpdate(int nodes) {
-    Only it = new Only(nodes);
-    it.region.nodes().forEach(SimNode::stop);
-    it.world.runForMs(10_000);
-    it.restartOn(it.late);
-
-    it.assertStops();
-  }
-
-  @Test
-  @ExpectedToFail("K8")
-  void soDoNodesThatAllLostPowerJustAfterIt() {
-    Only it = new Only(3);
+  @CsvSource({"1, 1", "1, 2", "2, 1", "3, 2", "20, 1"})
+  void nodesThatAllLosePowerWithItNoticeByTheirOwnDisks(int nodes, int loops) {
+    Only it = new Only(nodes, loops);
     it.restartOn(it.late);
 
     it.assertStops();
@@ -90,7 +69,6 @@ final class DatabaseGoesBackTest {
   @Test
   void theRegionServesAgainOnTheNewestDatabase() {
     Only it = new Only(3);
-    it.world.runForMs(150);
     SimStore.Copy newest = it.region.store().copy();
     it.restartOn(it.late);
     it.assertStops();
@@ -103,7 +81,6 @@ final class DatabaseGoesBackTest {
   @Test
   void orOnTheOldOneOnceAnOperatorHasDeletedTheMarks() {
     Only it = new Only(3);
-    it.world.runForMs(150);
     it.restartOn(it.late);
     it.assertStops();
     it.region.nodes().forEach(SimNode::crash);
@@ -134,7 +111,11 @@ final class DatabaseGoesBackTest {
     final SimStore.Copy late;
 
     Only(int nodes) {
-      region = cluster.start(new RegionShape("only", nodes, 2, 1, 1 << 20));
+      this(nodes, 2);
+    }
+
+    Only(int nodes, int loops) {
+      region = cluster.start(new RegionShape("only", nodes, loops, 1, 1 << 20));
       region.store().makeDatabase();
       client = region.connect(CallerSettings.defaults());
       assertThat(cluster.awaitReady(20_000)).isTrue();
