@@ -127,7 +127,10 @@ final class MarkFile implements AutoCloseable {
         return true;
       } catch (IOException e) {
         if (first) {
-          LOG.warn("Cannot write {} ({}), for which commits may wait; mend the disk", path, e.toString());
+          LOG.warn(
+              "Cannot write {} ({}), for which commits may wait; mend the disk",
+              path,
+              e.toString());
         }
       }
       if (writer.isShutdown()) {

@@ -22,8 +22,7 @@ public record LocalWitness(Address address, long run) {
   static List<LocalWitness> among(Assignment assignment) {
     Map<String, Integer> taken = new HashMap<>();
     Map<Member, Integer> turns = new HashMap<>();
-    List<Member> hosts =
-        firstHosts(assignment).sorted(Comparator.comparing(Member::node)).toList();
+    List<Member> hosts = firstHosts(assignment).sorted(Comparator.comparing(Member::node)).toList();
     for (Member host : hosts) {
       turns.put(host, taken.merge(host.zone(), 1, Integer::sum));
     }

@@ -50,7 +50,14 @@ public final class Membership extends ChartedRoutes implements Cluster {
     this.watchers = new Watchers(loop);
     this.storeTrust =
         new StoreTrust(
-            loop, network, self, chart, this::isolated, this::mayBeForgotten, this::tellListeners, this::releaseAll);
+            loop,
+            network,
+            self,
+            chart,
+            this::isolated,
+            this::mayBeForgotten,
+            this::tellListeners,
+            this::releaseAll);
     Clearance clearance = new Clearance(loop, chart, this::cleared);
     this.parts =
         new Parts(loop, network, store, directory, settings, self, chart, clearance, abroad);

@@ -20,6 +20,8 @@ final class LocalWitnesses {
     CommitMark holds = CommitMark.NONE;
     CommitMark saved = CommitMark.NONE;
     boolean answered;
+    boolean toldOfTrust;
+    boolean knowsOfTrust;
     long nextNoteMs = Long.MIN_VALUE;
 
     Neighbour(LocalWitness host, long question) {
@@ -33,6 +35,7 @@ final class LocalWitnesses {
   private final Shard shard;
   private final MarkExchange exchange;
   private final CommitHistory history;
+  private final Runnable savedOwn;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(0);
   private List<LocalWitness> hosts = List.of();
   private List<Neighbour> neighbours = List.of();
@@ -40,15 +43,20 @@ final class LocalWitnesses {
   /** The latest mark for which a commit has had to wait, if any has. */
   private CommitMark urgent = CommitMark.NONE;
 
+  /** The mark that the shard was opened with, if that has to be saved. */
+  private CommitMark found = CommitMark.NONE;
+
   /** What is on this host's own disk. It is asked for only if there is no other witness. */
   private CommitMark savedHere = CommitMark.NONE;
 
   private CommitMark savingHere = CommitMark.NONE;
+  private boolean trusted;
 
-  LocalWitnesses(Shard shard, MarkExchange exchange, CommitHistory history) {
+  LocalWitnesses(Shard shard, MarkExchange exchange, CommitHistory history, Runnable savedOwn) {
     this.shard = shard;
     this.exchange = exchange;
     this.history = history;
+    this.savedOwn = savedOwn;
   }
 
   /** Half of them have run since they were told any mark, or the store is no longer vouched for. */
@@ -58,9 +66,27 @@ final class LocalWitnesses {
 
   /** Where a mark need not have reached all, one that has restarted must not outvote its holder. */
   boolean enoughAnswered() {
-    return shard.site().store().mayFailOverToALateCopy()
-        ? current().stream().allMatch(it -> it.answered)
+    return mustSave()
+        ? current().stream().allMatch(it -> it.answered) && foundSaved()
         : mostAnswered();
+  }
+
+  /**
+   * The last owner may have died before its last batch was witnessed, and this one will show it.
+   */
+  void opened() {
+    if (mustSave()) {
+      found = history.committed();
+      hurry();
+    }
+  }
+
+  boolean foundSaved() {
+    return mostSaved(found);
+  }
+
+  private boolean mustSave() {
+    return shard.site().store().mayFailOverToALateCopy();
   }
 
   boolean mostSaved(CommitMark mark) {
@@ -75,6 +101,11 @@ final class LocalWitnesses {
   /** Has {@link #attend} tell them at once of what is committed by now, and ask them to save it. */
   void hurry() {
     urgent = history.committed();
+  }
+
+  /** Has {@link #attend} tell them that they may vouch by this shard's marks. */
+  void trust() {
+    trusted = true;
   }
 
   /** Has the lane look again at a commit that waits for this shard's witnesses. */
@@ -93,10 +124,11 @@ final class LocalWitnesses {
   boolean attend() {
     boolean unfinished = false;
     for (Neighbour it : current()) {
-      if (!it.answered || history.committed().isAfter(it.holds) || urgent.isAfter(it.saved)) {
+      if (lags(it)) {
         unfinished = true;
         if (nowMs() >= it.nextNoteMs
             || urgent.isAfter(it.told)
+            || trusted != it.toldOfTrust
             || (!waiters.isEmpty() && waiters.getLast().mark().isAfter(it.told))) {
           tell(it);
         }
@@ -120,10 +152,18 @@ final class LocalWitnesses {
     for (Neighbour it : neighbours) {
       if (it.question == answer.answers()) {
         it.answered = true;
+        it.knowsOfTrust |= answer.trusted();
         it.holds = it.holds.orLater(answer.sender().committed());
         it.saved = answer.onDisk() ? it.saved.orLater(answer.sender().committed()) : it.saved;
       }
     }
+  }
+
+  private boolean lags(Neighbour it) {
+    return !it.answered
+        || trusted != it.knowsOfTrust
+        || history.committed().isAfter(it.holds)
+        || urgent.isAfter(it.saved);
   }
 
   private boolean commitsWait() {
@@ -132,11 +172,12 @@ final class LocalWitnesses {
 
   private void saveHere(CommitMark mark) {
     savingHere = mark;
+    exchange.remember(shard.number(), mark);
     exchange.afterSave(
         mark.run(),
         () -> {
           savedHere = mark;
-          shard.lane().witnessed();
+          savedOwn.run();
         });
   }
 
@@ -147,9 +188,12 @@ final class LocalWitnesses {
 
   private void tell(Neighbour it) {
     it.told = history.committed();
+    it.toldOfTrust = trusted;
     it.nextNoteMs = nowMs() + TELL_EVERY_MS;
     Postmark own = new Postmark(shard.epoch(), it.told);
-    exchange.send(it.host, new MarkNote(shard.number(), own, Postmark.NONE, it.question, 0, commitsWait()));
+    exchange.send(
+        it.host,
+        new MarkNote(shard.number(), own, Postmark.NONE, it.question, 0, trusted, commitsWait()));
   }
 
   private List<Neighbour> current() {

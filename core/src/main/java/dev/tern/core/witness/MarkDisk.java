@@ -11,8 +11,8 @@ public interface MarkDisk {
 
         @Override
         public void save(byte[] marks, Runnable saved) {
- saved.run();
- }
+          saved.run();
+        }
       };
 
   /** What an earlier run saved last, or no bytes. */

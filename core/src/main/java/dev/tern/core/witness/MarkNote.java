@@ -15,14 +15,34 @@ import dev.tern.core.shard.OwedPushes;
  * @param receiver the latest epoch and mark of the receiver's that the sender has heard of
  * @param question the sender's run if it wants an answer, or else 0
  * @param answers the question that this follows, or 0
+ * @param trusted within a region: whether the sender's mark is known to cover every handover
  * @param onDisk within a region: asks for a second answer once the mark is saved, or is that answer
  * @param owedPushes for a shard that is opening; see {@link OwedPushes}
  */
 public record MarkNote(
-    int shard, Postmark sender, Postmark receiver, long question, long answers, boolean onDisk, long owedPushes) {
+    int shard,
+    Postmark sender,
+    Postmark receiver,
+    long question,
+    long answers,
+    boolean trusted,
+    boolean onDisk,
+    long owedPushes) {
   /** One that says nothing of pushes, as those within a region do. */
-  MarkNote(int shard, Postmark sender, Postmark receiver, long question, long answers, boolean onDisk) {
-    this(shard, sender, receiver, question, answers, onDisk, OwedPushes.ANY_ACTOR);
+  MarkNote(
+      int shard,
+      Postmark sender,
+      Postmark receiver,
+      long question,
+      long answers,
+      boolean trusted,
+      boolean onDisk) {
+    this(shard, sender, receiver, question, answers, trusted, onDisk, OwedPushes.ANY_ACTOR);
+  }
+
+  /** The answer of a local witness, which held this mark before. */
+  MarkNote answer(CommitMark held, boolean saved) {
+    return new MarkNote(shard, sender, new Postmark(0, held), 0, question, trusted, saved);
   }
 
   public static MarkNote read(Input in) {
@@ -31,12 +51,23 @@ public record MarkNote(
       throw new Malformed("there is no shard " + shard);
     }
     return new MarkNote(
-        shard, Postmark.read(in), Postmark.read(in), in.readLong(), in.readLong(), in.readBoolean(), in.readLong());
+        shard,
+        Postmark.read(in),
+        Postmark.read(in),
+        in.readLong(),
+        in.readLong(),
+        in.readBoolean(),
+        in.readBoolean(),
+        in.readLong());
   }
 
   public void write(Output out) {
     sender.write(out.writeVarLong(shard));
     receiver.write(out);
-    out.writeLong(question).writeLong(answers).writeBoolean(onDisk).writeLong(owedPushes);
+    out.writeLong(question)
+        .writeLong(answers)
+        .writeBoolean(trusted)
+        .writeBoolean(onDisk)
+        .writeLong(owedPushes);
   }
 }

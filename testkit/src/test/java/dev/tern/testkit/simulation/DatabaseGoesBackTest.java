@@ -67,6 +67,23 @@ final class DatabaseGoesBackTest {
   }
 
   @Test
+  void anUpdateThatOnlyItsHostsSuccessorHasShownIsMissedToo() {
+    Only it = new Only(3);
+    SimStore.Copy late = it.region.store().copy();
+    SimNode host = it.hostOfPurse();
+    it.cluster.links().loseBehindCuts();
+    var old = host.process();
+    it.cluster.links().add((from, to) -> from == old && to.role() == old.role());
+    it.client.caller().call(SingleProbeRef.Requests.append("purse", 3, 0), _ -> {});
+    it.world.runForMs(20);
+    host.crash();
+    assertThat(it.log()).containsExactly(1L, 2L, 3L);
+    it.restartOn(late);
+
+    it.assertStops();
+  }
+
+  @Test
   void theRegionServesAgainOnTheNewestDatabase() {
     Only it = new Only(3);
     SimStore.Copy newest = it.region.store().copy();
