@@ -23,8 +23,10 @@ It is in `core.witness`, above the `Store` port, so it serves every kind of stor
    A host that founded the region has seen the store blank, and needs no such word.
 6. Up to five hosts of the region, its **local witnesses**, from each zone in turn, keep each shard's latest mark in memory. A shard tells them within 0.3 s, as it closes, and whenever they change. It confirms nothing until most of them have answered,
    and hands an actor over only once they all hold the mark of that. So a region whose hosts run on needs no other. If most of the five go at once, rule 5 applies. So it does to a host
-   that was paused or out of touch, until every node of then has answered it, or a host that still vouches.
-7. A region that leaves passes the marks that it holds to its heir.
+   that was paused, out of touch or without the store, until every node of then has answered it, or a host that still vouches.
+7. A witness that has been dropped is told nothing more, so no actor leaves [until it has come to doubt its word](bugs/S71-a-host-dropped-for-a-moment.md). Whenever one is lost, only [those that hold a shard's mark](bugs/S111-new-witnesses-vouched-for-the-old.md) go on vouching for it.
+8. A node with no replica of the shards keeps its marks on its own disk too. With PostgreSQL, a commit [is confirmed only once most of the five have synced them](bugs/K8-postgres-goes-back.md).
+9. A region that leaves passes the marks that it holds to its heir.
 
 A group of the store that resumes beside an empty, damaged or absent disk needs no rule of its own. It elects its best log, and rules 3 to 5 judge that.
 
@@ -45,13 +47,13 @@ another region knows, or that region would go on calling the old hosts. The `rol
 A write can be known to be missing only by a trace of it outside the store. If there is none, the run in which the store went back and the run in which the
 write was never made are the same to every process, and whatever serves in the second serves in the first. Only never serving after any restart would differ. So these remain:
 
-- **A cluster of one region,** unless a host that made the write, or was told of it, still runs.
+- **A cluster of one region,** unless a host that made the write, or was told of it, still runs, or has its mark on a disk that did not go back.
 - **Updates that had not been marked:** those of the last second, or since a partition began, if no host that knew of them runs. Marking each before its answer would make every update wait for another
-  region, and stop at each partition. A handover is never among them.
+  region, and stop at each partition. A handover is never among them. With PostgreSQL they are missed only if the nodes' own disks go back too.
 
 These could be narrowed:
 
-- **A host that was dropped for under 1.5 s** [may vouch for what it missed](bugs/S71-a-host-dropped-for-a-moment.md).
+- **The last 0.3 s of a host that dies as Tern's own store goes back** [are not missed](bugs/K7-disks-that-go-back-together.md).
 - **A copy from before any other region had joined** knows of nobody to ask, until one of them calls.
 - **A witness that is more than 64 writing epochs behind** is not checked against.
 
@@ -73,3 +75,4 @@ Not measured, since nothing was run on a quiet machine. By the design, in a clus
 - A region that restarts confirms nothing while any other is down.
 
 In any cluster, the one more key is written, each opening and each handover takes a round trip within the region, and a host that writes sends each local witness up to ten messages a second.
+With PostgreSQL it sends them one for each commit, which waits for their disks.

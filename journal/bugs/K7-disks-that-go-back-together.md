@@ -8,10 +8,15 @@ updates, of an actor that had since moved to another region. So it was too with 
 **Fix** Each shard [leaves marks with the other regions](../witnesses.md), every second and with each message, and asks for them before it opens. A region that is behind one stops, and
 `tern status` says [what to do](../../docs/operating/runbooks.md#a-regions-store-has-gone-back). One that has restarted and can ask nobody confirms nothing.
 
-The region's own running hosts hold marks too, which [also serves a cluster of one region](K8-postgres-goes-back.md).
+The region's own running hosts hold marks too, which [also serves a cluster of one region](K8-postgres-goes-back.md). A node that has no replica of the shards keeps them on its own disk, where they outlast a restart.
 
-**What no design can mend:** a region all of whose hosts restart with its disks, if there is no other region, or for the updates of the last second or of a partition. No trace of those is left; [the proof](../witnesses.md#what-is-left) is short.
+**What no design can mend:** a region all of whose hosts restart with its disks, if there is no other region, or for the updates of the last second or of a partition.
+Take two runs of an only region. In A it loses power at noon, and starts at one. In B all its disks are copied at noon, it confirms more, and it starts at one on the copies.
+Every byte that Tern can read, and the clock, is the same in both. A must serve with no operator, so B serves too. [More](../witnesses.md#what-is-left).
 The same proof shows that a region which restarts cut off from all others [must wait](../witnesses.md#why-a-region-that-restarts-while-cut-off-must-wait). The wait for each single one [could be narrowed](S74-a-restart-waits-for-every-region.md).
+
+**What could still be mended:** Tern's own store goes back under running hosts, and lacks only the last 0.3 s of a host that died with it. That takes most of a group's disks going back to a copy of that very moment.
+The wait that [closes this for PostgreSQL](K8-postgres-goes-back.md) would close it here, for a second replication of every commit. It has not been tried on this store. `OnlyRegionGoesBackTest.anUpdateThatWasConfirmedAsItsHostDiedIsMissedToo` is expected to fail.
 
 **Test** `StoreGoesBackTest`, `OldStoreIT`, and the seeds of `./tern sim --kind rollbacks`. With the checks switched off, 7 of the first's 8 cases fail, and 61 of 100 seeds. In the first case, on real processes, the read is now refused, with the reason.
 `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState` is expected to fail. It shows the cluster of one region, whose read lacks a confirmed update.

@@ -8,13 +8,22 @@
 A host also stops its region if the database has lost a commit that this host saw confirmed.
 Hosts also tell up to five of their neighbours how far each shard has committed, within 0.3 s and as they let a shard go, and the next owner asks those. So a database that goes back under running hosts is noticed in a cluster of one region too.
 
-**What is left** Updates that a host confirmed in its last 0.3 s, if it dies together with the primary. It could be closed by holding every answer until other hosts have its mark. That was not built:
-it would be a second replication of every commit, to make up for a database that was set up to lose some. With all hosts restarted, it is [K7](K7-disks-that-go-back-together.md).
+That left the updates of a host's last 0.3 s, if it died with the primary, and a cluster of one region whose hosts all restarted. Two more steps close both:
 
-**Test** Those of K7, whose simulated store also goes back under running nodes. `StoreContract` holds every store to the failure by which a host knows of a gap. In the first case, on a real PostgreSQL, the read is now refused, with the reason. No real standby was promoted.
-The first three cases of `OnlyRegionGoesBackTest` failed without the neighbours' marks, and `anUpdateThatWasConfirmedAsItsHostDiedIsMissedToo` is expected to fail.
+- Each of the five keeps the marks in the file `marks` of its data folder, which does not go back with the database. They are chosen by name, so the same nodes are asked after a restart.
+- A commit of the database is confirmed only once most of the five have synced its marks. So is the state that a shard is opened with, since its last owner may have died in between. An opening waits up to a second for all five.
 
-**Cost** That of K7. Each batch writes one more row, now in a cluster of one region too, and a host that writes sends each of the five a few messages a second. A failover to a standby that lacks commits now stops the region, where it used to lose them in silence.
+PostgreSQL's timeline was not used. It changes at a sound failover too, and not when a dump or a volume is put back.
+
+**What is left** is [K7](K7-disks-that-go-back-together.md): most of those five disks go back, or are lost, together with the database, and no process that knew runs on.
+
+**Test** Those of K7, whose simulated store also goes back under running nodes. `StoreContract` holds every store to the failure by which a host knows of a gap.
+The first three cases of `OnlyRegionGoesBackTest` failed without the neighbours' marks. `DatabaseGoesBackTest` has the last two steps, and its first case is the one that was expected to fail, on a store that says it is a database.
+Two in five regions of the `rollbacks` seeds have one, and are excused no confirmed update at all. `OldStoreIT` puts the tables of a real PostgreSQL back under a restart of the only node. No real standby was promoted.
+
+**Cost** That of K7. Each batch writes one more row. **With PostgreSQL, each commit also waits for a round trip within the region and a sync of the nodes' own disks.** What that costs in speed was not measured.
+No commit is confirmed while half of the five are silent and not yet dropped, or cannot write their disks. In a region of two nodes, that is either one.
+A failover to a standby that lacks commits stops the region, where it used to lose them in silence. To go on without them, an only region now needs its `marks` deleted as well as a restart.
 
 **Attacked** With [K7](K7-disks-that-go-back-together.md), and on the simulated store only. That found [S43](S43-the-witness-is-not-heard.md).
 

@@ -88,13 +88,15 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S6](S6-gone-beside-an-old-disk.md) | Declaring a node gone could put a single-instance actor in two regions. | fixed | |
 | [S5](S5-old-disks-and-a-move.md) | Disks from before a move went on without the node that the group moved to, and deleted its replica. | **partly fixed** | `SilentLossesTest` |
 | [S20](S20-sighting-beyond-every-log.md) | A group went on without an entry that one of its members knew to be committed. | fixed | |
-| [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart. | **partly fixed** | `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState`. No fix of that is possible. |
-| [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. It still is not if it lacks only the last updates of a host that died with it. | **partly fixed** | `OnlyRegionGoesBackTest` |
+| [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart on old disks too. | **partly fixed** | `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState`, of which no fix is possible, and `OnlyRegionGoesBackTest` |
+| [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. | fixed | |
 | [S40](S40-an-epoch-granted-again.md) | A running host took an epoch again from a store that had gone back, and served its old state. | fixed | |
 | [S41](S41-one-answer-vouched-for-every-shard.md) | After a restart, one shard's answer vouched for all, and an actor lived twice. | fixed | |
 | [S42](S42-an-old-store-calls-an-update-lost.md) | A region that had restarted on an old store called a confirmed update lost. | fixed | |
-| [S43](S43-the-witness-is-not-heard.md) | A store that went back while its witness was not heard served, and an actor lived twice. | **partly fixed** | What is left is [S71](S71-a-host-dropped-for-a-moment.md). |
-| [S71](S71-a-host-dropped-for-a-moment.md) | A host that was dropped for a moment vouches for a store that has gone back. | **open, tried** | `UnheardWitnessTest` |
+| [S43](S43-the-witness-is-not-heard.md) | A store that went back while its witness was not heard served, and an actor lived twice. | fixed | |
+| [S71](S71-a-host-dropped-for-a-moment.md) | A host that was dropped for a moment vouched for a store that had gone back. | fixed | |
+| [S110](S110-most-hosts-without-the-store.md) | Hosts that had been cut off together from the store vouched for it. | fixed | |
+| [S111](S111-new-witnesses-vouched-for-the-old.md) | Hosts that took the witnesses' places vouched for what only those had known. | fixed | |
 | [S72](S72-two-sleepers-vouched-for-each-other.md) | Two hosts that had slept through a handover vouched for each other. | fixed | |
 | [S81](S81-a-sleeper-called-the-wrong-roll.md) | A host that woke to a new assignment called the roll of the wrong nodes. | fixed | |
 | [S4](S4-two-nodes-at-one-address.md) | A node that was replaced at its address while it still ran made two majorities. | fixed | |

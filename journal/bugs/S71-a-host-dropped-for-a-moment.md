@@ -1,13 +1,20 @@
-# S71. A host that was dropped for a moment vouches for a store that has gone back
+# S71. A host that was dropped for a moment vouched for a store that had gone back
 
-**Shows** One host of three is silent for about a second, and is dropped. An actor moves east without it. Then the other two die, one of them restarts, the store goes back, the east is cut off,
-and the first host returns, all before it has been silent for 1.5 s. It confirms an update of the old actor, which lives twice.
+**Showed** One host of three was silent for about a second, and was dropped. An actor moved east without it. Then the other two died, one of them restarted, the store went back, the east was cut off,
+and the first host returned, all before it had been silent for 1.5 s. It confirmed an update of the old actor, which lived twice.
 
-**Cause** The host doubts its word only after 1.5 s, but is dropped after 0.84 s, and the assignment that dropped it goes back with the store. It then sees the other two leave one at a time, which is no restart.
+**Cause** The host doubted its word only after 1.5 s, but was dropped after 0.84 s, and the assignment that dropped it went back with the store. It then saw the other two leave one at a time, which is no restart.
+A short pause and a short cut also did not add up to a cause for doubt.
 
-**Tried** A handover waited until 1.7 s after any local witness had been dropped. The case then passed. But when one host lost power, a move that was confirmed without the wait was refused,
-and so was a call of that actor in its own region. As tried, it would also do that after each SIGTERM, where calls are promised not to fail. It was taken out.
+**Fix** A host doubts its word once its last lease is 1.8 s old, however it spent the time. No actor leaves the region for 2.2 s after a local witness has been dropped (`DroppedWitnesses`).
+The wait ends early if that host is a witness again, or its node has started again. There is none for a host that has drained, which says that it will never vouch again.
+Meanwhile a request for an actor is not taken up, so the actor is served where it is. A first attempt lacked those three things, and was taken out because calls failed.
 
-**Left to try** The same wait, but not for a host that has drained or whose node has started again. It needs the audit's `handovers` and `join-leave`, where hosts die all the time.
+The fix rests on clocks that run at about the same rate, and count pauses. With two nodes nothing else can do: to the one that was cut off, the other may just have lost power.
 
-**Test** `UnheardWitnessTest.norOneThatWasDroppedForUnderASecond` is expected to fail.
+**Test** `UnheardWitnessTest.norOneThatWasDroppedForUnderASecond` is unchanged, and passes. `norOneThatReturnsAsSoonAsThePurseHasMoved` asks for the move until it is made, and failed without the fix.
+Two more cases hold what must not wait.
+
+**Cost** After a node is killed or loses power, no actor moves out of its region for 2.2 s more. A call that demands the move may be refused meanwhile, and a leave pauses. `Trust` has two more fields.
+
+**Siblings** [S110](S110-most-hosts-without-the-store.md) and [S111](S111-new-witnesses-vouched-for-the-old.md).

@@ -9,7 +9,7 @@ Before [S43](S43-the-witness-is-not-heard.md) that took a cut from all the other
 | Its store is away for a time, or one zone of three is lost | No |
 | Any of its hosts are paused, or its own network fails, and all come back | No ([S73](S73-a-short-outage-counted-as-a-restart.md)) |
 | It loses power, or its only node restarts, even for an upgrade | **Yes** |
-| Most of its nodes die at once, or one dies while all the others are paused or out of touch | **It may**, for each shard that is opened afterwards |
+| Most of its nodes die at once, or one dies while all the others are paused, out of touch, or [without the store](S110-most-hosts-without-the-store.md) | **It may**, for each shard that is opened afterwards |
 
 `AbsentRegionTest` shows the first three rows. The last is by reading.
 

@@ -13,5 +13,5 @@ Had that node handed an actor over and the store gone back, the actor would have
 
 **Cost** None.
 
-**Attacked** By reading. A second lapse in the same turn adds to the roll and drops nobody from it. A host that has never opened a shard looks for no pause, as before, yet passes on what it was told.
-Whether that can mislead another was not tested.
+**Attacked** By reading. A second lapse in the same turn adds to the roll and drops nobody from it. A host that has never opened a shard looked for no pause, yet passed on what it was told.
+A second case of `StoreTrustTest` showed such a host vouching after a pause of 10 s. Now a host looks for pauses and cuts from the moment that it vouches for anything. No fork was run.

@@ -4,7 +4,6 @@ import dev.tern.core.cluster.LocalWitness;
 import dev.tern.core.shard.Shard;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** One open shard's marks with those hosts of its own region that keep them in memory. */
 final class LocalWitnesses {
@@ -46,7 +45,7 @@ final class LocalWitnesses {
   /** The mark that the shard was opened with, if that has to be saved. */
   private CommitMark found = CommitMark.NONE;
 
-  /** What is on this host's own disk. It is asked for only if there is no other witness. */
+  /** What is on this host's own disk. It counts if the host is a witness itself. */
   private CommitMark savedHere = CommitMark.NONE;
 
   private CommitMark savingHere = CommitMark.NONE;
@@ -61,7 +60,7 @@ final class LocalWitnesses {
 
   /** Half of them have run since they were told any mark, or the store is no longer vouched for. */
   boolean mostAnswered() {
-    return most(it -> it.answered);
+    return areFew(current().stream().filter(it -> !it.answered).count());
   }
 
   /** Where a mark need not have reached all, one that has restarted must not outvote its holder. */
@@ -90,11 +89,15 @@ final class LocalWitnesses {
   }
 
   boolean mostSaved(CommitMark mark) {
-    return current().isEmpty() ? !mark.isAfter(savedHere) : most(it -> !mark.isAfter(it.saved));
+    long others = current().stream().filter(it -> mark.isAfter(it.saved)).count();
+    return areFew(others + (isWitness() && mark.isAfter(savedHere) ? 1 : 0));
   }
 
-  private boolean most(Predicate<Neighbour> have) {
-    long rest = current().stream().filter(have.negate()).count();
+  private boolean isWitness() {
+    return neighbours.size() < shard.site().cluster().storeTrust().witnessCount();
+  }
+
+  private boolean areFew(long rest) {
     return rest == 0 || 2 * rest < shard.site().cluster().storeTrust().witnessCount();
   }
 
@@ -134,7 +137,7 @@ final class LocalWitnesses {
         }
       }
     }
-    if (neighbours.isEmpty() && urgent.isAfter(savingHere)) {
+    if (isWitness() && urgent.isAfter(savingHere)) {
       saveHere(urgent);
     }
     while (!waiters.isEmpty() && allHold(waiters.element().mark())) {

@@ -66,6 +66,22 @@ final class DatabaseGoesBackTest {
     it.assertStops();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void soDoTheOthersIfOneOfThreeLosesItsDiskToo(int emptied) {
+    Only it = new Only(3, 1);
+    SimStore.Copy late = it.region.store().copy();
+    SimNode host = it.hostOfPurse();
+    SimNode other = it.region.nodes().stream().filter(node -> node != host).findAny().orElseThrow();
+    other.process().pause(600);
+    it.confirm(3);
+    it.region.nodes().forEach(SimNode::losePower);
+    it.region.nodes().get(emptied).forgetMarks();
+    it.restartOn(late);
+
+    it.assertStops();
+  }
+
   @Test
   void anUpdateThatOnlyItsHostsSuccessorHasShownIsMissedToo() {
     Only it = new Only(3);
