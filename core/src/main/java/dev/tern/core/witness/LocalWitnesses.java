@@ -17,7 +17,10 @@ final class LocalWitnesses {
 
     CommitMark told = CommitMark.NONE;
     CommitMark holds = CommitMark.NONE;
+    CommitMark saved = CommitMark.NONE;
     boolean answered;
+    boolean toldOfTrust;
+    boolean knowsOfTrust;
     long nextNoteMs = Long.MIN_VALUE;
 
     Neighbour(LocalWitness host, long question) {
@@ -31,20 +34,88 @@ final class LocalWitnesses {
   private final Shard shard;
   private final MarkExchange exchange;
   private final CommitHistory history;
+  private final Runnable savedOwn;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(0);
   private List<LocalWitness> hosts = List.of();
   private List<Neighbour> neighbours = List.of();
 
-  LocalWitnesses(Shard shard, MarkExchange exchange, CommitHistory history) {
+  /** The latest mark for which a commit has had to wait, if any has. */
+  private CommitMark urgent = CommitMark.NONE;
+
+  /** The mark that the shard was opened with, if that has to be saved. */
+  private CommitMark found = CommitMark.NONE;
+
+  /** What is on this host's own disk. It counts if the host is a witness itself. */
+  private CommitMark savedHere = CommitMark.NONE;
+
+  private CommitMark savingHere = CommitMark.NONE;
+  private boolean trusted;
+
+  LocalWitnesses(Shard shard, MarkExchange exchange, CommitHistory history, Runnable savedOwn) {
     this.shard = shard;
     this.exchange = exchange;
     this.history = history;
+    this.savedOwn = savedOwn;
   }
 
   /** Half of them have run since they were told any mark, or the store is no longer vouched for. */
   boolean mostAnswered() {
-    long silent = current().stream().filter(it -> !it.answered).count();
-    return silent == 0 || 2 * silent < shard.site().cluster().storeTrust().witnessCount();
+    return areFew(current().stream().filter(it -> !it.answered).count());
+  }
+
+  /** Where a mark need not have reached all, one that has restarted must not outvote its holder. */
+  boolean enoughAnswered() {
+    return mustSave()
+        ? current().stream().allMatch(it -> it.answered) && foundSaved()
+        : mostAnswered();
+  }
+
+  /**
+   * The last owner may have died before its last batch was witnessed, and this one will show it.
+   */
+  void opened() {
+    if (mustSave()) {
+      found = history.committed();
+      hurry();
+    }
+  }
+
+  boolean foundSaved() {
+    return mostSaved(found);
+  }
+
+  private boolean mustSave() {
+    return shard.site().store().mayFailOverToALateCopy();
+  }
+
+  boolean mostSaved(CommitMark mark) {
+    long others = current().stream().filter(it -> mark.isAfter(it.saved)).count();
+    return areFew(others + (isWitness() && mark.isAfter(savedHere) ? 1 : 0));
+  }
+
+  private boolean isWitness() {
+    return neighbours.size() < shard.site().cluster().storeTrust().witnessCount();
+  }
+
+  private boolean areFew(long rest) {
+    return rest == 0 || 2 * rest < shard.site().cluster().storeTrust().witnessCount();
+  }
+
+  /** Has {@link #attend} tell them at once of what is committed by now, and ask them to save it. */
+  void hurry() {
+    urgent = history.committed();
+  }
+
+  /** Has {@link #attend} tell them that they may vouch by this shard's marks. */
+  void trust() {
+    trusted = true;
+  }
+
+  /** Has the lane look again at a commit that waits for this shard's witnesses. */
+  void wakeLane() {
+    if (commitsWait()) {
+      shard.lane().witnessed();
+    }
   }
 
   /** Has {@link #attend} run a turn once they all hold the mark of what is confirmed by now. */
@@ -56,18 +127,23 @@ final class LocalWitnesses {
   boolean attend() {
     boolean unfinished = false;
     for (Neighbour it : current()) {
-      if (!it.answered || history.committed().isAfter(it.holds)) {
+      if (lags(it)) {
         unfinished = true;
         if (nowMs() >= it.nextNoteMs
+            || urgent.isAfter(it.told)
+            || trusted != it.toldOfTrust
             || (!waiters.isEmpty() && waiters.getLast().mark().isAfter(it.told))) {
           tell(it);
         }
       }
     }
+    if (isWitness() && urgent.isAfter(savingHere)) {
+      saveHere(urgent);
+    }
     while (!waiters.isEmpty() && allHold(waiters.element().mark())) {
       shard.run(waiters.remove().then());
     }
-    return unfinished;
+    return unfinished || !waiters.isEmpty();
   }
 
   /** Tells them where the epoch ended, before the next one asks. */
@@ -79,20 +155,48 @@ final class LocalWitnesses {
     for (Neighbour it : neighbours) {
       if (it.question == answer.answers()) {
         it.answered = true;
+        it.knowsOfTrust |= answer.trusted();
         it.holds = it.holds.orLater(answer.sender().committed());
+        it.saved = answer.onDisk() ? it.saved.orLater(answer.sender().committed()) : it.saved;
       }
     }
   }
 
+  private boolean lags(Neighbour it) {
+    return !it.answered
+        || trusted != it.knowsOfTrust
+        || history.committed().isAfter(it.holds)
+        || urgent.isAfter(it.saved);
+  }
+
+  private boolean commitsWait() {
+    return !urgent.equals(CommitMark.NONE);
+  }
+
+  private void saveHere(CommitMark mark) {
+    savingHere = mark;
+    exchange.remember(shard.number(), mark);
+    exchange.afterSave(
+        mark.run(),
+        () -> {
+          savedHere = mark;
+          savedOwn.run();
+        });
+  }
+
   private boolean allHold(CommitMark mark) {
-    return neighbours.stream().noneMatch(it -> mark.isAfter(it.holds));
+    return neighbours.stream().noneMatch(it -> mark.isAfter(it.holds))
+        && !shard.site().cluster().storeTrust().holdsHandovers();
   }
 
   private void tell(Neighbour it) {
     it.told = history.committed();
+    it.toldOfTrust = trusted;
     it.nextNoteMs = nowMs() + TELL_EVERY_MS;
     Postmark own = new Postmark(shard.epoch(), it.told);
-    exchange.send(it.host, new MarkNote(shard.number(), own, Postmark.NONE, it.question, 0));
+    exchange.send(
+        it.host,
+        new MarkNote(shard.number(), own, Postmark.NONE, it.question, 0, trusted, commitsWait()));
   }
 
   private List<Neighbour> current() {
