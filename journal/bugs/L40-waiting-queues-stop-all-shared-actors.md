@@ -1,6 +1,6 @@
 # L40. Queues that waited for an upgrade stopped every shared actor of their host
 
-Partly fixed. They can still hold up large updates. No test shows that.
+Partly fixed. They can still hold up large updates. `HostMemoryTest#norDoTheyHoldUpALargeUpdateOfAnotherActor` shows that.
 
 **Showed** Suspected on reading the fix of [L6](L6-a-stopped-store-fills-the-heaps.md), and then shown in the simulator. 40 actors each had an update of 1 MB that waited for their sequencers' build.
 With the store and all links well, none of 200 updates of another actor was confirmed (promise 4).

@@ -1,6 +1,6 @@
 # L61. A tentative answer waited up to a second for a slow disk
 
-Partly fixed. The slowest answers still take over half a second. Only the lobby shows that.
+Partly fixed. The slowest answers still take over half a second. `ExceptionsAtCopiesTest#norForAStoreThatHasJustFallenSilent` shows one such wait, of a second. Whether the lobby's have the same cause is not known.
 
 It came with the fix of [M15](M15-a-dead-host-loses-answered-updates.md).
 

@@ -1,6 +1,6 @@
 # L62. After a shard had moved, the first call to each copy waited for another region
 
-Partly fixed. At some copies it still does. No test shows that.
+Partly fixed. At some copies it still does. `StoreAwayTest#norDoesItAskBecauseAnotherRegionsCopyMissedSomething` shows that.
 
 It came with the fix of [M14](M14-old-view-called-current.md).
 

@@ -1,6 +1,6 @@
 # M11. A region whose own store was away refused every copy that was not in memory
 
-Partly fixed. It still refuses new actors if it cannot tell that they are new. No test shows that.
+Partly fixed. It still refuses new actors if it cannot tell that they are new. `StandInTest#andOneWhoseShardHasJustMoved` shows that.
 
 **Showed** A region's disks stalled, and its links were healthy. Copies in memory served 40 of 40 calls, and actors that it had not used served none (promise 5). Soon
 after a failover, a copy in memory also refused 99 of 100 updates over HTTP. P-7 is the same bug.

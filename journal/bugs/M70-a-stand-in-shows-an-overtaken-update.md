@@ -1,6 +1,6 @@
 # M70. A stand-in showed an update behind a later one of its client
 
-Partly fixed. It still can for 20 minutes after the upgrade to disk format 5. No test shows that.
+Partly fixed. It still can for 20 minutes after the upgrade to disk format 5. `StandInTest#norIsItIfAnEarlierReleaseWroteTheMark` shows that, on a store whose note it has made to expire, and not on a real disk of format 4.
 
 **Showed** Seeds 280939667114 and 280939675916 of `calls`, on `5699c756`, broke `SubmissionOrder`. A keyed update was refused, or left in doubt, and a later one of its client was confirmed.
 The client sent the key again while the region's store was away. It was answered as tentative, with a view that had it behind the later update (promise 3). When the store came back it was rejected as overtaken, so the confirmed order was right.

@@ -1,6 +1,6 @@
 # M80. A tentative read timed out in a healthy region, after two waits in a row
 
-Partly fixed. It still can at a copy whose earlier host may have shown more. No test shows that.
+Partly fixed. It still can at a copy whose earlier host may have shown more. `WaitsTest#alsoAtACopyWhoseEarlierHostMayHaveShownMore` shows that.
 
 **Showed** Seed 280939677419 of the kind `calls` broke `CutOffRegionServes` (promise 5).
 

@@ -126,7 +126,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [L64](L64-a-held-answer-vouches-for-an-outage.md) | After a failover at the start of a cut, a copy that had missed updates called itself current. | fixed | |
 | [W21](W21-older-view-after-a-latest-query-threw.md) | After a `latest` query threw, its caller was shown an older view. | fixed | |
 | [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. | fixed | |
-| [M70](M70-a-stand-in-shows-an-overtaken-update.md) | A stand-in showed an update behind a later one of its client. It still can for 20 minutes after the upgrade to disk format 5. Its fix brought [M74](M74-a-stand-in-refuses-a-recent-client.md). | **partly fixed** | None. |
+| [M70](M70-a-stand-in-shows-an-overtaken-update.md) | A stand-in showed an update behind a later one of its client. It still can for 20 minutes after the upgrade to disk format 5. Its fix brought [M74](M74-a-stand-in-refuses-a-recent-client.md). | **partly fixed** | `StandInTest` |
 | [M82](M82-a-view-goes-back-on-a-slow-store.md) | After a failover onto a slow store, a view went back though its sequencer was well. | fixed | |
 | [M83](M83-a-stand-ins-view-goes-back.md) | A state that only a stand-in has shown can be taken back by a failover. | **open, tried** | `UnsavedViewTest` |
 | [M84](M84-last-updates-move-a-bequeathed-verdict.md) | A leaving region's last updates could have its heir call a decided update lost. | fixed | |
@@ -206,7 +206,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E21](E21-runs-that-the-watchdog-misses.md) | The watchdog did not see two kinds of run. | fixed | |
 | [E51](E51-a-wait-for-an-initializer-was-stopped.md) | A sound run was stopped while another thread initialized a class. | fixed | |
 | [L6](L6-a-stopped-store-fills-the-heaps.md) | A stopped store filled the heaps of every region. | fixed | |
-| [L40](L40-waiting-queues-stop-all-shared-actors.md) | Queues that waited for an upgrade stopped every shared actor of their host. They can still hold up large updates. | **partly fixed** | None. |
+| [L40](L40-waiting-queues-stop-all-shared-actors.md) | Queues that waited for an upgrade stopped every shared actor of their host. They can still hold up large updates. | **partly fixed** | `HostMemoryTest` |
 | [L7](L7-idle-large-actors-fill-the-heap.md) | Idle actors of just over 4 MiB took twice the memory that was counted. | fixed | |
 | [L8](L8-waking-large-actors-fills-the-heap.md) | Waking many large actors at once ended a node. | fixed | |
 | [G7](G7-timed-out-calls-stay-in-memory.md) | Forwarded calls that had timed out stayed in memory while the store was away. | fixed | |
@@ -248,7 +248,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
-| [M11](M11-no-store-no-cold-copies.md) | A region whose own store was away refused every copy that was not in memory. It still refuses new actors if it cannot tell that they are new. | **partly fixed** | None. |
+| [M11](M11-no-store-no-cold-copies.md) | A region whose own store was away refused every copy that was not in memory. It still refuses new actors if it cannot tell that they are new. | **partly fixed** | `StandInTest` |
 | [M73](M73-a-copy-falls-dormant-without-its-store.md) | A copy fell dormant while its store was known to be away, and was then refused. | fixed | |
 | [M74](M74-a-stand-in-refuses-a-recent-client.md) | Without its store, a cold copy refused a client that had lately updated it. It still does just after its shard has moved. | **partly fixed** | `StandInTest` |
 | [M38](M38-a-cut-off-region-misses-a-few-calls.md) | A cut-off region failed a few calls that it should have served. | fixed | |
@@ -259,7 +259,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M34](M34-unsavable-update-keeps-others-out.md) | In a cut-off region, one update that cannot be saved comes to keep all others out. Half an emoji no longer does. | **partly fixed** | `UnfitViewTest` |
 | [P-12](P-12-large-copies-keep-a-small-one-out.md) | In a cut-off region, a few large copies had a small one's updates refused. | fixed | |
 | [P-14](P-14-a-read-is-refused-as-a-store-stalls.md) | As a region's store stalled, a tentative read of a seldom used actor was refused. | fixed | |
-| [M80](M80-a-late-shard-and-a-late-sequencer.md) | A tentative read timed out in a healthy region, after two waits in a row. It still can at a copy whose earlier host may have shown more. | **partly fixed** | None. |
+| [M80](M80-a-late-shard-and-a-late-sequencer.md) | A tentative read timed out in a healthy region, after two waits in a row. It still can at a copy whose earlier host may have shown more. | **partly fixed** | `WaitsTest` |
 | [M81](M81-a-late-answer-dates-an-update-too-early.md) | A lost update got no verdict, because its answer had come after a later one's. | fixed | |
 | [M35](M35-held-calls-wait-for-the-chores.md) | In a cut-off region with thousands of cold copies, calls ran out of time. | fixed | |
 | [M33](M33-mended-view-still-refuses.md) | A view that could be saved again went on refusing updates. | fixed | |
@@ -276,8 +276,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D20](D20-one-string-slowed-a-whole-view.md) | One unsavable update made each later rejection at a copy repeat all before it. | fixed | |
 | [M15](M15-a-dead-host-loses-answered-updates.md) | A host's death lost answered updates, though its store was well. | fixed | |
 | [L60](L60-a-slow-store-was-taken-for-overload.md) | A sequencer's slow store was taken for overload, and updates were refused. | fixed | |
-| [L61](L61-a-tentative-answer-waits-for-a-slow-disk.md) | A tentative answer waited up to a second for a slow disk. The slowest answers still take over half a second. | **partly fixed** | None. |
-| [L62](L62-each-copy-waits-after-a-move.md) | After a shard had moved, the first call to each copy waited for another region. At some copies it still does. | **partly fixed** | None. |
+| [L61](L61-a-tentative-answer-waits-for-a-slow-disk.md) | A tentative answer waited up to a second for a slow disk. The slowest answers still take over half a second. | **partly fixed** | `ExceptionsAtCopiesTest` |
+| [L62](L62-each-copy-waits-after-a-move.md) | After a shard had moved, the first call to each copy waited for another region. At some copies it still does. | **partly fixed** | `StoreAwayTest` |
 | [L63](L63-the-hot-lobby-refuses-millions.md) | The hot lobby refuses millions of updates that it used to take. | **partly fixed** | `LongBacklogTest` |
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view showed an update as tentative whose caller had been told its verdict. | fixed | |
 | [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | fixed | |

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
 import dev.tern.core.caller.UpdateStream;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Memory;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.World;
@@ -96,6 +99,32 @@ final class StandInTest {
     ticker.client.caller().call(earlier, socket, answers::add);
     world.runForMs(2000);
     assertThat(answers).last().isInstanceOf(Answer.Rejected.class);
+  }
+
+  /** A disk of format 4 has the mark and no note of it. Here the note is made to have expired. */
+  @Test
+  @ExpectedToFail("M70")
+  void norIsItIfAnEarlierReleaseWroteTheMark() {
+    Request earlier = ticker.tick(true);
+    UpdateStream socket = ticker.client.caller().newStream();
+    socket.reserve(earlier);
+    ticker.client.caller().call(ticker.tick(true), socket, _ -> {});
+    world.runForMs(3000);
+    ticker.near.nodes().forEach(SimNode::crash);
+    ActorId actor = ActorId.of(TickerType.INSTANCE.id(), KEY);
+    byte[] expired = new Memory(0, 0, new Answer.Confirmed(0, null)).toBytes();
+    for (byte[] key : ticker.near.store().keys(actor.shard(), Keys.memories(actor))) {
+      if (!Keys.callOfMemory(key).named()) {
+        ticker.near.store().poke(actor.shard(), key, expired);
+      }
+    }
+    ticker.near.nodes().forEach(SimNode::start);
+    world.runForMs(15_000);
+    storeGoesAway();
+
+    ticker.client.caller().call(earlier, socket, _ -> {});
+    world.runForMs(2000);
+    assertThat(TickerCluster.valueOf(read(TickerRef.Requests.late(KEY)))).isZero();
   }
 
   /** Its mark has a note still, but nothing that the shard has taken from it is as new. */
@@ -237,6 +266,19 @@ final class StandInTest {
 
     assertThat(((Answer.Confirmed) read(TickerRef.Requests.headline("new"))).staleMs())
         .isPositive();
+  }
+
+  /** The shard has no list of its copies, and has had no time to read them. */
+  @Test
+  @ExpectedToFail("M11")
+  void andOneWhoseShardHasJustMoved() {
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    assertThat(ticker.cluster.awaitReady(10_000)).isTrue();
+    world.runForMs(1000);
+    storeGoesAway();
+
+    assertThat(read(TickerRef.Requests.headline("new"))).isInstanceOf(Answer.Confirmed.class);
   }
 
   @Test

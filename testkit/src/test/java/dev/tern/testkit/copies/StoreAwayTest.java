@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.RegionShape;
@@ -16,6 +17,7 @@ import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Promises 3 and 5 in a region whose own store is away. Its links to the others are healthy. */
 final class StoreAwayTest {
@@ -92,6 +94,30 @@ final class StoreAwayTest {
     assertThat(world.millis() - beganMs).isLessThan(20);
     assertThat(view)
         .isInstanceOfSatisfying(Answer.Confirmed.class, it -> assertThat(it.staleMs()).isZero());
+  }
+
+  /** A third region is cut off, so the sequencer owes it a push, and owes this copy none. */
+  @Test
+  @ExpectedToFail("L62")
+  void norDoesItAskBecauseAnotherRegionsCopyMissedSomething() {
+    SimClient third =
+        ticker
+            .cluster
+            .start(new RegionShape("third", 1, 1, 1, 1 << 30))
+            .connect(CallerSettings.defaults());
+    world.runForMs(10_000);
+    ticker.call(third, TickerRef.Requests.headline(KEY));
+    world.runForMs(2000);
+    ticker.cut((from, to) -> from.region().equals("far") && to.region().equals("third"));
+    ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
+    world.runForMs(2000);
+    owner().crash();
+    world.runForMs(5000);
+    long beganMs = world.millis();
+
+    assertThat(TickerCluster.valueOf(firstAnswerTo(TickerRef.Requests.headline(KEY))))
+        .isEqualTo(30);
+    assertThat(world.millis() - beganMs).isLessThan(20);
   }
 
   /** The store is well here. A copy that has been cut off says so only until the link is back. */

@@ -38,6 +38,26 @@ final class UnsavedViewTest {
     assertThat(headlinesShownAfterAFailover("cold", 1000)).containsOnly(30L);
   }
 
+  /** The read waits for the copy to load, and then for a sequencer whose own store has stalled. */
+  @Test
+  //X("M80")
+  void theWaitThatPreventsThatDoesNotMakeAReadTimeOut() {
+    Links.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
+    ownerOf(KEY).crash();
+    world.runForMs(10_000);
+    ticker.cluster.links().remove(partition);
+    world.runForMs(10_000);
+    ticker.cutOff(ticker.farClient.region().store().process());
+    Links.Cut stall = ticker.cutOff(ticker.near.store().process());
+    List<Answer> answers = new ArrayList<>();
+    ticker.client.caller().callOnce(TickerRef.Requests.headline(KEY), false, answers::add);
+    world.runForMs(600);
+    ticker.cluster.links().remove(stall);
+    world.runForMs(2000);
+
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+  }
+
   private List<Long> headlinesShownAfterAFailover(String key, int commitMs) {
     Links.Cut stall = ticker.cutOff(ticker.near.store().process());
     world.runForMs(5000);

@@ -20,9 +20,13 @@ import dev.tern.testkit.world.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither a stopped store nor a burst makes a host hold more than its budgets. */
 final class HostMemoryTest {
+  private static final String HALL =
+      "long n; @Update void open() { n++; } @Update void post(byte[] poster) {}";
+
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private final SimNode west = scenario.west.nodes().getFirst();
   private final SimNode east = scenario.east.nodes().getFirst();
@@ -76,12 +80,24 @@ final class HostMemoryTest {
     assertThat(waiting).allMatch(it -> it.getLast() instanceof Answer.Confirmed);
   }
 
+  @Test
+  @ExpectedToFail("L40")
+  void norDoTheyHoldUpALargeUpdateOfAnotherActor() {
+    assertConfirmedBesideQueuesThatWait(70);
+    ActorType<?> hall = CompiledActors.type("Hall", Instances.MULTI, HALL);
+    Output poster = new Output().writeVarLong(1_000_001).writeRaw(new byte[1_000_000]);
+    List<Answer> large =
+        scenario.call(scenario.inEast, CompiledActors.request(hall, "h0", "post", poster));
+    scenario.world.runForMs(30_000);
+
+    assertThat(large).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Confirmed.class);
+  }
+
   /** Returns the answers to the update of a megabyte that each of the halls waits with. */
   private List<List<Answer>> assertConfirmedBesideQueuesThatWait(int halls) {
-    String open = "long n; @Update void open() { n++; }";
-    ActorType<?> older = CompiledActors.type("Hall", Instances.MULTI, open);
+    ActorType<?> older = CompiledActors.type("Hall", Instances.MULTI, HALL);
     ActorType<?> newer =
-        CompiledActors.type("Hall", Instances.MULTI, open + "@Update void hang(byte[] art) {}");
+        CompiledActors.type("Hall", Instances.MULTI, HALL + "@Update void hang(byte[] art) {}");
     scenario.deploy(new Catalog(List.of(older)));
     for (int i = 0; i <= halls; i++) {
       scenario.call(scenario.inWest, CompiledActors.request(older, "h" + i, "open", new Output()));
