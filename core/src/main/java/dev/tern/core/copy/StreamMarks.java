@@ -97,7 +97,8 @@ final class StreamMarks {
 
   /** Whether the stored copy of an actor is known to have no mark of a position's stream. */
   static boolean noneStored(Shard shard, ActorId actor, StreamPosition position) {
-    return shard.memories().surelyAbsent(noteKey(shard, actor, position), false);
+    return !shard.meta().mayHaveUnnotedMarks()
+        && shard.memories().surelyAbsent(noteKey(shard, actor, position), false);
   }
 
   private static byte[] noteKey(Shard shard, ActorId actor, StreamPosition position) {

@@ -49,6 +49,7 @@ public final class ShardMeta {
    * @param backups those for which it holds its letters
    * @param writtenOffS no receipt of this time or earlier leads to a withdrawal
    * @param outageCountsUntilS see {@link #latelyApart}
+   * @param unnotedMarksUntilS see {@link #mayHaveUnnotedMarks}
    */
   record Stored(
       long clockS,
@@ -62,7 +63,8 @@ public final class ShardMeta {
       RestoreWindow restoreWindow,
       List<Long> backups,
       long writtenOffS,
-      long outageCountsUntilS) {
+      long outageCountsUntilS,
+      long unnotedMarksUntilS) {
     static final Stored FRESH =
         new Stored(
             1,
@@ -75,6 +77,7 @@ public final class ShardMeta {
             List.of(),
             RestoreWindow.UNKNOWN,
             List.of(),
+            0,
             0,
             0);
 
@@ -94,7 +97,8 @@ public final class ShardMeta {
           in.remaining() > 0 ? in.readList(Input::readLong) : List.of(),
           in.remaining() > 0 ? in.readVarLong() : Math.max(0, clockS - KEPT_BEFORE_SAVE_S),
           // And format 4 here.
-          in.remaining() > 0 ? in.readVarLong() : 0);
+          in.remaining() > 0 ? in.readVarLong() : 0,
+          in.remaining() > 0 ? in.readVarLong() : clockS + CLOCK_SAVE_S + Outcomes.KEPT_S);
     }
 
     byte[] toBytes() {
@@ -111,6 +115,7 @@ public final class ShardMeta {
           .writeList(backups, (it, to) -> to.writeLong(it))
           .writeVarLong(writtenOffS)
           .writeVarLong(outageCountsUntilS)
+          .writeVarLong(unnotedMarksUntilS)
           .toBytes();
     }
   }
@@ -242,6 +247,11 @@ public final class ShardMeta {
     return clock.nowS() < outageCountsUntilS();
   }
 
+  /** Whether a copy may still have a stream's mark from a disk format that kept no note of it. */
+  public boolean mayHaveUnnotedMarks() {
+    return clock.nowS() <= stored.unnotedMarksUntilS();
+  }
+
   private long outageCountsUntilS() {
     Cluster cluster = shard.site().cluster();
     long untilS = stored.outageCountsUntilS();
@@ -319,7 +329,8 @@ public final class ShardMeta {
             window,
             letterHolds.backups(),
             writtenOffS,
-            outageCountsUntilS());
+            outageCountsUntilS(),
+            stored.unnotedMarksUntilS());
     savedInEpoch = true;
     stored = next;
     shard.put(Keys.META, next.toBytes());

@@ -46,7 +46,8 @@ final class OldRecordsTest {
                 new RestoreWindow(2, 900),
                 List.of(),
                 0,
-                0));
+                0,
+                1530));
   }
 
   @Test
@@ -56,6 +57,7 @@ final class OldRecordsTest {
 
     assertThat(stored.writtenOffS()).isEqualTo(42);
     assertThat(stored.outageCountsUntilS()).isZero();
+    assertThat(stored.unnotedMarksUntilS()).isEqualTo(1530);
   }
 
   private static byte[] bytes(String hex) {

@@ -7,13 +7,16 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.caller.UpdateStream;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memory;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimStore;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,30 +104,35 @@ final class StandInTest {
     assertThat(answers).last().isInstanceOf(Answer.Rejected.class);
   }
 
-  /** A disk of format 4 has the mark and no note of it. Here the note is made to have expired. */
   @Test
-  @ExpectedToFail("M70")
   void norIsItIfAnEarlierReleaseWroteTheMark() {
     Request earlier = ticker.tick(true);
     UpdateStream socket = ticker.client.caller().newStream();
     socket.reserve(earlier);
     ticker.client.caller().call(ticker.tick(true), socket, _ -> {});
     world.runForMs(3000);
-    ticker.near.nodes().forEach(SimNode::crash);
-    ActorId actor = ActorId.of(TickerType.INSTANCE.id(), KEY);
-    byte[] expired = new Memory(0, 0, new Answer.Confirmed(0, null)).toBytes();
-    for (byte[] key : ticker.near.store().keys(actor.shard(), Keys.memories(actor))) {
-      if (!Keys.callOfMemory(key).named()) {
-        ticker.near.store().poke(actor.shard(), key, expired);
-      }
-    }
-    ticker.near.nodes().forEach(SimNode::start);
-    world.runForMs(15_000);
+    upgradeFromDiskFormatFour();
+    // The first owner after the upgrade writes, so the next finds the present format.
+    ticker.call(ticker.client, ticker.tick(true));
+    restartRegion();
     storeGoesAway();
 
     ticker.client.caller().call(earlier, socket, _ -> {});
     world.runForMs(2000);
     assertThat(TickerCluster.valueOf(read(TickerRef.Requests.late(KEY)))).isZero();
+  }
+
+  @Test
+  void onceSuchMarksHaveExpiredANewOwnerServesClientsAgain() {
+    upgradeFromDiskFormatFour();
+    world.runForMs(21 * 60_000);
+    ticker.call(ticker.client, TickerRef.Requests.headline(KEY));
+    world.runForMs(2000);
+    restartRegion();
+    storeGoesAway();
+
+    assertThat(ticker.call(ticker.near.connect(CallerSettings.defaults()), ticker.tick(true)))
+        .hasExactlyElementsOfTypes(Answer.Tentative.class);
   }
 
   /** Its mark has a note still, but nothing that the shard has taken from it is as new. */
@@ -293,6 +301,34 @@ final class StandInTest {
 
     assertThat(TickerCluster.valueOf(read(TickerRef.Requests.headline("other")))).isEqualTo(5);
     assertThat(TickerCluster.valueOf(read(TickerRef.Requests.ticks("other")))).isOne();
+  }
+
+  /**
+   * That format has no notes of marks, and what a shard stores of itself ends two numbers sooner.
+   */
+  private void upgradeFromDiskFormatFour() {
+    ticker.near.nodes().forEach(SimNode::crash);
+    ActorId actor = ActorId.of(TickerType.INSTANCE.id(), KEY);
+    SimStore store = ticker.near.store();
+    byte[] expired = new Memory(0, 0, new Answer.Confirmed(0, null)).toBytes();
+    for (byte[] key : store.keys(actor.shard(), Keys.memories(actor))) {
+      if (!Keys.callOfMemory(key).named()) {
+        store.poke(actor.shard(), key, expired);
+      }
+    }
+    byte[] metaKey = {'w'};
+    byte[] meta = store.peek(actor.shard(), metaKey).orElseThrow();
+    store.poke(actor.shard(), metaKey, withoutLastNumber(withoutLastNumber(meta)));
+    ticker.near.nodes().forEach(SimNode::start);
+    world.runForMs(15_000);
+  }
+
+  private static byte[] withoutLastNumber(byte[] record) {
+    int length = record.length - 1;
+    while (record[length - 1] < 0) {
+      length--;
+    }
+    return Arrays.copyOf(record, length);
   }
 
   private void restartRegion() {
