@@ -1,6 +1,7 @@
 # M80. A tentative read timed out in a healthy region, after two waits in a row
 
-Partly fixed. It still can at a copy whose earlier host may have shown more. `WaitsTest#alsoAtACopyWhoseEarlierHostMayHaveShownMore` shows that.
+Partly fixed. It still can at a copy whose earlier host may have shown more. `UnsavedViewTest#theWaitThatPreventsThatDoesNotMakeAReadTimeOut` shows that, and is expected to fail.
+That wait is chosen: to end it sooner is what took views back. A call could only be answered in time by showing what may be older, so no fix is left to try.
 
 **Showed** Seed 280939677419 of the kind `calls` broke `CutOffRegionServes` (promise 5).
 
@@ -13,4 +14,4 @@ The read had come 0.75 s earlier, and had 1.4 s. [P-14](P-14-a-read-is-refused-a
 
 **Cost** Such a call, and those held with it, get the cached prefix sooner. It says how stale it is.
 
-**Attacked** The shorter wait let views go back after a failover. That is mended for stored copies ([M82](M82-a-view-goes-back-on-a-slow-store.md)), which wait in full again if an earlier host may have shown more, and open for cold ones ([M83](M83-a-stand-ins-view-goes-back.md)).
+**Attacked** The shorter wait let views go back after a failover. That is mended for stored copies ([M82](M82-a-view-goes-back-on-a-slow-store.md)) and for cold ones ([M83](M83-a-stand-ins-view-goes-back.md)). Both wait in full again if an earlier host may have shown more.

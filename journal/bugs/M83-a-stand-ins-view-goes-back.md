@@ -1,13 +1,23 @@
-# M83. A state that only a stand-in has shown can be taken back by a failover
+# M83. A state that only a stand-in had shown was taken back by a failover
 
-Open.
+**Showed** A store was away, and a stand-in showed the sequencer's state of an actor that the region had never stored. The host died, and the store came back with commits of 0.6 s or more.
+The successor showed the empty actor for a moment, and called it stale. Nothing confirmed was lost. A stored copy that had been unused for an hour went back in the same way, to its stored state.
 
-**Showed** A store is away, and a stand-in shows the sequencer's state of an actor that the region has never stored. The host dies, and the store comes back with commits of 0.6 s or more.
-The successor shows the empty actor for a moment, and calls it stale. Nothing confirmed is lost, and Java clients and sockets are not shown an older `confirmed` view.
+**Found by** a developer, while mending [M82](M82-a-view-goes-back-on-a-slow-store.md).
 
-**Cause** A stand-in leaves no subscription, so no sequencer owes the successor anything, and its copy is merely cold. It looks for its sequencer through its own store, which outlasts its wait.
-From 0.8 s that was so before [M80](M80-a-late-shard-and-a-late-sequencer.md), whose fix ends the wait sooner for a call that would time out, and for all that come after it.
+**Cause** A stand-in left no subscription, so no sequencer owed the successor anything, and its copy was merely cold. It looked for its sequencer through its own store, which outlasted its wait.
+The fix of [M80](M80-a-late-shard-and-a-late-sequencer.md) ended that wait sooner still. And a copy that did not follow, or was about to stop, threw a push away.
 
-**Tried** With the full wait, commits of 0.6 s pass and those of 0.8 s do not, and M80 is back. A lead: a cold copy could ask every region, as a stand-in does, which needs no store.
+**Fix** A stand-in's state is now owed like any other that was shown unsaved.
 
-**Test** `UnsavedViewTest#norDoesOneThatAStandInShowed`, which is expected to fail.
+- A sequencer answers a glance only once it has saved the asker's region as a follower. So it owes that region a push until the state is saved there, and names the actor to the shard's next owner.
+- A copy takes and saves a push even if it does not follow. So the successor stores the state without being called.
+- A cold copy that may be owed a push waits in full, as a stored one does. If it has not found its sequencer after 300 ms it asks every region, which needs no store. The sequencer then has its 0.9 s afresh.
+
+A view still goes back if the sequencer is out of reach or 0.9 s late before the successor has the state, as [the promises](../../docs/promises.md#views-do-not-go-back) say.
+
+**Test** `UnsavedViewTest#norDoesOneThatAStandInShowed`, `#evenOfACopyThatWasLongUnused`, `#whatAStandInShowedIsSavedByItsSuccessorUnasked` and `#theSequencerKnowsWhatItHasShownThoughItRestarts`. Each fails without the fix.
+
+**Cost** A glance bears a subscription (wire format 5). A stand-in's first glance costs its sequencer a write, and that sequencer stays active and repeats its push, every 3.2 s at length, until the store is back.
+A stand-in gets no state from a sequencer in its own region that it did not follow already, since that write cannot be made. It starts from the empty actor if the region never stored the copy, and otherwise refuses.
+The time-out of M80 can now strike a cold copy too, if its sequencer was active as the shard moved.

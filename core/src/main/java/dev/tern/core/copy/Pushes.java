@@ -55,15 +55,15 @@ final class Pushes {
       saves.soon();
     }
     // A push from beyond the journal answers a successor. The acknowledgement then meets the fence.
-    if (subscription.number() != 0
-        && push.version() >= prefix.version()
+    // A copy that does not follow takes it too, since an earlier host may have shown that state.
+    if (push.version() >= prefix.version()
         && push.position() >= pushed.position()
         && push.position() <= journal.accepted()) {
       if (!advance(push)) {
         shard.site().stats().add(Stats.Event.PUSH_GAP);
         return;
       }
-      boolean renewed = subscription.confirm(push.subscription());
+      boolean renewed = subscription.number() != 0 && subscription.confirm(push.subscription());
       renewalSerial = renewed ? pushed.serial() : renewalSerial;
       if (renewed || moved) {
         saves.soon();

@@ -8,7 +8,6 @@ import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.StreamPosition;
 import dev.tern.core.cluster.Cluster;
-import dev.tern.core.link.ShardMessage.Glance;
 import dev.tern.core.link.ShardMessage.Glimpse;
 import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.port.Loop;
@@ -213,12 +212,7 @@ public final class StandIn {
     nextGlanceAtMs = nowMs + GLANCES_EVERY_MS;
     firstGlanceAtMs = Math.min(firstGlanceAtMs, nowMs);
     charge();
-    long version = glimpse == null ? Step.NO_BASE : glimpse.version();
-    Glance glance = new Glance(copy.id(), version, shard.epoch(), nowMs);
-    shard.send(shard.site().cluster().region(), glance);
-    shard.site().links().others().stream()
-        .filter(region -> shard.reaches(region.id()))
-        .forEach(region -> shard.send(region.id(), glance));
+    Glances.sendToAll(shard, copy.id(), glimpse == null ? Step.NO_BASE : glimpse.version());
   }
 
   private void serveWaiting() {

@@ -23,6 +23,11 @@ final class Subscription {
   /** How long a cold copy's callers wait for the sequencer before they get the cached prefix. */
   private static final int COLD_WAIT_MS = 900;
 
+  /** How long the region's own shard has to find the sequencer, before a copy may ask them all. */
+  private static final int OWN_SEARCH_MS = 300;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
   private static final int GAP_REPORT_EVERY_MS = 300;
 
   private static final long NOT_BEHIND = -1;
@@ -61,6 +66,7 @@ final class Subscription {
   /** Whether the region's own shard has said that it neither has the sequencer nor knows where. */
   private boolean notHere;
 
+  private long glancesAtMs = NEVER;
   private long askedUnder;
   private long waitsUntilMs;
   private @Nullable Peer askedHost;
@@ -115,6 +121,9 @@ final class Subscription {
   void begin(long version) {
     if (number == 0) {
       number = shard.nextTicket();
+      // An earlier host, or its stand-in, may have shown a state that it never saved.
+      mayHaveGoneBack = shard.epoch() > 1 && !shard.lapses().owed().none(id);
+      glancesAtMs = shard.site().loop().millis() + OWN_SEARCH_MS;
       beginAsking(version);
     }
   }
@@ -137,6 +146,16 @@ final class Subscription {
     waitsUntilMs = nowMs + COLD_WAIT_MS;
     retry.restart(nowMs);
     ask(version);
+  }
+
+  /** Whether the copy must hear from its sequencer, and has no idea where that is. */
+  boolean sought() {
+    return mayHaveGoneBack && sequencer.region() == 0;
+  }
+
+  /** Gives a sequencer that has only just been found its full time. */
+  void waitAfresh() {
+    waitsUntilMs = shard.site().loop().millis() + COLD_WAIT_MS;
   }
 
   /** A call had better time out than be shown less than an earlier host showed. */
@@ -262,6 +281,10 @@ final class Subscription {
   }
 
   void pursue(long nowMs, long version) {
+    if (sought() && nowMs >= glancesAtMs) {
+      glancesAtMs = NEVER;
+      Glances.sendToAll(shard, id, version);
+    }
     if (!reachable()) {
       retry.expedite();
     } else if (awaited() && (retry.fire(nowMs) || !Objects.equals(askedHost, host()))) {

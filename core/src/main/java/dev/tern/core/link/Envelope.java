@@ -134,6 +134,7 @@ public record Envelope(int from, int to, int shard, Postmark postmark, ShardMess
       }
       case ShardMessage.Glance it ->
           begin(50, it, out)
+              .writeVarLong(it.subscription())
               .writeVarLong(it.version() + 1)
               .writeVarLong(it.epoch())
               .writeLong(it.sentMs());
@@ -222,7 +223,11 @@ public record Envelope(int from, int to, int shard, Postmark postmark, ShardMess
       case 47 -> new Release(ActorId.read(in), CallId.read(in), in.readBoolean(), in.readVarInt());
       case 50 ->
           new ShardMessage.Glance(
-              ActorId.read(in), in.readVarLong() - 1, in.readVarLong(), in.readLong());
+              ActorId.read(in),
+              in.readVarLong(),
+              in.readVarLong() - 1,
+              in.readVarLong(),
+              in.readLong());
       case 51 ->
           new ShardMessage.Glimpse(
               ActorId.read(in),

@@ -4,7 +4,7 @@ import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardMessage.Glance;
 import dev.tern.core.link.ShardMessage.Glimpse;
 
-/** Shows a sequencer's saved state to a region, without making it a follower. */
+/** Shows a sequencer's saved state to a region that cannot load its copy. */
 public final class Glimpses {
   private Glimpses() {}
 

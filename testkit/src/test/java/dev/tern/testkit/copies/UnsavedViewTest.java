@@ -10,8 +10,10 @@ import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -23,32 +25,73 @@ final class UnsavedViewTest {
   private final TickerCluster ticker = new TickerCluster(1, 3);
   private final World world = ticker.world;
 
+  @BeforeEach
+  void onlyTheFarRegionHasUsedAnotherActor() {
+    ticker.call(ticker.farClient, TickerRef.Requests.publish("cold", 1));
+    world.runForMs(2000);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {600, 800, 1000, 2000})
   void aViewThatWasShownUnsavedDoesNotGoBack(int commitMs) {
     assertThat(headlinesShownAfterAFailover(KEY, commitMs)).containsOnly(30L);
   }
 
-  @Test
-  @ExpectedToFail("M83")
-  void norDoesOneThatAStandInShowed() {
-    ticker.call(ticker.farClient, TickerRef.Requests.publish("cold", 1));
-    world.runForMs(2000);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300, 600, 800, 1000, 2000})
+  void norDoesOneThatAStandInShowed(int commitMs) {
+    assertThat(headlinesShownAfterAFailover("cold", commitMs)).containsOnly(30L);
+  }
 
-    assertThat(headlinesShownAfterAFailover("cold", 1000)).containsOnly(30L);
+  /** The copy is stored, and would stop following at the next push. */
+  @ParameterizedTest
+  @CsvSource({"false, 1", "false, 600", "false, 1000", "true, 1", "true, 600", "true, 1000"})
+  void evenOfACopyThatWasLongUnused(boolean stoppedFollowing, int commitMs) {
+    world.runForMs(70 * 60_000);
+    if (stoppedFollowing) {
+      ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 1));
+      world.runForMs(40 * 60_000);
+    }
+
+    assertThat(headlinesShownAfterAFailover(KEY, commitMs)).containsOnly(30L);
+  }
+
+  @Test
+  void whatAStandInShowedIsSavedByItsSuccessorUnasked() {
+    Links.Cut stall = showUnsaved("cold");
+    ownerOf("cold").crash();
+    ticker.cluster.links().remove(stall);
+    world.runForMs(15_000);
+    ticker.cut((from, to) -> !from.region().equals(to.region()));
+    world.runForMs(5000);
+
+    assertThat(headlinesShownFor("cold", 3000)).containsOnly(30L);
+  }
+
+  @Test
+  void theSequencerKnowsWhatItHasShownThoughItRestarts() {
+    Links.Cut stall = showUnsaved("cold");
+    ownerOf("cold").crash();
+    ticker.farClient.region().nodes().forEach(SimNode::crash);
+    ticker.farClient.region().nodes().forEach(SimNode::start);
+    world.runForMs(15_000);
+    ticker.near.store().slowDown(1000);
+    ticker.cluster.links().remove(stall);
+
+    assertThat(headlinesShownFor("cold", 25_000)).containsOnly(30L);
   }
 
   /** The read waits for the copy to load, and then for a sequencer whose own store has stalled. */
   @Test
-  //X("M80")
+  @ExpectedToFail("M80")
   void theWaitThatPreventsThatDoesNotMakeAReadTimeOut() {
-    Links.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
-    ownerOf(KEY).crash();
-    world.runForMs(10_000);
-    ticker.cluster.links().remove(partition);
-    world.runForMs(10_000);
+    Links.Cut stall = showUnsaved(KEY);
     ticker.cutOff(ticker.farClient.region().store().process());
-    Links.Cut stall = ticker.cutOff(ticker.near.store().process());
+    ownerOf(KEY).crash();
+    world.runForMs(1000);
+    ticker.cluster.links().remove(stall);
+    world.runForMs(15_000);
+    stall = ticker.cutOff(ticker.near.store().process());
     List<Answer> answers = new ArrayList<>();
     ticker.client.caller().callOnce(TickerRef.Requests.headline(KEY), false, answers::add);
     world.runForMs(600);
@@ -58,12 +101,17 @@ final class UnsavedViewTest {
     assertThat(answers).hasExactlyElementsOfTypes(Answer.Confirmed.class);
   }
 
-  private List<Long> headlinesShownAfterAFailover(String key, int commitMs) {
+  private Links.Cut showUnsaved(String key) {
     Links.Cut stall = ticker.cutOff(ticker.near.store().process());
     world.runForMs(5000);
     ticker.call(ticker.farClient, TickerRef.Requests.publish(key, 30));
     world.runForMs(8000);
     assertThat(headlinesShownFor(key, 1000)).containsOnly(30L);
+    return stall;
+  }
+
+  private List<Long> headlinesShownAfterAFailover(String key, int commitMs) {
+    Links.Cut stall = showUnsaved(key);
     ownerOf(key).crash();
     ticker.near.store().slowDown(commitMs);
     ticker.cluster.links().remove(stall);
