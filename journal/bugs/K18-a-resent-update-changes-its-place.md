@@ -1,6 +1,6 @@
 # K18. An HTTP update that is lost and sent again changes its place
 
-**Mended in part:** where the host dies and its neighbours live.
+**Mended in part:** where a neighbour of the host, or another region, remembers the key.
 
 **Showed** A keyed update is answered as tentative, and is lost with its host. Another update is then made. The first is sent again under its key, and is
 confirmed after the second (promise 3). It was seen with real nodes once, in [run 6 of the check of the promises](../../audit/promises/RESULTS.md#run-6-588ff4e5), where one node was killed while the store was stalled. It broke R3.c, R6.a and R9.
@@ -9,23 +9,24 @@ confirmed after the second (promise 3). It was seen with real nodes once, in [ru
 decision](../resent-updates.md).
 
 **Fix** This page used to say that none is possible. Its proof has the whole region lose power, and so never covered the case that was seen.
-A host that answers such an update ahead of its journal now tells two other nodes, which keep a hash of actor and key in memory for 15 minutes (`UnjournaledKeys`).
-Before a new epoch takes its first such update, it asks all the region's hosts for theirs (`EarlierKeys`). A key that has a note and no outcome is withdrawn, just as if its receipt had been asked for.
+A host that answers such an update ahead of its journal now tells two other nodes, and the shard's host in each other region within reach. They keep a hash of region, actor and key in memory for 15 minutes (`UnjournaledKeys`).
+Before a new epoch takes its first such update, it asks all the region's hosts, and those abroad, for theirs (`EarlierKeys`). A key that has a note and no outcome is withdrawn, just as if its receipt had been asked for.
 So the sequencer rejects it as lost, or gives the verdict that it already has. A note can never make an answer wrong, and a missing one leaves things as they were.
 
-**Left** The repeat still takes a later place if no note reaches the successor: the region has one node, or the two that were told have restarted too, or were cut off from the host or the successor.
-So it does if the host dies between the answer and the notes, which leave in the same turn, or if a host has over 65,536 notes.
+**Left** The repeat still takes a later place if no note reaches the successor: all that were told have restarted too, or were cut off from the host or the successor. A note from abroad also misses if that shard has moved, or if it takes over 250 ms.
+So it does if the host dies between the answer and the notes, which leave in the same turn, or if a host has over 65,536 notes. A Java client's or a WebSocket's key leaves no note, so it does if another caller repeats that.
 
 For the worst of these no fix is possible. Take two histories. In one, the host answers the update while its store and the other regions are out of reach, as promise 5 demands, and its whole region then loses power. In the other, the update is never sent.
 The successor and the sequencer hold the same bytes in both, and then get the same two requests. In the second history the keyed one is new, and must be applied after the other. So it is in the first.
-The other cases could be narrowed, by waiting for a neighbour's acknowledgement or by telling the sequencer. Neither was built.
+The other cases could still be narrowed, by waiting for a neighbour's acknowledgement, or by notes for the keys of clients and sockets. Neither has been tried.
 
 A caller that was answered has the receipt, though. Asking for it rejects the update as lost, a repeat is then told the same, and the order holds. That [works after a partition](M9-outcomes-expire-in-a-partition.md) too.
 
 **Test** Six cases of `UnjournaledKeyTest` failed before, and pass. They cover each way to an early answer, a successor that has restarted, and one whose store is away. Two more guard the other side.
-`RepeatedKeyTest#anUpdateThatIsLostAndSentAgainDoesNotFollowOneThatWasSentAfterItsAnswer`, whose region has one node, is still expected to fail.
+`#andThoughItsWholeRegionRestarts` fails without the notes abroad. `#evenIfTheRegionWasCutOff` is the case of the proof, and is expected to fail.
+So is `RepeatedKeyTest#anUpdateThatIsLostAndSentAgainDoesNotFollowOneThatWasSentAfterItsAnswer`, in which one Java client repeats the key of another.
 
-**Cost** Such a repeat is now rejected, where it was applied late, so its caller must use a new key. While the store is slow, each keyed HTTP update costs two small messages, of a new protocol in wire format 5.
-After a shard has moved, its first such update waits for a round trip within the region, or 250 ms if a host is silent. Notes take up to about 3 MiB on each loop.
+**Cost** Such a repeat is now rejected, where it was applied late, so its caller must use a new key. While the store is slow, each keyed HTTP update costs two small messages and one for each other region, of a new protocol in wire format 5.
+After a shard has moved, its first such update waits for a round trip to the farthest region, and at most 250 ms. Notes take up to about 3 MiB on each loop.
 
 **Attacked** Only by reading, which found no wrong answer. The `store` scenario of the check then held R3.c, R3.d and R9 on real nodes, but it had shown this bug only once in seven runs.

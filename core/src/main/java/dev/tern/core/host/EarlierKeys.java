@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Holds a new epoch's first keyed updates, while the region's hosts say which {@link
- * UnjournaledKeys} the earlier epochs left.
+ * Holds a new epoch's first keyed updates, while other hosts say which {@link UnjournaledKeys} the
+ * earlier epochs left.
  */
 final class EarlierKeys {
   private static final int LOOK_AGAIN_MS = 50;

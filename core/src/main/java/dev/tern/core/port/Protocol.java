@@ -22,6 +22,6 @@ public enum Protocol {
   IDENTITY,
   /** Between the hosts of a region, about calls that are not to be run. */
   QUARANTINE,
-  /** Between the hosts of a region, about keys that were answered before they were journaled. */
+  /** Between hosts, about keys that were answered before they were journaled. */
   KEYS
 }

@@ -8,7 +8,7 @@ import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
 import java.util.List;
 
-/** Between the {@link UnjournaledKeys} of a region's hosts. */
+/** Between the {@link UnjournaledKeys} of hosts. */
 sealed interface KeyMessage extends Message {
   /** A hash of an actor and a key, and for how much longer it is to be kept. */
   record Note(long hash, long leftMs) {
@@ -24,7 +24,7 @@ sealed interface KeyMessage extends Message {
   /** From a host that has just answered an update. */
   record Keep(int shard, Note note) implements KeyMessage {}
 
-  /** From a shard's new owner, to every host. */
+  /** From a shard's new owner, to every host that may have a note. */
   record Ask(int shard, long ticket) implements KeyMessage {}
 
   /** The answer, with all that the host keeps for the shard. */

@@ -5,7 +5,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
 import dev.tern.core.call.CallMessage;
-import dev.tern.core.cluster.Routes;
+import dev.tern.core.cluster.Cluster;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * The idempotency keys of updates that were answered as tentative before they were journaled.
  *
  * <p>If such an update is lost with its host, the store has no trace of it, and its repeat would be
- * applied as a new one, behind later updates. So the host tells two other nodes, which keep a note
- * in memory. A successor collects those, and withdraws a key that has a note and no outcome.
+ * applied as a new one, behind later updates. So the host tells two other nodes, and the shard's
+ * host in each other region. They keep a note in memory. A successor collects those, and withdraws
+ * a key that has a note and no outcome.
  */
 public final class UnjournaledKeys {
   /** As long as a key is promised to hold. An outcome, if there is one, outlasts its note. */
@@ -54,7 +55,7 @@ public final class UnjournaledKeys {
 
   private final Loop loop;
   private final Network network;
-  private final Routes routes;
+  private final Cluster cluster;
 
   /** By shard and hash, when each note ends. */
   private final Int2ObjectLinkedOpenHashMap<Long2LongLinkedOpenHashMap> notes =
@@ -65,11 +66,11 @@ public final class UnjournaledKeys {
   private int count;
   private long lastTicket;
 
-  public UnjournaledKeys(Loop loop, Network network, Routes routes) {
+  public UnjournaledKeys(Loop loop, Network network, Cluster cluster) {
     this.loop = loop;
     this.network = network;
-    this.routes = routes;
-    routes.onChange(() -> hosts = null);
+    this.cluster = cluster;
+    cluster.onChange(() -> hosts = null);
     network.listen(Protocol.KEYS, this::receive);
   }
 
@@ -89,7 +90,7 @@ public final class UnjournaledKeys {
     keep(shard, note);
     List<Address> all = hosts();
     List<Address> nodes = new ArrayList<>(1 + NODES_TOLD);
-    if (routes.owner(shard) instanceof Address own) {
+    if (cluster.owner(shard) instanceof Address own) {
       nodes.add(own.withEndpoint(0));
     }
     for (int i = 0; i < all.size() && nodes.size() <= NODES_TOLD; i++) {
@@ -99,6 +100,7 @@ public final class UnjournaledKeys {
         network.peer(host).send(new KeyMessage.Keep(shard, note));
       }
     }
+    ownersAbroad(shard).forEach(owner -> owner.send(new KeyMessage.Keep(shard, note)));
   }
 
   /** Whether this host, or one that it has {@linkplain #collect asked}, has a note of the key. */
@@ -108,13 +110,15 @@ public final class UnjournaledKeys {
         && loop.millis() < ofShard.getOrDefault(hashOf(update), Long.MIN_VALUE);
   }
 
-  /** Fetches the region's notes for a shard, and runs {@code then} in a later turn. */
+  /** Fetches the notes for a shard, and runs {@code then} in a later turn. */
   public void collect(int shard, Runnable then) {
     long ticket = ++lastTicket;
     Question question = new Question(then);
     questions.put(ticket, question);
-    for (Address host : hosts()) {
-      question.unanswered += network.peer(host).send(new KeyMessage.Ask(shard, ticket)) ? 1 : 0;
+    List<Peer> keepers = new ArrayList<>(ownersAbroad(shard));
+    hosts().forEach(host -> keepers.add(network.peer(host)));
+    for (Peer keeper : keepers) {
+      question.unanswered += keeper.send(new KeyMessage.Ask(shard, ticket)) ? 1 : 0;
     }
     loop.scheduleMs(ANSWERS_WITHIN_MS, () -> end(ticket));
   }
@@ -177,11 +181,20 @@ public final class UnjournaledKeys {
     }
   }
 
+  private List<Peer> ownersAbroad(int shard) {
+    return cluster.topology().regions().stream()
+        .filter(it -> it.id() != cluster.region() && !it.standing().gone())
+        .filter(it -> cluster.silenceMs(it.id(), shard) < Cluster.OUTAGE_MS)
+        .map(it -> cluster.owner(it.id(), shard))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   private List<Address> hosts() {
     if (hosts == null) {
       hosts =
           IntStream.range(0, Limits.SHARDS)
-              .mapToObj(routes::owner)
+              .mapToObj(cluster::owner)
               .filter(Objects::nonNull)
               .distinct()
               .toList();
@@ -189,8 +202,9 @@ public final class UnjournaledKeys {
     return hosts;
   }
 
-  private static long hashOf(CallMessage.Call update) {
-    Output out = new Output();
+  /** A note holds only for the region that answered. */
+  private long hashOf(CallMessage.Call update) {
+    Output out = new Output().writeVarLong(cluster.region());
     update.actor().write(out);
     update.id().write(out);
     return CallId.digestOf(out.toBytes()).client();

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host answers a keyed HTTP update while its store is away, and dies. The key is sent again. */
 final class UnjournaledKeyTest {
@@ -40,6 +41,44 @@ final class UnjournaledKeyTest {
     loseWithItsHost(lost, 5000, true);
 
     assertThat(overHttp(lost, true)).isInstanceOf(Answer.Rejected.class);
+  }
+
+  @Test
+  void andThoughItsWholeRegionRestarts() {
+    Request lost = ticker.tick(true);
+    loseWithItsRegion(lost);
+    world.runForMs(30_000);
+
+    assertThat(overHttp(lost, true)).isInstanceOf(Answer.Rejected.class);
+  }
+
+  /** Nothing outside the region has heard of the update, and nothing within it remembers it. */
+  @Test
+  @ExpectedToFail("K18")
+  void evenIfTheRegionWasCutOff() {
+    Request lost = ticker.tick(true);
+    Links.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
+    loseWithItsRegion(lost);
+    ticker.cluster.links().remove(partition);
+    world.runForMs(30_000);
+
+    overHttp(ticker.tick(true), true);
+    overHttp(lost, true);
+    assertThat(ticker.latest(TickerRef.Requests.late(KEY))).isZero();
+  }
+
+  /** The first host may yet journal it. */
+  @Test
+  void theRegionThatKeepsANoteStillTakesTheKeyItself() {
+    Request keyed = ticker.tick(true);
+    storeGoesAway(5000);
+    assertThat(overHttp(keyed, false)).isInstanceOf(Answer.Tentative.class);
+    world.runForMs(1000);
+    List<Answer> answers = new ArrayList<>();
+    ticker.farClient.caller().callOnce(keyed, true, answers::add);
+    world.runForMs(2000);
+
+    assertThat(answers).last().isInstanceOf(Answer.Confirmed.class);
   }
 
   @Test
@@ -90,6 +129,14 @@ final class UnjournaledKeyTest {
     }
     ticker.cluster.links().remove(stall);
     world.runForMs(30_000);
+  }
+
+  private void loseWithItsRegion(Request update) {
+    Links.Cut stall = storeGoesAway(5000);
+    assertThat(overHttp(update, false)).isInstanceOf(Answer.Tentative.class);
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    ticker.cluster.links().remove(stall);
   }
 
   private Links.Cut storeGoesAway(int forMs) {

@@ -81,7 +81,9 @@ final class RepeatedKeyTest {
         .isEqualTo(1);
   }
 
-  /** Separate clients stand for separate HTTP requests. Rejecting the repeat is right too. */
+  /**
+   * A Java client leaves no note, and another repeats its key. Rejecting the repeat is right too.
+   */
   @Test
   @ExpectedToFail("K18")
   void anUpdateThatIsLostAndSentAgainDoesNotFollowOneThatWasSentAfterItsAnswer() {
