@@ -25,19 +25,25 @@ public final class Slumber {
   /** Well within the five minutes for which outcomes are kept beyond the promise. */
   private static final long LONG_MS = 60_000;
 
-  private static final long DRAIN_MS = 2000;
+  /**
+   * Sockets are drained for so many rounds, and not for a time, since a node that has just woken
+   * may be slow. The loop reads its sockets between any two.
+   */
+  private static final int DRAIN_ROUNDS = 40;
+
+  private static final long ROUND_MS = 50;
 
   /**
    * The clock may only have been set, and that must not stop tentative updates (promise 5). So for
    * them it is short enough that a caller's retry is still answered in time.
    */
-  private static final long TENTATIVE_DRAIN_AFTER_LEAP_MS = 500;
+  private static final int TENTATIVE_ROUNDS_AFTER_LEAP = 10;
 
   private final Loop loop;
   private long awakeAtMs;
   private long awakeAtWallMs;
-  private long drainedAtMs = Long.MIN_VALUE;
-  private long leaptAtMs = Long.MIN_VALUE;
+  private int roundsSinceFreeze = DRAIN_ROUNDS;
+  private int roundsSinceLeap = DRAIN_ROUNDS;
 
   public Slumber(Loop loop) {
     this.loop = loop;
@@ -54,21 +60,41 @@ public final class Slumber {
     }
     boolean tentative =
         method.kind() == ActorMethod.Kind.UPDATE && method.type().instances() == Instances.MULTI;
-    if (nowMs < drainedAtMs || (!tentative && nowMs < leaptAtMs + DRAIN_MS)) {
+    if (roundsSinceFreeze < DRAIN_ROUNDS || (!tentative && roundsSinceLeap < DRAIN_ROUNDS)) {
       return JUST_ENDED;
     }
-    return nowMs < leaptAtMs + TENTATIVE_DRAIN_AFTER_LEAP_MS ? SEND_AGAIN : null;
+    return roundsSinceLeap < TENTATIVE_ROUNDS_AFTER_LEAP ? SEND_AGAIN : null;
   }
 
   private void notice(long nowMs) {
     long wallMs = loop.wallMs();
     if (nowMs - awakeAtMs > LONG_MS) {
-      drainedAtMs = nowMs + DRAIN_MS;
+      beginRounds();
+      roundsSinceFreeze = 0;
     } else if (wallMs - awakeAtWallMs > LONG_MS) {
-      leaptAtMs = nowMs;
+      beginRounds();
+      roundsSinceLeap = 0;
     }
     awakeAtMs = nowMs;
     awakeAtWallMs = wallMs;
+  }
+
+  private boolean draining() {
+    return Math.min(roundsSinceFreeze, roundsSinceLeap) < DRAIN_ROUNDS;
+  }
+
+  private void beginRounds() {
+    if (!draining()) {
+      loop.scheduleMs(ROUND_MS, this::endRound);
+    }
+  }
+
+  private void endRound() {
+    roundsSinceFreeze = Math.min(roundsSinceFreeze + 1, DRAIN_ROUNDS);
+    roundsSinceLeap = Math.min(roundsSinceLeap + 1, DRAIN_ROUNDS);
+    if (draining()) {
+      loop.scheduleMs(ROUND_MS, this::endRound);
+    }
   }
 
   private void look() {

@@ -102,6 +102,7 @@ public final class Host implements Tenant {
             new SlowCalls(loop),
             new StopQueue(loop),
             new WallClocks(loop),
+            new Slumber(loop),
             new ActorClock(loop),
             stats,
             new ActorFailures(loop::wallMs),
@@ -123,13 +124,12 @@ public final class Host implements Tenant {
             settings.thresholds());
     meters = new Meters(loop);
     strain = new StrainGauge(loop, stats);
-    Slumber slumber = new Slumber(loop);
-    caller = new Caller(loop, network, cluster, CallerSettings.withinHost(), slumber);
+    caller = new Caller(loop, network, cluster, CallerSettings.withinHost(), site.slumber());
     slots = new Slots(site, settings, new Landlord());
     site.reads().afterEach(slots::makeRoom);
     Budget unanswered = work.part(LEAST_WORKING_BYTES);
     Budget watched = work.part(Math.max(memory / 16, LEAST_WORKING_BYTES));
-    door = new Door(site, catalog, slots, caller, meters, slumber, unanswered, watched);
+    door = new Door(site, catalog, slots, caller, meters, unanswered, watched);
     CallPrefetch calls = new CallPrefetch(loop, slots, site.resting(), door::receive);
     network.listen(
         Protocol.CALL, (from, message) -> calls.receive(from, CallMessage.read(message)));

@@ -160,6 +160,20 @@ public final class Attempt implements Runnable, Origin {
     return list == null;
   }
 
+  /**
+   * Whether it is still to be answered, and may be acted on. A write that may have waited through a
+   * suspension of the machine is refused here, since its time has not run out by the loop's clock.
+   */
+  public boolean stillWanted() {
+    if (!answered()) {
+      Site site = Objects.requireNonNull(shard).site();
+      if (site.slumber().objection(method, site.loop().millis()) instanceof Answer refusal) {
+        answer(refusal);
+      }
+    }
+    return !answered();
+  }
+
   /** When it runs out of time, by the loop's clock. */
   public long deadlineMs() {
     return deadlineMs;

@@ -3,6 +3,7 @@ package dev.tern.core.shard;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.caller.Slumber;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.RegionCheck;
@@ -51,6 +52,7 @@ public record Site(
     SlowCalls slowCalls,
     StopQueue sequencerStops,
     WallClocks wallClocks,
+    Slumber slumber,
     ActorClock actorClock,
     Stats stats,
     ActorFailures failures,

@@ -2,13 +2,18 @@ package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.caller.Slumber;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimProcess;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node's machine wakes. Its steady clock has stood still, so only the wall clock shows it. */
 final class SuspendedNodeTest {
@@ -45,6 +50,56 @@ final class SuspendedNodeTest {
     assertThat(scenario.latestLog("m")).containsExactly(1L);
   }
 
+  /** Its memory has yet to be read from a disk, say. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void evenIfItIsSlowToReadItsSockets(boolean multi) {
+    Request keyed =
+        (multi
+                ? MultiProbeRef.Requests.append("a", 1, 0)
+                : SingleProbeRef.Requests.append("a", 1, 0))
+            .withIdempotencyKey("k");
+    Request look = multi ? MultiProbeRef.Requests.look("a") : SingleProbeRef.Requests.look("a");
+    scenario.settled(scenario.inWest, keyed);
+    scenario.world.runForMs(55 * 60_000);
+    SimProcess node = scenario.west.nodes().getFirst().process();
+
+    node.stepWallClock(55 * 60_000);
+    scenario.call(scenario.inWest, SingleProbeRef.Requests.look("a"));
+    node.pause(multi ? 600 : 2100);
+    scenario.world.runForMs(multi ? 550 : 2050);
+    scenario.inWest.caller().callOnce(keyed, false, _ -> {});
+    scenario.world.runForMs(150);
+    scenario.inWest.process().kill();
+    scenario.world.runForMs(5000);
+
+    assertVersion(look, 1);
+  }
+
+  /**
+   * The node has yet to find the actor. To it no time passes, so the retry is made beforehand here,
+   * and forgotten.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesItPassOnOrRunAnUpdateThatItHadAlreadyAdmitted(boolean bringsActor) {
+    Request keyed = SingleProbeRef.Requests.append("a", 1, 0).withIdempotencyKey("k");
+    scenario.settled(scenario.inEast, keyed);
+    scenario.world.runForMs(40 * 60_000);
+    SimProcess node = scenario.west.nodes().getFirst().process();
+    Links.Cut stall = (from, to) -> from == node && to.role() == SimProcess.Role.STORE;
+    scenario.cluster.links().add(stall);
+    scenario.inWest.caller().callOnce(bringsActor ? keyed.withMoveHere() : keyed, false, _ -> {});
+    scenario.world.runForMs(50);
+    scenario.inWest.process().kill();
+
+    node.stepWallClock(40 * 60_000);
+    scenario.cluster.links().remove(stall);
+    scenario.world.runForMs(5000);
+
+    assertVersion(SingleProbeRef.Requests.look("a"), 1);
+  }
+
   @Test
   void itGoesOnTakingTentativeUpdatesSinceItsClockMayOnlyHaveBeenSet() {
     scenario.settled(scenario.inWest, MultiProbeRef.Requests.append("m", 1, 0));
@@ -53,5 +108,11 @@ final class SuspendedNodeTest {
 
     assertThat(scenario.settled(scenario.inWest, MultiProbeRef.Requests.append("m", 2, 0)))
         .isInstanceOf(Answer.Confirmed.class);
+  }
+
+  private void assertVersion(Request look, long version) {
+    assertThat(scenario.settled(scenario.inEast, look.withView(View.LATEST)))
+        .isInstanceOfSatisfying(
+            Answer.Confirmed.class, it -> assertThat(it.version()).isEqualTo(version));
   }
 }
