@@ -19,10 +19,17 @@ The calls of a task, and the letters of an update, leave the component out again
 
 **Left** The zero can still do harm once it is no longer known for what it is. An actor that holds no runes may store the old client's sword, and a later update may send that on.
 So may an update or task send the bare number, or compute another value from it. Each is a step that the code also takes, rightly, with a zero that a new client has sent.
-Only the rejection of every old call of the method would stop them all. That would fail the calls and tasks of a rolling upgrade, where none may fail, even before any value exists.
+
+**Tried** Every old call was rejected whose trial with the component filled in left another state than its trial with the zero. That mended `norDoesASwordThatAnotherActorHasKeptForAWhile`.
+It also rejected old clients and their tasks before any value existed, so no such component could be added without failing calls. Three tests that forbid this failed. And it did not mend `evenIfAnOldNodeStoredIt`, so it was undone.
+
+No complete fix is possible. In that second case the sword is stored by a node that has never heard of runes, and must serve the call. What it stores is what any sword from before the upgrade is.
+The later update is new code that sends such a sword, which an application may well mean. To reject it would keep every sword from before the upgrade from ever replacing one with runes.
+One narrowing has not been tried: a Java client that has been shown runes could refuse to send any sword of its own making. It would mend neither case, since their client has read nothing.
 
 **Test** `NewComponentTest` and `OmittedFieldsTest`; `anOlderClientThatPassesTheRecordBackDoesNotEraseIt` failed before. `OlderCallTest` has the letter, which was the marked case, the copy into another field, and the class.
-Its `norDoesASwordThatAnotherActorHasKeptForAWhile` is expected to fail.
+Its `norDoesASwordThatAnotherActorHasKeptForAWhile` and `evenIfAnOldNodeStoredIt` are expected to fail.
+The first could not have passed under any fix, since the other actor sent its own sword even if it had been given none. It now sends only one that it was given.
 
 **Cost** A weak entry for each object that carries a newer field, which waits if it is passed to an old host. Arguments that hold records are walked once more, and again for each letter.
 An old caller's update runs up to three times, each with a load and a save. It is rejected by an actor that holds the component even if it would have done no harm. So is a call of its task, whose earlier calls stand.

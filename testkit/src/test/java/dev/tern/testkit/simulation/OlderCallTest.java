@@ -32,7 +32,7 @@ final class OlderCallTest {
       @Update void hone(Sword given) { sword = new Sword(given.edge(), sword.runes()); }
       @Update void post(UpdateContext context, Sword given) { context.send(KnightRef.to("ana").wield(given)); }
       @Update void postToHone(UpdateContext context, Sword given) { context.send(KnightRef.to("ana").hone(given)); }
-      @Update void postOwn(UpdateContext context) { context.send(KnightRef.to("ana").wield(sword)); }
+      @Update void postOwn(UpdateContext context) { if (sword.edge() > 0) context.send(KnightRef.to("ana").wield(sword)); }
       @Query String show() { return sword.edge() + " " + sword.runes(); }
       """;
 
@@ -141,6 +141,28 @@ final class OlderCallTest {
   void norDoesASwordThatAnotherActorHasKeptForAWhile() {
     deployAndCarve(Instances.SINGLE, WHOLE);
     call(withOlderSword("bo", "wield"));
+
+    call(request("bo", "postOwn"));
+
+    assertThat(shown()).endsWith(" 1");
+  }
+
+  /** No node knew of runes when it took the old call, so none could have turned it away. */
+  @Test
+  @ExpectedToFail("K11")
+  void evenIfAnOldNodeStoredIt() {
+    knight =
+        CompiledActors.type(
+            "Knight",
+            Instances.SINGLE,
+            """
+            record Sword(long edge) {}
+            Sword sword = new Sword(0);
+            @Update void wield(Sword given) { sword = given; }
+            """);
+    scenario.deploy(new Catalog(List.of(knight)));
+    call(withOlderSword("bo", "wield"));
+    deployAndCarve(Instances.SINGLE, WHOLE);
 
     call(request("bo", "postOwn"));
 
