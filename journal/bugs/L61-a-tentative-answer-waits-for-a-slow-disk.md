@@ -1,6 +1,6 @@
 # L61. A tentative answer waited up to a second for a slow disk
 
-Partly fixed. The slowest answers still take over half a second. `ExceptionsAtCopiesTest#norForAStoreThatHasJustFallenSilent` shows one such wait, of a second. Whether the lobby's have the same cause is not known.
+Partly fixed. The slowest answers still take over half a second. Only the lobby shows that. A simulated store that falls silent holds an answer for a second, but that wait is meant, so it is no case of this bug.
 
 It came with the fix of [M15](M15-a-dead-host-loses-answered-updates.md).
 

@@ -13,7 +13,7 @@ An update with a key is in no account, and nobody acknowledges its verdict. To k
 If that ends instead, the verdict is kept for a week under a key of its own, which only a receipt reads. The idempotency key expires as before.
 
 **Left** A client still ends in doubt if the copy has forgotten that it waits: the shard changed hands, or the copy fell dormant, between the client's leaving and about five minutes after the verdict.
-To keep every verdict for which nobody is known to wait would keep the whole backlog of a partition for a week. A client also ends in doubt if its region has left meanwhile, or if it was away from a gateway that stayed connected.
+To keep every verdict for which nobody is known to wait would keep the whole backlog of a partition for a week. That could be bounded by the room for keys, and has not been tried. A client also ends in doubt if its region has left meanwhile, or if it was away from a gateway that stayed connected.
 
 **Test** `AbsentClientTest#aClientThatWasAwayForLongStillHearsItsVerdict`, the first case with a longer absence, and `#andVerdictsThatWereTooManyForTheHeader` fail without the fix. So did `#andThatOfAnUpdateWithAnIdempotencyKey`, and `#thatKeyExpiresAllTheSame` guards the other side.
 `#andThatOfSuchAnUpdateWhoseHostRestartsBeforeTheVerdict` is expected to fail.

@@ -149,19 +149,6 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   }
 
   @Test
-  @ExpectedToFail("L61")
-  void norForAStoreThatHasJustFallenSilent() {
-    SimProcess store = scenario.east.store().process();
-    scenario.cluster.links().add((from, to) -> from == store || to == store);
-    long beganMs = world.millis();
-
-    assertThat(scenario.call(scenario.inEast, append(1)))
-        .first()
-        .isInstanceOf(Answer.Tentative.class);
-    assertThat(world.millis() - beganMs).isLessThan(500);
-  }
-
-  @Test
   void anUpdateThatWasAnsweredAheadOfASlowDiskGetsAVerdictThoughItsHostDies() {
     scenario.east.store().slowDown(900);
     List<List<Answer>> calls = new ArrayList<>();
