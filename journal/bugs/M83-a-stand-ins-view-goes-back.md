@@ -1,7 +1,7 @@
 # M83. A state that only a stand-in had shown was taken back by a failover
 
 **Showed** A store was away, and a stand-in showed the sequencer's state of an actor that the region had never stored. The host died, and the store came back with commits of 0.6 s or more.
-The successor showed the empty actor for a moment, and called it stale. Nothing confirmed was lost. A stored copy that had been unused for an hour went back in the same way, to its stored state.
+The successor showed the empty actor for a moment, and called it stale. Nothing confirmed was lost. A stored copy that had stopped following went back in the same way, to its stored state.
 
 **Found by** a developer, while mending [M82](M82-a-view-goes-back-on-a-slow-store.md).
 
@@ -16,7 +16,7 @@ The fix of [M80](M80-a-late-shard-and-a-late-sequencer.md) ended that wait soone
 
 A view still goes back if the sequencer is out of reach or 0.9 s late before the successor has the state, as [the promises](../../docs/promises.md#views-do-not-go-back) say.
 
-**Test** `UnsavedViewTest#norDoesOneThatAStandInShowed`, `#evenOfACopyThatWasLongUnused`, `#whatAStandInShowedIsSavedByItsSuccessorUnasked` and `#theSequencerKnowsWhatItHasShownThoughItRestarts`. Each fails without the fix.
+**Test** `UnsavedViewTest#norDoesOneThatAStandInShowed`, `#evenOfACopyThatWasLongUnused`, `#whatAStandInShowedIsSavedByItsSuccessorUnasked` and `#theSequencerKnowsWhatItHasShownThoughItRestarts`. Each fails without the fix, the first with commits of 0.6 s or more, and the second only for a copy that had stopped following, with commits of a second.
 
 **Cost** A glance bears a subscription (wire format 5). A stand-in's first glance costs its sequencer a write, and that sequencer stays active and repeats its push, every 3.2 s at length, until the store is back.
 A stand-in gets no state from a sequencer in its own region that it did not follow already, since that write cannot be made. It starts from the empty actor if the region never stored the copy, and otherwise refuses.

@@ -114,6 +114,7 @@ final class StandInTest {
     upgradeFromDiskFormatFour();
     // The first owner after the upgrade writes, so the next finds the present format.
     ticker.call(ticker.client, ticker.tick(true));
+    world.runForMs(3000);
     restartRegion();
     storeGoesAway();
 
