@@ -1,11 +1,11 @@
 package dev.tern.core.host;
 
-import dev.tern.api.InDoubt;
 import dev.tern.api.Refused;
 import dev.tern.api.Rejected;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Utf8;
 import dev.tern.core.port.Loop;
 import dev.tern.core.state.ActorFailures;
 import java.util.Objects;
@@ -16,24 +16,31 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A task's blocking work, seen as a call with an answer that a log can hold. A result of a type
- * that cannot be held is answered as confirmed with no result, and a retry does the work again.
+ * A task's blocking work, seen as a call. The log holds its ending exactly or not at all, and then
+ * a retry does the work again. Such an ending is logged as in doubt if it was a failure, and
+ * otherwise as confirmed with no result.
  */
 final class BlockingCall<T> {
+  private static final int THROWN = 6;
+
+  /** What the task's code is told, and its form in the log if it has one. */
+  private record Ending(
+      @Nullable Object result, @Nullable Throwable thrown, byte @Nullable [] bytes) {}
 
   final CompletableFuture<T> future = new CompletableFuture<>();
   private final Loop loop;
+  private final ClassLoader application;
 
   /** Notes an exception, and words it for a caller. */
   private final Function<Throwable, String> reporter;
 
   private final Callable<T> work;
+  private @Nullable Ending ending;
 
-  /** Completes the future as the work ended, if this run did it. */
-  private @Nullable Runnable ending;
-
-  BlockingCall(Loop loop, Function<Throwable, String> reporter, Callable<T> work) {
+  BlockingCall(
+      Loop loop, ClassLoader application, Function<Throwable, String> reporter, Callable<T> work) {
     this.loop = loop;
+    this.application = application;
     this.reporter = reporter;
     this.work = work;
   }
@@ -45,43 +52,77 @@ final class BlockingCall<T> {
             T result = work.call();
             loop.execute(
                 () -> {
-                  ending = () -> future.complete(result);
-                  then.accept(new Answer.Confirmed(0, encode(result)));
+                  ending = new Ending(result, null, encode(result));
+                  then.accept(new Answer.Confirmed(0, null));
                 });
           } catch (Throwable e) {
-            loop.execute(() -> failed(e, then));
+            failed(e, then);
           }
         };
     if (!loop.offload(errand)) {
-      Refused refused = new Refused(Answer.Cause.OVERLOADED, "too much blocking work is under way");
-      loop.execute(() -> failed(refused, then));
+      failed(new Refused(Answer.Cause.OVERLOADED, "too much blocking work is under way"), then);
     }
+  }
+
+  /** What the log is to hold of the ending that was given this answer. */
+  Answer inLog(Answer answer) {
+    byte[] bytes = Objects.requireNonNull(ending).bytes();
+    return bytes == null && answer instanceof Answer.InDoubt
+        ? answer
+        : new Answer.Confirmed(0, bytes);
+  }
+
+  /** Takes over an earlier run's ending, or returns false if the work must be done again. */
+  boolean recall(Answer logged) {
+    if (!(logged instanceof Answer.Confirmed it && it.result() instanceof byte[] bytes)) {
+      return false;
+    }
+    ending = decode(bytes);
+    return ending != null;
+  }
+
+  /** Whether an earlier run's code was told that the work threw. */
+  static boolean threw(Answer logged) {
+    return !(logged instanceof Answer.Confirmed it)
+        || (it.result() instanceof byte[] bytes && bytes[0] == THROWN);
   }
 
   /** Tells the task's code. */
-  @SuppressWarnings("unchecked") // The same work gave this very value in an earlier run.
-  void tell(Answer answer) {
-    if (ending != null) {
-      ending.run();
-    } else if (answer instanceof Answer.Confirmed it) {
-      future.complete((T) decode(new Input(Objects.requireNonNull(it.result()))));
-    } else if (answer instanceof Answer.Rejected it) {
-      future.completeExceptionally(new Rejected(it.reason()));
+  @SuppressWarnings("unchecked") // The same work gave this very value, in this run or an earlier.
+  void tell() {
+    Ending it = Objects.requireNonNull(ending);
+    if (it.thrown() == null) {
+      future.complete((T) it.result());
     } else {
-      future.completeExceptionally(new InDoubt(((Answer.InDoubt) answer).reason()));
+      future.completeExceptionally(it.thrown());
     }
   }
 
-  /** Only a {@link Rejected} is the work's last word. A retry may fare better with the rest. */
   private void failed(Throwable cause, Consumer<Answer> then) {
-    ending = () -> future.completeExceptionally(cause);
-    if (cause instanceof Rejected it) {
-      then.accept(ActorFailures.rejection(it));
-    } else if (cause instanceof Refused) {
-      then.accept(new Answer.InDoubt("blocking work was refused: " + cause.getMessage()));
-    } else {
-      then.accept(new Answer.InDoubt("in blocking work, " + reporter.apply(cause)));
-    }
+    Ending failure = endingOf(cause);
+    loop.execute(
+        () -> {
+          ending = failure;
+          then.accept(answerTo(cause));
+        });
+  }
+
+  /** This run too is told the copy that a retry will be. */
+  private Ending endingOf(Throwable cause) {
+    return ExceptionBytes.write(cause) instanceof byte[] bytes
+            && decode(new Output().writeByte(THROWN).writeBytes(bytes).toBytes())
+                instanceof Ending copy
+        ? copy
+        : new Ending(null, cause, null);
+  }
+
+  /** Only a {@link Rejected} is the work's last word. A retry may fare better with the rest. */
+  private Answer answerTo(Throwable cause) {
+    return switch (cause) {
+      case Rejected it -> ActorFailures.rejection(it);
+      case Refused _ -> new Answer.InDoubt("blocking work was refused: " + cause.getMessage());
+      default -> new Answer.InDoubt("in blocking work, " + reporter.apply(cause));
+    };
   }
 
   private static byte @Nullable [] encode(@Nullable Object result) {
@@ -91,20 +132,43 @@ final class BlockingCall<T> {
       case Boolean it -> out.writeByte(1).writeBoolean(it).toBytes();
       case Integer it -> out.writeByte(2).writeInt(it).toBytes();
       case Long it -> out.writeByte(3).writeLong(it).toBytes();
-      case String it -> out.writeByte(4).writeString(it).toBytes();
+      case String it when Utf8.canEncode(it) -> out.writeByte(4).writeString(it).toBytes();
       case byte[] it -> out.writeByte(5).writeBytes(it).toBytes();
+      case String it -> {
+        out.writeByte(7);
+        it.chars().forEach(out::writeVarLong);
+        yield out.toBytes();
+      }
       default -> null;
     };
   }
 
-  private static @Nullable Object decode(Input in) {
-    return switch (in.readByte()) {
-      case 1 -> in.readBoolean();
-      case 2 -> in.readInt();
-      case 3 -> in.readLong();
-      case 4 -> in.readString();
-      case 5 -> in.readBytes();
-      default -> null;
-    };
+  /** Null for an exception that this build cannot make. */
+  private @Nullable Ending decode(byte[] bytes) {
+    Input in = new Input(bytes);
+    int kind = in.readByte();
+    if (kind == THROWN) {
+      Throwable thrown = ExceptionBytes.read(in.readBytes(), application);
+      return thrown == null ? null : new Ending(null, thrown, bytes);
+    }
+    Object result =
+        switch (kind) {
+          case 1 -> in.readBoolean();
+          case 2 -> in.readInt();
+          case 3 -> in.readLong();
+          case 4 -> in.readString();
+          case 5 -> in.readBytes();
+          case 7 -> readChars(in);
+          default -> null;
+        };
+    return new Ending(result, null, bytes);
+  }
+
+  private static String readChars(Input in) {
+    StringBuilder text = new StringBuilder();
+    while (in.remaining() > 0) {
+      text.append((char) in.readVarInt());
+    }
+    return text.toString();
   }
 }

@@ -38,6 +38,7 @@ final class TaskCalls implements TaskContext {
   private final Loop loop;
   private final Caller caller;
   private final Services services;
+  private final ClassLoader application;
   private final TaskLog log;
   private final CallMessage.Call call;
 
@@ -70,6 +71,7 @@ final class TaskCalls implements TaskContext {
     this.loop = loop;
     this.caller = caller;
     this.services = services;
+    this.application = attempt.method().type().getClass().getClassLoader();
     this.log = log;
     this.call = attempt.call();
     this.callerName = attempt.caller();
@@ -179,8 +181,11 @@ final class TaskCalls implements TaskContext {
 
   @Override
   public <T> CompletableFuture<T> blocking(Callable<T> work) {
-    BlockingCall<T> blocking = new BlockingCall<>(loop, reporter, work);
-    add(Kind.BLOCKING, new Output(), blocking::start, blocking::tell);
+    BlockingCall<T> blocking = new BlockingCall<>(loop, application, reporter, work);
+    TaskCall asked =
+        number(Kind.BLOCKING, new Output(), (_, then) -> blocking.start(then), _ -> blocking.tell());
+    asked.work = blocking;
+    onCall.accept(asked);
     return blocking.future;
   }
 

@@ -1,5 +1,7 @@
 package dev.tern.core.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tern.api.Rejected;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.RunStopped;
@@ -98,7 +100,8 @@ public final class ActorFailures {
   /** What a caller is told when an actor's code declines on purpose. */
   public static Answer.Rejected rejection(Rejected thrown) {
     String reason = String.valueOf(thrown.getMessage());
-    return new Answer.Rejected(
-        reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS)), false);
+    String cut = reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS));
+    // As a wire or a disk would give it back, so that a repeat is told the same.
+    return new Answer.Rejected(new String(cut.getBytes(UTF_8), UTF_8), false);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.TypedMethod;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.RegionShape;
@@ -48,6 +49,14 @@ final class Scenario {
     client.caller().call(request, answers::add);
     world.runUntil(() -> !answers.isEmpty(), 2000);
     return answers;
+  }
+
+  /** The result of a call that must be confirmed. */
+  Object confirmed(SimClient client, Request request) {
+    Answer answer = call(client, request).getFirst();
+    assertThat(answer).isInstanceOf(Answer.Confirmed.class);
+    return ((TypedMethod<?>) request.method())
+        .decode(Objects.requireNonNull(((Answer.Confirmed) answer).result()));
   }
 
   /** A call's last answer, once there has been time for its verdict. */

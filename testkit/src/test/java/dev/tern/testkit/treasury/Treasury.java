@@ -127,6 +127,19 @@ public class Treasury {
         .thenCompose(gold -> move(context, context.key(), to, gold).thenApply(_ -> gold));
   }
 
+  /** Asks the bank, pays 1 whatever it says, and only then tells what that was. */
+  @Task
+  public static CompletableFuture<String> askBank(TaskContext context, String to) {
+    return context
+        .blocking(context.service(Bank.class)::ask)
+        .handle(
+            (reply, failure) ->
+                failure == null
+                    ? "ends in " + Integer.toHexString(reply.charAt(reply.length() - 1))
+                    : Bank.describe(failure))
+        .thenCompose(heard -> move(context, context.key(), to, 1).thenApply(_ -> heard));
+  }
+
   /** Breaks the rules: takes the sum from outside its context, and pays nothing if that is 0. */
   @Task
   public static CompletableFuture<Long> payWhim(TaskContext context, String to) {

@@ -1,0 +1,101 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Rejected;
+import dev.tern.api.Services;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
+import dev.tern.core.shard.Stats;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeType;
+import dev.tern.testkit.treasury.Bank;
+import dev.tern.testkit.treasury.TreasuryRef;
+import dev.tern.testkit.treasury.TreasuryType;
+import java.io.IOException;
+import java.net.URI;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A retry is told the very ending that its first run's blocking work had, or does it again. */
+final class BlockingReplayTest {
+  /** Holds more than plain values, so that no log can. */
+  private static final class Unreachable extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final URI address = URI.create("https://bank.example");
+
+    @Override
+    public String getMessage() {
+      return address.toString();
+    }
+  }
+
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private Bank bank = () -> "paid";
+
+  @BeforeEach
+  void settleTheTreasuries() {
+    Services services = Services.NONE.with(Bank.class, () -> bank.ask());
+    scenario.deploy(
+        new Catalog(List.of(TreasuryType.INSTANCE, MultiProbeType.INSTANCE), List.of(), services));
+    scenario.call(scenario.inWest, TreasuryRef.Requests.change("crown", 0));
+    scenario.call(scenario.inEast, TreasuryRef.Requests.change("far", 0));
+  }
+
+  static Stream<Exception> failures() {
+    return Stream.of(
+        new IOException("the bank is down"),
+        new SQLException("deadlock", "40P01", new IllegalStateException("two locks")),
+        new Bank.Declined(51),
+        new Rejected("no ".repeat(1000)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("failures")
+  void aRetryIsToldTheExceptionThatTheFirstRunCaught(Exception thrown) {
+    bank =
+        () -> {
+          throw thrown;
+        };
+
+    assertThat(heardByRetry(() -> "paid")).isEqualTo(Bank.describe(thrown));
+  }
+
+  @Test
+  void aRetryIsToldTextThatEndsInHalfAnEmoji() {
+    bank = () -> "no" + Character.highSurrogate(0x1F600);
+
+    assertThat(heardByRetry(() -> "paid")).isEqualTo("ends in d83d");
+  }
+
+  @Test
+  void workWhoseExceptionNoLogCanHoldIsDoneAgain() {
+    bank =
+        () -> {
+          throw new Unreachable();
+        };
+
+    assertThat(heardByRetry(bank)).isEqualTo(Bank.describe(new Unreachable()));
+    assertThat(scenario.cluster.count(Stats.Event.TASK_WORK_REDONE)).isPositive();
+  }
+
+  /** Stops the task after its work, and returns what the run that ends it says of that work. */
+  private String heardByRetry(Bank later) {
+    Request task = TreasuryRef.Requests.askBank("crown", "far").withIdempotencyKey("once");
+    scenario.partition();
+    scenario.world.runForMs(3000);
+    assertThat(scenario.call(scenario.inWest, task).getFirst()).isInstanceOf(Answer.InDoubt.class);
+    scenario.world.runForMs(5000);
+    bank = later;
+    scenario.heal();
+    scenario.world.runForMs(15_000);
+    return (String) scenario.confirmed(scenario.inWest, task);
+  }
+}
