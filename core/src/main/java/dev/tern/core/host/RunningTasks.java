@@ -11,8 +11,10 @@ import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.TaskStorage;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
@@ -27,6 +29,8 @@ final class RunningTasks {
 
   private record Name(ActorId actor, CallId id) {}
 
+  private record Client(ActorId actor, long id) {}
+
   private final Shard shard;
   private final Caller caller;
   private final Relays relays;
@@ -34,6 +38,9 @@ final class RunningTasks {
 
   /** Oldest first. */
   private final Map<Name, Task> runs = new LinkedHashMap<>();
+
+  /** The numbers of the runs that have no key. */
+  private final Map<Client, TreeSet<Long>> numbers = new HashMap<>();
 
   private boolean sweeping;
 
@@ -79,14 +86,45 @@ final class RunningTasks {
     if (earlier != null) {
       earlier.abandon();
     }
-    TaskLog log = new TaskLog(shard, records, call);
-    Task run = new Task(shard, caller, relays, catalog, attempt, log, () -> runs.remove(name));
-    runs.put(name, run);
+    TaskLog log = new TaskLog(shard, records, call, floorOf(call));
+    Task run = new Task(shard, caller, relays, catalog, attempt, log, () -> remove(name));
+    add(name, run);
     if (!sweeping) {
       sweeping = true;
       shard.schedule(SWEEP_EVERY_MS, this::sweep);
     }
     run.start();
+  }
+
+  /**
+   * A caller's floor passes a slow task when its deadline does. Passed on to a callee, it would make
+   * late repeats of that task's updates, so then the new task passes on none.
+   */
+  private long floorOf(CallMessage.Call call) {
+    TreeSet<Long> running = numbers.get(new Client(call.actor(), call.id().client()));
+    boolean overtakes = running != null && running.first() < call.floor();
+    return overtakes || call.id().named() ? 0 : call.floor();
+  }
+
+  private void add(Name name, Task run) {
+    runs.put(name, run);
+    if (!name.id().named()) {
+      numbers
+          .computeIfAbsent(new Client(name.actor(), name.id().client()), _ -> new TreeSet<>())
+          .add(name.id().sequence());
+    }
+  }
+
+  private void remove(Name name) {
+    runs.remove(name);
+    if (!name.id().named()) {
+      numbers.computeIfPresent(
+          new Client(name.actor(), name.id().client()),
+          (_, running) -> {
+            running.remove(name.id().sequence());
+            return running.isEmpty() ? null : running;
+          });
+    }
   }
 
   /** A run whose future never completes would otherwise keep its actor in memory for ever. */

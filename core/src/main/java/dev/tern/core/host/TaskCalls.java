@@ -200,7 +200,7 @@ final class TaskCalls implements TaskContext {
   }
 
   private long floorFor(CallId id) {
-    return id.named() ? 0 : call.floor();
+    return id.named() ? 0 : log.floor();
   }
 
   /** Null for a call that needs the host's door, to be traced or found too large. */

@@ -56,10 +56,15 @@ final class TaskLog {
   private int length;
   private boolean beganWithHolds = true;
 
+  /** The first run's, since a later attempt's may have passed a task that is still running. */
+  private long floor;
+
   /** Whether the last entry is an amendment of this generation, which the next one replaces. */
   private boolean amending;
 
-  TaskLog(Shard shard, TaskStorage storage, CallMessage.Call call) {
+  /** {@code floor} is what {@link #floor} says unless an earlier run has logged another. */
+  TaskLog(Shard shard, TaskStorage storage, CallMessage.Call call, long floor) {
+    this.floor = floor;
     this.shard = shard;
     this.storage = storage;
     this.call = call;
@@ -120,7 +125,7 @@ final class TaskLog {
     }
     (fit(step.heard()) ? step : new TaskStep(List.of(), UNREPEATABLE, step.sent()))
         .write(out, shard.site().wallClocks().now());
-    out.writeBoolean(beganWithHolds);
+    out.writeBoolean(beganWithHolds).writeVarLong(floor);
     // A task that awaits this one may come back at any time, and must find that it has begun.
     Term term = index == 0 && call.id().awaited() ? Term.AWAITED : Term.LASTING;
     if (!keep(stepId(index), new Answer.Confirmed(0, out.toBytes()), term)) {
@@ -181,9 +186,14 @@ final class TaskLog {
   }
 
   /**
-   * Whether the task is numbered by a caller that gives no floor, and so does not answer for its
-   * numbers. Otherwise the updates of one client's tasks share its numbers, and a callee's record.
+   * The floor of the task's numbered updates. Those of one client's tasks share its numbers, and a
+   * callee's record, unless this is 0.
    */
+  long floor() {
+    return floor;
+  }
+
+  /** Whether the task's caller numbers it but gives no floor, so does not answer for its numbers. */
   boolean hasDoubtfulNumber() {
     return !call.id().named() && call.floor() == 0;
   }
@@ -195,7 +205,7 @@ final class TaskLog {
    */
   CallId childId(int ordinal) {
     CallId id = call.id();
-    if (!id.named() && !hasDoubtfulNumber()) {
+    if (!id.named() && floor != 0) {
       return id.child(call.actor(), ordinal);
     }
     CallId child = id.withClient(id.client() ^ origin.seed()).child(call.actor(), ordinal);
@@ -226,6 +236,7 @@ final class TaskLog {
             TaskStep step =
                 TaskStep.read(in, shard.clockS(), ageS, shard.site().wallClocks().now());
             beganWithHolds &= in.remaining() > 0 && in.readBoolean();
+            floor = in.remaining() > 0 ? in.readVarLong() : call.floor();
             earlier.add(step);
             amending = step.isAmendment() && step.sent().generation() == storage.generation();
             loadStep(then);

@@ -140,6 +140,16 @@ public class Treasury {
         .thenCompose(heard -> move(context, context.key(), to, 1).thenApply(_ -> heard));
   }
 
+  /** Takes out 1, does so many pieces of blocking work in turn, and then pays it. */
+  @Task
+  public static CompletableFuture<Long> paySlowly(TaskContext context, String to, int pieces) {
+    CompletableFuture<Long> gold = TreasuryRef.of(context, context.key()).change(-1);
+    for (int i = 0; i < pieces; i++) {
+      gold = gold.thenCompose(it -> context.blocking(() -> it));
+    }
+    return gold.thenCompose(TreasuryRef.of(context, to)::change);
+  }
+
   /** Breaks the rules: takes the sum from outside its context, and pays nothing if that is 0. */
   @Task
   public static CompletableFuture<Long> payWhim(TaskContext context, String to) {
