@@ -27,6 +27,12 @@ final class RunningTasks {
 
   private static final long SWEEP_EVERY_MS = 10_000;
 
+  /** The log may yet show that the key is this attempt's, and its task half done. */
+  private static final Answer KEY_IN_QUESTION =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "another method has just been called with this idempotency key; try again");
+
   private record Name(ActorId actor, CallId id) {}
 
   private record Client(ActorId actor, long id) {}
@@ -66,7 +72,7 @@ final class RunningTasks {
     Name name = new Name(call.actor(), call.id());
     Task earlier = runs.get(name);
     if (earlier != null && earlier.method() != call.method()) {
-      attempt.answer(Memory.OTHER_METHOD);
+      attempt.answer(earlier.hasReadLog() ? Memory.OTHER_METHOD : KEY_IN_QUESTION);
       return;
     }
     if (earlier != null && earlier.ageMs() <= PATIENCE_MS) {
@@ -97,8 +103,8 @@ final class RunningTasks {
   }
 
   /**
-   * A caller's floor passes a slow task when its deadline does. Passed on to a callee, it would make
-   * late repeats of that task's updates, so then the new task passes on none.
+   * A caller's floor passes a slow task when its deadline does. Passed on to a callee, it would
+   * make late repeats of that task's updates, so then the new task passes on none.
    */
   private long floorOf(CallMessage.Call call) {
     TreeSet<Long> running = numbers.get(new Client(call.actor(), call.id().client()));

@@ -183,7 +183,8 @@ final class TaskCalls implements TaskContext {
   public <T> CompletableFuture<T> blocking(Callable<T> work) {
     BlockingCall<T> blocking = new BlockingCall<>(loop, application, reporter, work);
     TaskCall asked =
-        number(Kind.BLOCKING, new Output(), (_, then) -> blocking.start(then), _ -> blocking.tell());
+        number(
+            Kind.BLOCKING, new Output(), (_, then) -> blocking.start(then), _ -> blocking.tell());
     asked.work = blocking;
     onCall.accept(asked);
     return blocking.future;

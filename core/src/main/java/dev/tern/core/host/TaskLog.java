@@ -47,6 +47,7 @@ final class TaskLog {
   private final Shard shard;
   private final TaskStorage storage;
   private final CallMessage.Call call;
+  private final OutcomePlace outcomePlace;
   private final List<TaskStep> earlier = new ArrayList<>(0);
 
   /** A run may outlast a restore, which then may have undone what it did at first. */
@@ -68,6 +69,7 @@ final class TaskLog {
     this.shard = shard;
     this.storage = storage;
     this.call = call;
+    this.outcomePlace = new OutcomePlace(storage, call, recordId(0, -1));
     this.beganInEra = era();
     Site site = shard.site();
     this.origin =
@@ -79,15 +81,14 @@ final class TaskLog {
 
   /** Reads what earlier runs left, and passes on the task's answer if that is settled. */
   void load(Consumer<@Nullable Answer> then) {
-    storage.recall(
-        outcomeId(),
-        outcome -> {
-          if (outcome == null) {
+    outcomePlace.recall(
+        found -> {
+          if (found == null) {
             loadStep(then);
-          } else if (answerFrom(outcome).equals(TaskDoubts.STRANDED)) {
+          } else if (answerFrom(found).equals(TaskDoubts.STRANDED)) {
             then.accept(giveUp());
           } else {
-            then.accept(answerFrom(outcome));
+            then.accept(answerFrom(found));
           }
         });
   }
@@ -168,6 +169,7 @@ final class TaskLog {
   }
 
   void release() {
+    outcomePlace.close();
     storage.release();
   }
 
@@ -193,7 +195,9 @@ final class TaskLog {
     return floor;
   }
 
-  /** Whether the task's caller numbers it but gives no floor, so does not answer for its numbers. */
+  /**
+   * Whether the task's caller numbers it but gives no floor, so does not answer for its numbers.
+   */
   boolean hasDoubtfulNumber() {
     return !call.id().named() && call.floor() == 0;
   }
@@ -219,7 +223,7 @@ final class TaskLog {
         stepId(length),
         memory -> {
           if (memory == null) {
-            then.accept(length == 0 ? doubtOfFirstRun() : null);
+            then.accept(length == 0 ? objectionToFirstRun() : null);
             return;
           }
           Answer found = answerFrom(memory);
@@ -246,6 +250,13 @@ final class TaskLog {
         });
   }
 
+  /** Only a task that has not begun may be told that its key is another call's. */
+  private @Nullable Answer objectionToFirstRun() {
+    return outcomePlace.ofAnotherMethod() instanceof Memory other
+        ? answerFrom(other)
+        : doubtOfFirstRun();
+  }
+
   /**
    * Null if a task that has no log has never run. Otherwise its updates may stand at actors that
    * survived a restore, and a new run could not be made to send the same ones under the same ids.
@@ -267,7 +278,7 @@ final class TaskLog {
   }
 
   private boolean keepOutcome(Answer outcome, Term term) {
-    return keep(outcomeId(), outcome, call.id().awaited() ? Term.AWAITED : term);
+    return keep(outcomePlace.id(), outcome, outcomePlace.term(term));
   }
 
   private boolean keep(CallId id, Answer value, Term term) {
@@ -287,10 +298,6 @@ final class TaskLog {
 
   private int era() {
     return shard.site().cluster().topology().era();
-  }
-
-  private CallId outcomeId() {
-    return call.id().named() ? call.id() : recordId(0, -1);
   }
 
   /** Later steps hang on the seed, so those of a forgotten task are never taken for this one's. */

@@ -3,6 +3,7 @@ package dev.tern.core.ownership;
 import dev.tern.core.CallId;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.Memories;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Postmark;
 import dev.tern.core.shard.Shard;
@@ -47,6 +48,16 @@ final class OwnedTaskStorage implements TaskStorage {
   @Override
   public void recall(CallId id, Consumer<@Nullable Memory> then) {
     shard.memories().recall(resident.outcomeKey(id), then);
+  }
+
+  @Override
+  public Memories.Lookup lookUp(CallId id) {
+    return shard.memories().lookUp(resident.outcomeKey(id));
+  }
+
+  @Override
+  public boolean hasQueued(CallId id) {
+    return resident.hasQueued(id);
   }
 
   @Override

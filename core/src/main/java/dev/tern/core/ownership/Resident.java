@@ -181,6 +181,10 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
                 }));
   }
 
+  boolean hasQueued(CallId call) {
+    return queued.stream().anyMatch(it -> it.call().id().equals(call));
+  }
+
   /** Finishes what has been accepted, because the actor is being handed over. */
   void retire() {
     if (sequencer != null) {

@@ -10,6 +10,12 @@ public interface TaskStorage {
   /** Finds a record, which may be unconfirmed. */
   void recall(CallId id, Consumer<@Nullable Memory> then);
 
+  /** The same, and follows what is kept there later. The caller must close the lookup. */
+  Memories.Lookup lookUp(CallId id);
+
+  /** Whether an update waits to run, and will then keep its outcome under this id. */
+  boolean hasQueued(CallId id);
+
   /**
    * Whether a restore of a later era than this may have taken away the records of a task that can
    * still be repeated. Every restore is later than era 0.
@@ -41,6 +47,16 @@ public interface TaskStorage {
       @Override
       public void recall(CallId id, Consumer<@Nullable Memory> then) {
         shard.memories().recall(Keys.memory(actor, region, id), then);
+      }
+
+      @Override
+      public Memories.Lookup lookUp(CallId id) {
+        return shard.memories().lookUp(Keys.memory(actor, region, id));
+      }
+
+      @Override
+      public boolean hasQueued(CallId id) {
+        return false;
       }
 
       @Override

@@ -150,6 +150,15 @@ public class Treasury {
     return gold.thenCompose(TreasuryRef.of(context, to)::change);
   }
 
+  /** Pays 1, and takes it out under a key of its caller's choice. */
+  @Task
+  public static CompletableFuture<Long> payOrder(TaskContext context, String to, String order) {
+    return TreasuryRef.of(context, context.key())
+        .withIdempotencyKey(order)
+        .change(-1)
+        .thenCompose(TreasuryRef.of(context, to)::change);
+  }
+
   /** Breaks the rules: takes the sum from outside its context, and pays nothing if that is 0. */
   @Task
   public static CompletableFuture<Long> payWhim(TaskContext context, String to) {
