@@ -44,6 +44,9 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W6](W6-key-of-another-method.md) | A key that was used again for another method was sometimes confirmed, and nothing ran. | fixed | |
 | [E6](E6-a-long-cut-pays-twice.md) | A task that was retried all through a long cut paid twice, or could not be finished. | fixed | |
 | [E7](E7-a-ban-rejects-a-half-done-task.md) | A ban, or a host that lacked a new type, had a half-done task rejected for good. | fixed | |
+| [E110](E110-a-retry-heard-another-failure.md) | A task's retry was told another exception than its blocking work had thrown, and was confirmed with a wrong result. | fixed | |
+| [E111](E111-a-later-task-cut-off-a-slow-one.md) | A slow task with no key was cut off half-way by its caller's next. | fixed | |
+| [E112](E112-a-half-done-task-was-invalid.md) | A half-done task was answered *invalid* if an update had taken its key. | fixed | |
 | [E8](E8-a-cancelled-reminder-fires.md) | A cancelled reminder fired. | fixed | |
 | [E9](E9-a-deletion-is-forgotten.md) | A deletion that fell due during a ban was forgotten. | fixed | |
 | [X10](X10-a-player-uses-up-a-tasks-key.md) | A player could use up a task's idempotency key, and skip its charge. | fixed | |

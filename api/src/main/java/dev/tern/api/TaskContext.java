@@ -27,7 +27,9 @@ public interface TaskContext extends Tern {
    * Runs work that blocks, such as a query or a web request, on a thread of its own. The future
    * completes on the task's thread, so calls may be chained to it. A task that is retried may do
    * the work again, so make that harmless. Once an update rests on its result, a retry is given
-   * that result if it is null, a Boolean, an Integer, a Long, a String or a byte array.
+   * that result if it is null, a Boolean, an Integer, a Long, a String or a byte array. If the work
+   * throws, the future fails with a copy that has no stack trace, and that a retry is given too. An
+   * exception that holds more than plain values is not copied, and a retry does the work again.
    */
   <T> CompletableFuture<T> blocking(Callable<T> work);
 }

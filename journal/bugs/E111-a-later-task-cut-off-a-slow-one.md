@@ -1,0 +1,17 @@
+# E111. A slow task with no key was cut off half-way by a later one
+
+**Showed** With no fault, a task debited, blocked for 4 s, and never credited. Its caller had been told *in doubt*, and had gone on to other tasks of that actor.
+
+**Found by** a tester, on real processes.
+
+**Cause** The updates of one client's tasks share a record at their callee, and carry that client's floor. The floor passes a task at its deadline. The next task raised it at the
+callee, which then took the slow task's first attempt for a late repeat.
+
+**Fix** A task whose floor has passed one that is still running passes on none. Its updates have ids of their own, as those of [a player's task](X60-a-player-skips-a-tasks-charge.md) do.
+The log holds the first run's floor, so a retry neither changes the ids nor brings a higher floor.
+
+Holding the floor down was turned down. A callee keeps 32,768 outcomes of a client, so one slow task could have stopped the later ones.
+
+**Test** `SlowTaskTest` fails without the fix.
+
+**Cost** While a task runs past its deadline, each update of that client's later tasks at that actor leaves a record of its own for 20 minutes. A step is a few bytes longer.
