@@ -16,5 +16,5 @@ the work again would strand a task whose failure has passed by the time of its r
 
 **Test** `BlockingReplayTest` and `RejectionTest` fail without the fix.
 
-**Cost** The exception that a task's code sees has no stack trace and no transient fields. The node's log has the trace. If it holds other objects or is over 64 KiB, or if
+**Cost** The exception that a task's code sees has no stack trace. The node's log has that. If it holds other objects, has a transient field or is over 64 KiB, or if
 disk format 4 logged it, the work is done again. If that then leads to other calls, the task stays in doubt and says why.

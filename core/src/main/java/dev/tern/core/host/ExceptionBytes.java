@@ -7,7 +7,9 @@ import java.io.ObjectInputFilter;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.ObjectStreamClass;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -75,10 +77,17 @@ final class ExceptionBytes {
       return isPlain(type.componentType());
     }
     return type.isPrimitive()
-        || Throwable.class.isAssignableFrom(type)
+        || (Throwable.class.isAssignableFrom(type) && !hasTransientFields(type))
         || Enum.class.isAssignableFrom(type)
         || PARTS.contains(type)
         || VALUES.contains(type);
+  }
+
+  /** A copy would lack them. Those of {@link Throwable} itself are only its stack trace. */
+  private static boolean hasTransientFields(Class<?> type) {
+    return type != Throwable.class
+        && Arrays.stream(type.getDeclaredFields())
+            .anyMatch(it -> Modifier.isTransient(it.getModifiers()));
   }
 
   private static final class Writer extends ObjectOutputStream {

@@ -37,6 +37,22 @@ final class BlockingReplayTest {
     }
   }
 
+  /** A copy of it would lack its status. */
+  private static final class BadResponse extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final transient int status;
+
+    BadResponse(int status) {
+      this.status = status;
+    }
+
+    @Override
+    public String getMessage() {
+      return "status " + status;
+    }
+  }
+
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private Bank bank = () -> "paid";
 
@@ -75,14 +91,19 @@ final class BlockingReplayTest {
     assertThat(heardByRetry(() -> "paid")).isEqualTo("ends in d83d");
   }
 
-  @Test
-  void workWhoseExceptionNoLogCanHoldIsDoneAgain() {
+  static Stream<Exception> failuresThatNoLogCanHold() {
+    return Stream.of(new Unreachable(), new BadResponse(402));
+  }
+
+  @ParameterizedTest
+  @MethodSource("failuresThatNoLogCanHold")
+  void workWhoseExceptionNoLogCanHoldIsDoneAgain(Exception thrown) {
     bank =
         () -> {
-          throw new Unreachable();
+          throw thrown;
         };
 
-    assertThat(heardByRetry(bank)).isEqualTo(Bank.describe(new Unreachable()));
+    assertThat(heardByRetry(bank)).isEqualTo(Bank.describe(thrown));
     assertThat(scenario.cluster.count(Stats.Event.TASK_WORK_REDONE)).isPositive();
   }
 
