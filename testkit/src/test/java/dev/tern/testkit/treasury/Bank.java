@@ -16,7 +16,7 @@ public interface Bank {
     }
 
     @Override
-    public String toString() {
+    public String getMessage() {
       return "declined with code " + code;
     }
   }
