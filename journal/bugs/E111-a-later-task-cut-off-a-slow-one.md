@@ -14,4 +14,4 @@ Holding the floor down was turned down. A callee keeps 32,768 outcomes of a clie
 
 **Test** `SlowTaskTest` fails without the fix.
 
-**Cost** While a task runs past its deadline, each update of that client's later tasks at that actor leaves a record of its own for 20 minutes. A step is a few bytes longer.
+**Cost** While a task runs past its deadline, each update of that client's later tasks at that actor leaves a record of its own for 20 minutes. A step of a task with no key is a few bytes longer.

@@ -108,8 +108,7 @@ final class RunningTasks {
    */
   private long floorOf(CallMessage.Call call) {
     TreeSet<Long> running = numbers.get(new Client(call.actor(), call.id().client()));
-    boolean overtakes = running != null && running.first() < call.floor();
-    return overtakes || call.id().named() ? 0 : call.floor();
+    return running != null && running.first() < call.floor() ? 0 : call.floor();
   }
 
   private void add(Name name, Task run) {

@@ -126,7 +126,10 @@ final class TaskLog {
     }
     (fit(step.heard()) ? step : new TaskStep(List.of(), UNREPEATABLE, step.sent()))
         .write(out, shard.site().wallClocks().now());
-    out.writeBoolean(beganWithHolds).writeVarLong(floor);
+    out.writeBoolean(beganWithHolds);
+    if (!call.id().named()) {
+      out.writeVarLong(floor);
+    }
     // A task that awaits this one may come back at any time, and must find that it has begun.
     Term term = index == 0 && call.id().awaited() ? Term.AWAITED : Term.LASTING;
     if (!keep(stepId(index), new Answer.Confirmed(0, out.toBytes()), term)) {
