@@ -11,8 +11,10 @@ import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.TaskStorage;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
@@ -25,7 +27,15 @@ final class RunningTasks {
 
   private static final long SWEEP_EVERY_MS = 10_000;
 
+  /** The log may yet show that the key is this attempt's, and its task half done. */
+  private static final Answer KEY_IN_QUESTION =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "another method has just been called with this idempotency key; try again");
+
   private record Name(ActorId actor, CallId id) {}
+
+  private record Client(ActorId actor, long id) {}
 
   private final Shard shard;
   private final Caller caller;
@@ -34,6 +44,9 @@ final class RunningTasks {
 
   /** Oldest first. */
   private final Map<Name, Task> runs = new LinkedHashMap<>();
+
+  /** The numbers of the runs that have no key. */
+  private final Map<Client, TreeSet<Long>> numbers = new HashMap<>();
 
   private boolean sweeping;
 
@@ -59,7 +72,7 @@ final class RunningTasks {
     Name name = new Name(call.actor(), call.id());
     Task earlier = runs.get(name);
     if (earlier != null && earlier.method() != call.method()) {
-      attempt.answer(Memory.OTHER_METHOD);
+      attempt.answer(earlier.hasReadLog() ? Memory.OTHER_METHOD : KEY_IN_QUESTION);
       return;
     }
     if (earlier != null && earlier.ageMs() <= PATIENCE_MS) {
@@ -79,14 +92,44 @@ final class RunningTasks {
     if (earlier != null) {
       earlier.abandon();
     }
-    TaskLog log = new TaskLog(shard, records, call);
-    Task run = new Task(shard, caller, relays, catalog, attempt, log, () -> runs.remove(name));
-    runs.put(name, run);
+    TaskLog log = new TaskLog(shard, records, call, floorOf(call));
+    Task run = new Task(shard, caller, relays, catalog, attempt, log, () -> remove(name));
+    add(name, run);
     if (!sweeping) {
       sweeping = true;
       shard.schedule(SWEEP_EVERY_MS, this::sweep);
     }
     run.start();
+  }
+
+  /**
+   * A caller's floor passes a slow task when its deadline does. Passed on to a callee, it would
+   * make late repeats of that task's updates, so then the new task passes on none.
+   */
+  private long floorOf(CallMessage.Call call) {
+    TreeSet<Long> running = numbers.get(new Client(call.actor(), call.id().client()));
+    return running != null && running.first() < call.floor() ? 0 : call.floor();
+  }
+
+  private void add(Name name, Task run) {
+    runs.put(name, run);
+    if (!name.id().named()) {
+      numbers
+          .computeIfAbsent(new Client(name.actor(), name.id().client()), _ -> new TreeSet<>())
+          .add(name.id().sequence());
+    }
+  }
+
+  private void remove(Name name) {
+    runs.remove(name);
+    if (!name.id().named()) {
+      numbers.computeIfPresent(
+          new Client(name.actor(), name.id().client()),
+          (_, running) -> {
+            running.remove(name.id().sequence());
+            return running.isEmpty() ? null : running;
+          });
+    }
   }
 
   /** A run whose future never completes would otherwise keep its actor in memory for ever. */

@@ -47,6 +47,7 @@ final class TaskLog {
   private final Shard shard;
   private final TaskStorage storage;
   private final CallMessage.Call call;
+  private final OutcomePlace outcomePlace;
   private final List<TaskStep> earlier = new ArrayList<>(0);
 
   /** A run may outlast a restore, which then may have undone what it did at first. */
@@ -56,13 +57,19 @@ final class TaskLog {
   private int length;
   private boolean beganWithHolds = true;
 
+  /** The first run's, since a later attempt's may have passed a task that is still running. */
+  private long floor;
+
   /** Whether the last entry is an amendment of this generation, which the next one replaces. */
   private boolean amending;
 
-  TaskLog(Shard shard, TaskStorage storage, CallMessage.Call call) {
+  /** {@code floor} is what {@link #floor} says unless an earlier run has logged another. */
+  TaskLog(Shard shard, TaskStorage storage, CallMessage.Call call, long floor) {
+    this.floor = floor;
     this.shard = shard;
     this.storage = storage;
     this.call = call;
+    this.outcomePlace = new OutcomePlace(storage, call, recordId(0, -1));
     this.beganInEra = era();
     Site site = shard.site();
     this.origin =
@@ -74,15 +81,14 @@ final class TaskLog {
 
   /** Reads what earlier runs left, and passes on the task's answer if that is settled. */
   void load(Consumer<@Nullable Answer> then) {
-    storage.recall(
-        outcomeId(),
-        outcome -> {
-          if (outcome == null) {
+    outcomePlace.recall(
+        found -> {
+          if (found == null) {
             loadStep(then);
-          } else if (answerFrom(outcome).equals(TaskDoubts.STRANDED)) {
+          } else if (answerFrom(found).equals(TaskDoubts.STRANDED)) {
             then.accept(giveUp());
           } else {
-            then.accept(answerFrom(outcome));
+            then.accept(answerFrom(found));
           }
         });
   }
@@ -121,6 +127,9 @@ final class TaskLog {
     (fit(step.heard()) ? step : new TaskStep(List.of(), UNREPEATABLE, step.sent()))
         .write(out, shard.site().wallClocks().now());
     out.writeBoolean(beganWithHolds);
+    if (!call.id().named()) {
+      out.writeVarLong(floor);
+    }
     // A task that awaits this one may come back at any time, and must find that it has begun.
     Term term = index == 0 && call.id().awaited() ? Term.AWAITED : Term.LASTING;
     if (!keep(stepId(index), new Answer.Confirmed(0, out.toBytes()), term)) {
@@ -163,6 +172,7 @@ final class TaskLog {
   }
 
   void release() {
+    outcomePlace.close();
     storage.release();
   }
 
@@ -181,8 +191,15 @@ final class TaskLog {
   }
 
   /**
-   * Whether the task is numbered by a caller that gives no floor, and so does not answer for its
-   * numbers. Otherwise the updates of one client's tasks share its numbers, and a callee's record.
+   * The floor of the task's numbered updates. Those of one client's tasks share its numbers, and a
+   * callee's record, unless this is 0.
+   */
+  long floor() {
+    return floor;
+  }
+
+  /**
+   * Whether the task's caller numbers it but gives no floor, so does not answer for its numbers.
    */
   boolean hasDoubtfulNumber() {
     return !call.id().named() && call.floor() == 0;
@@ -195,7 +212,7 @@ final class TaskLog {
    */
   CallId childId(int ordinal) {
     CallId id = call.id();
-    if (!id.named() && !hasDoubtfulNumber()) {
+    if (!id.named() && floor != 0) {
       return id.child(call.actor(), ordinal);
     }
     CallId child = id.withClient(id.client() ^ origin.seed()).child(call.actor(), ordinal);
@@ -209,7 +226,7 @@ final class TaskLog {
         stepId(length),
         memory -> {
           if (memory == null) {
-            then.accept(length == 0 ? doubtOfFirstRun() : null);
+            then.accept(length == 0 ? objectionToFirstRun() : null);
             return;
           }
           Answer found = answerFrom(memory);
@@ -226,6 +243,7 @@ final class TaskLog {
             TaskStep step =
                 TaskStep.read(in, shard.clockS(), ageS, shard.site().wallClocks().now());
             beganWithHolds &= in.remaining() > 0 && in.readBoolean();
+            floor = in.remaining() > 0 ? in.readVarLong() : call.floor();
             earlier.add(step);
             amending = step.isAmendment() && step.sent().generation() == storage.generation();
             loadStep(then);
@@ -233,6 +251,13 @@ final class TaskLog {
             then.accept(found);
           }
         });
+  }
+
+  /** Only a task that has not begun may be told that its key is another call's. */
+  private @Nullable Answer objectionToFirstRun() {
+    return outcomePlace.ofAnotherMethod() instanceof Memory other
+        ? answerFrom(other)
+        : doubtOfFirstRun();
   }
 
   /**
@@ -256,7 +281,7 @@ final class TaskLog {
   }
 
   private boolean keepOutcome(Answer outcome, Term term) {
-    return keep(outcomeId(), outcome, call.id().awaited() ? Term.AWAITED : term);
+    return keep(outcomePlace.id(), outcome, outcomePlace.term(term));
   }
 
   private boolean keep(CallId id, Answer value, Term term) {
@@ -276,10 +301,6 @@ final class TaskLog {
 
   private int era() {
     return shard.site().cluster().topology().era();
-  }
-
-  private CallId outcomeId() {
-    return call.id().named() ? call.id() : recordId(0, -1);
   }
 
   /** Later steps hang on the seed, so those of a forgotten task are never taken for this one's. */

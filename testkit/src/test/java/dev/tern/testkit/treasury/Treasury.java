@@ -127,6 +127,38 @@ public class Treasury {
         .thenCompose(gold -> move(context, context.key(), to, gold).thenApply(_ -> gold));
   }
 
+  /** Asks the bank, pays 1 whatever it says, and only then tells what that was. */
+  @Task
+  public static CompletableFuture<String> askBank(TaskContext context, String to) {
+    return context
+        .blocking(context.service(Bank.class)::ask)
+        .handle(
+            (reply, failure) ->
+                failure == null
+                    ? "ends in " + Integer.toHexString(reply.charAt(reply.length() - 1))
+                    : Bank.describe(failure))
+        .thenCompose(heard -> move(context, context.key(), to, 1).thenApply(_ -> heard));
+  }
+
+  /** Takes out 1, does so many pieces of blocking work in turn, and then pays it. */
+  @Task
+  public static CompletableFuture<Long> paySlowly(TaskContext context, String to, int pieces) {
+    CompletableFuture<Long> gold = TreasuryRef.of(context, context.key()).change(-1);
+    for (int i = 0; i < pieces; i++) {
+      gold = gold.thenCompose(it -> context.blocking(() -> it));
+    }
+    return gold.thenCompose(TreasuryRef.of(context, to)::change);
+  }
+
+  /** Pays 1, and takes it out under a key of its caller's choice. */
+  @Task
+  public static CompletableFuture<Long> payOrder(TaskContext context, String to, String order) {
+    return TreasuryRef.of(context, context.key())
+        .withIdempotencyKey(order)
+        .change(-1)
+        .thenCompose(TreasuryRef.of(context, to)::change);
+  }
+
   /** Breaks the rules: takes the sum from outside its context, and pays nothing if that is 0. */
   @Task
   public static CompletableFuture<Long> payWhim(TaskContext context, String to) {
