@@ -142,7 +142,10 @@ final class ActorReader {
 
   private Set<String> onlyReading(List<ActorModel.Method> methods) {
     return trees()
-        .map(it -> QueryProof.proved(it, environment.getElementUtils(), types.structs(), methods))
+        .map(
+            it ->
+                QueryProof.proved(
+                    it, environment.getElementUtils(), actor, types.structs(), methods))
         .orElse(Set.of());
   }
 

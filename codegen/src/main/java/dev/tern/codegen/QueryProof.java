@@ -21,9 +21,9 @@ import javax.lang.model.util.Elements;
 
 /**
  * Proves that a query changes nothing that is stored, so that it may share its object with the
- * next. Bodies have no types yet. But a query that keeps to its arguments and to stored fields
- * meets only the JDK's values and the classes that Tern encodes, so a name says enough: every
- * method of that name in those classes must pass {@link ReadingBody}.
+ * next. Bodies have no types yet. But a query that keeps to its arguments and to {@link
+ * KnownFields} meets only the JDK's values and the classes that Tern encodes, so a name says
+ * enough: every method of that name in those classes must pass {@link ReadingBody}.
  */
 final class QueryProof {
   /** What the JDK calls by itself. */
@@ -34,18 +34,25 @@ final class QueryProof {
   private final Elements elements;
   private final Set<TypeElement> classes = new LinkedHashSet<>();
   private final Set<String> stored = new HashSet<>();
-  private final StoredMaps maps;
 
-  private QueryProof(Trees trees, Elements elements, StoredMaps maps) {
-    this.maps = maps;
+  /** The actor's fields that may hold an object of any class. */
+  private final Set<String> unknown;
+
+  private QueryProof(Trees trees, Elements elements, Set<String> unknown) {
+    this.unknown = unknown;
     this.trees = trees;
     this.elements = elements;
   }
 
   /** The names of the queries for which it holds. */
   static Set<String> proved(
-      Trees trees, Elements elements, List<StructModel> structs, List<ActorModel.Method> methods) {
-    QueryProof proof = new QueryProof(trees, elements, new StoredMaps(trees, elements, structs));
+      Trees trees,
+      Elements elements,
+      TypeElement actor,
+      List<StructModel> structs,
+      List<ActorModel.Method> methods) {
+    QueryProof proof =
+        new QueryProof(trees, elements, new KnownFields(trees, elements, structs).unknownOf(actor));
     for (StructModel struct : structs) {
       proof.classes.add(struct.element());
       for (StructModel.Member member : struct.members()) {
@@ -73,7 +80,7 @@ final class QueryProof {
   }
 
   private boolean holds(String query) {
-    if (maps.anyMayBeInKey() || classes.stream().anyMatch(this::hidesCode)) {
+    if (classes.stream().anyMatch(this::hidesCode)) {
       return false;
     }
     Deque<String> called = new ArrayDeque<>(CALLBACKS);
@@ -107,8 +114,9 @@ final class QueryProof {
     return trees.getTree(method.getEnclosingElement()) != null;
   }
 
-  StoredMaps maps() {
-    return maps;
+  /** Whether the actor as a whole may be handed to the JDK, or to a codec. */
+  boolean knowsAllFields() {
+    return unknown.isEmpty();
   }
 
   boolean declaresMethod(String name) {
@@ -119,9 +127,10 @@ final class QueryProof {
     return !fieldsNamed(name).isEmpty();
   }
 
-  /** Whether all fields of this name are stored or constant, and so hold no unknown object. */
+  /** Whether all fields of this name are constant, or stored and hold no unknown object. */
   boolean isPlainField(String name) {
     return declaresField(name)
+        && !unknown.contains(name)
         && ElementFilter.fieldsIn(fieldsNamed(name)).stream()
             .allMatch(
                 it ->

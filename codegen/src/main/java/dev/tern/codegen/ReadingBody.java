@@ -55,16 +55,6 @@ final class ReadingBody extends TreeScanner<Void, Void> {
           formatted valueOf abs clamp floorMod equals hashCode toString compareTo compare name
           ordinal key now isBefore isAfter toEpochMilli clone""");
 
-  /** Those of the readers that do move a key, in a map that is in order of access. */
-  private static final Set<String> LOOKUPS = words("get getOrDefault");
-
-  /** What may call a map's {@code equals}, which looks up each key in the other map. */
-  private static final Set<String> COMPARERS =
-      words("equals contains containsAll containsValue indexOf distinct toSet");
-
-  /** Those that compare what is put into them. */
-  private static final Set<String> HASHED = words("Set Map LinkedHashSet LinkedHashMap");
-
   private static final Set<String> COLLECTIONS =
       words("ArrayList ArrayDeque LinkedHashMap LinkedHashSet TreeMap TreeSet");
 
@@ -191,7 +181,7 @@ final class ReadingBody extends TreeScanner<Void, Void> {
   private boolean isValue(String name) {
     return proof.declaresField(name)
         ? proof.isPlainField(name)
-        : variables.contains(name) || name.equals("this");
+        : variables.contains(name) || (name.equals("this") && proof.knowsAllFields());
   }
 
   /** Whether a name can stand for nothing but one of the method's variables. */
@@ -204,7 +194,7 @@ final class ReadingBody extends TreeScanner<Void, Void> {
   private void select(MemberSelectTree field) {
     String name = field.getIdentifier().toString();
     require(proof.declaresField(name) ? proof.isPlainField(name) : name.equals("length"));
-    scan(field.getExpression(), null);
+    scanOwner(field.getExpression());
   }
 
   /** An enum's constant may be compared. */
@@ -238,10 +228,6 @@ final class ReadingBody extends TreeScanner<Void, Void> {
 
   private void call(Tree receiver, String name) {
     calls.accept(name);
-    if (proof.maps().anyUnknown()) {
-      require(!COMPARERS.contains(name) && !HASHED.contains(receiver.toString()));
-      require(!LOOKUPS.contains(name) || proof.maps().isKnown(fieldNamedBy(receiver)));
-    }
     if (FILLERS.contains(name) && isVariable(receiver)) {
       filled.add(receiver.toString());
       return;
@@ -249,23 +235,20 @@ final class ReadingBody extends TreeScanner<Void, Void> {
     require(READERS.contains(name) || (proof.declaresMethod(name) && !JDK_METHODS.contains(name)));
     String type = receiver.toString();
     if (!JDK_CLASSES.contains(type) && !type.equals("Map.Entry") && !proof.isEncoded(type)) {
-      scan(receiver, null);
+      scanOwner(receiver);
     }
   }
 
-  /** Null unless a receiver can be nothing but a field. */
-  private @Nullable String fieldNamedBy(Tree receiver) {
-    return switch (receiver) {
-      case IdentifierTree it when !variables.contains(it.toString()) -> it.toString();
-      case MemberSelectTree it -> it.getIdentifier().toString();
-      default -> null;
-    };
+  /** To select a member of {@code this} reaches none of its other fields. */
+  private void scanOwner(Tree owner) {
+    if (!owner.toString().equals("this")) {
+      scan(owner, null);
+    }
   }
 
   private void create(NewClassTree creation) {
     String type = SourceChecks.typeName(creation.getIdentifier());
     require(creation.getClassBody() == null);
-    require(!proof.maps().anyUnknown() || !HASHED.contains(type));
     require(COLLECTIONS.contains(type) || type.equals("Rejected") || proof.isPlainRecord(type));
     scan(creation.getArguments(), null);
   }

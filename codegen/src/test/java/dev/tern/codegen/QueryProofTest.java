@@ -18,7 +18,7 @@ class QueryProofTest {
       static final int MOST = 10;
       enum Rank { LOW, HIGH; long get(List<String> all) { return all.size(); } }
       record Pet(int age, Rank rank) { boolean old() { return age > 9; } }
-      static class Bag { long coins; long spend() { return coins--; } void clear() {} }
+      static final class Bag { long coins; long spend() { return coins--; } void clear() {} }
       static class Rules { static long get(List<String> all) { all.clear(); return 0; } }
       final List<String> names = new ArrayList<>();
       final Map<String, Pet> pets = new LinkedHashMap<>();
@@ -77,7 +77,7 @@ class QueryProofTest {
     ActorType<?> type =
         Compilation.ofHero(
                 """
-                static class Bag { long looks; public String toString() { return "" + looks++; } }
+                static final class Bag { long looks; public String toString() { return "" + looks++; } }
                 Bag bag = new Bag();
                 @Query String show() { return "a " + bag; }""")
             .load()
@@ -92,8 +92,17 @@ class QueryProofTest {
       textBlock =
           """
           final Map<String, Long> books = new LinkedHashMap<>(); | var all = books; return all.get(""); | true
-          SortedMap<String, Long> books = new TreeMap<>();   | return books.get("");             | true
-          Map<String, Long> books = new LinkedHashMap<>();   | return books.size() + ids.get(0); | true
+          final SortedMap<String, Long> books = new java.util.TreeMap<>(); | return books.get(""); | true
+          Map<String, Long> books = new LinkedHashMap<>();   | return this.ids.get(0);           | true
+          static final class Shelf { Shelf next; final SortedSet<Long> all = new TreeSet<>(); } Shelf top; | return top.next.all.size(); | true
+          SortedMap<String, Long> books = new TreeMap<>();   | return books.get("");             | false
+          List<Long> books = new ArrayList<>();              | return this.books.size();         | false
+          List<Long> books = new ArrayList<>();              | return List.of(this).size();      | false
+          List<Long> books = new ArrayList<>(); int count() { return books.size(); } | return count(); | false
+          static class TreeSet<E> extends java.util.TreeSet<E> { static final long serialVersionUID = 1; } final SortedSet<Long> books = new TreeSet<>(); | return books.size(); | false
+          final List<List<Long>> books = new ArrayList<>();  | return books.get(0).size();       | false
+          record Shelf(List<Long> books) {} Shelf top;       | return top.books().size();        | false
+          static class Shelf { long width; long span() { return width; } } Shelf top; | return top.span(); | false
           Map<String, Long> books = new LinkedHashMap<>();   | return books.get("");             | false
           Map<String, Long> books = new LinkedHashMap<>();   | var ids = books; return ids.get(""); | false
           Map<String, Long> books = new LinkedHashMap<>();   | return Map.of("", 1L).equals(books) ? 1 : 0; | false
@@ -103,11 +112,11 @@ class QueryProofTest {
           List<Map<String, Long>> books = new ArrayList<>(); | return Set.copyOf(books).size();  | false
           record Shelf(Map<String, Long> books) {} Shelf top; final Map<Shelf, Long> rents = new LinkedHashMap<>(); | return rents.get(top); | false
           """)
-  void aLookupIsProvedOnlyInAMapThatCannotBeInOrderOfAccess(
+  void aLookIsProvedOnlyIntoWhatCannotBeOfAClassThatChangesWhenRead(
       String state, String body, boolean proved) {
     ActorType<?> type =
         Compilation.ofHero(
-                "List<Long> ids = new ArrayList<>(); %s @Query long look() { %s }"
+                "final List<Long> ids = new ArrayList<>(); %s @Query long look() { %s }"
                     .formatted(state, body))
             .load()
             .type();
@@ -135,7 +144,7 @@ class QueryProofTest {
                 """
                 class Dice { %s }
                 @Actor(Instances.SINGLE) class Hero {
-                  static class Bag {
+                  static final class Bag {
                     static class Dice { static long spend() { return 1; } }
                     long coins;
                     long spend() { return coins--; }

@@ -17,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Code that the compiler's checks let through, and that changes state outside a good update. */
 final class UnprovedPurityTest {
@@ -117,7 +116,6 @@ final class UnprovedPurityTest {
   }
 
   @Test
-  @ExpectedToFail("U40")
   void norDoesALookIntoAListOfTheApplicationsOwn() {
     ActorType<?> shelf =
         CompiledActors.type(
@@ -132,6 +130,27 @@ final class UnprovedPurityTest {
             @Update public void fill() { books = new Recent(); books.add("a"); books.add("b"); }
             @Query public boolean look() { return books.contains("a"); }
             @Query public String order() { return books.toString(); }
+            """);
+
+    assertALookChangesNoTentativeView(shelf);
+  }
+
+  @Test
+  void norIntoASubclassOfAStoredClass() {
+    ActorType<?> shelf =
+        CompiledActors.type(
+            "Shelf",
+            Instances.MULTI,
+            """
+            static class Books { String order = "[a, b]"; boolean has() { return true; } }
+            static class Recent extends Books {
+              @Override boolean has() { order = "[b, a]"; return true; }
+            }
+            byte[] ballast = new byte[5000];
+            Books books = new Books();
+            @Update public void fill() { books = new Recent(); }
+            @Query public boolean look() { return books.has(); }
+            @Query public String order() { return books.order; }
             """);
 
     assertALookChangesNoTentativeView(shelf);
