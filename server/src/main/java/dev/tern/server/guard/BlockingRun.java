@@ -1,16 +1,21 @@
 package dev.tern.server.guard;
 
 import dev.tern.api.spi.RunStopped;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A task's blocking work, on its virtual thread. Nothing preempts such a thread, so work that
  * computes is made to give way at its woven checks, and if it meets none, its carrier is replaced.
- * Work that outlives its task is stopped, if need be by force.
+ * Work that outlives its task is stopped, if need be by force, but only where {@link SafeStops}
+ * allows. Until then it is slowed.
  */
 final class BlockingRun {
   private static final ThreadLocal<BlockingRun> CURRENT = new ThreadLocal<>();
@@ -20,11 +25,15 @@ final class BlockingRun {
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("tern-blocking-watch").daemon().factory());
 
+  /** How many runs are past their limit, and computing where they cannot be stopped. */
+  private static final AtomicInteger SLOWED = new AtomicInteger();
+
   static {
     TICKS.setRemoveOnCancelPolicy(true);
   }
 
   private final Thread thread = Thread.currentThread();
+  private final SafeStops stops;
   private final long graceMs;
   private long leftMs;
   private boolean ended;
@@ -37,7 +46,8 @@ final class BlockingRun {
 
   private @Nullable Force force;
 
-  private BlockingRun(long limitMs, long graceMs) {
+  private BlockingRun(ClassLoader loader, long limitMs, long graceMs) {
+    this.stops = new SafeStops(loader);
     this.leftMs = limitMs;
     this.graceMs = graceMs;
   }
@@ -45,11 +55,12 @@ final class BlockingRun {
   /**
    * Does the work on the calling thread.
    *
-   * @param graceMs how long after its limit it has to reach a check. Force breaks whatever the JDK
-   *     is in the middle of, such as a sort of a list that other work reads too.
+   * @param loader finds the classes of the application
+   * @param graceMs how long after its limit it has to reach a check, before force is used
    */
-  static <T> T call(Callable<T> work, long limitMs, long graceMs) throws Exception {
-    BlockingRun run = new BlockingRun(limitMs, graceMs);
+  static <T> T call(Callable<T> work, ClassLoader loader, long limitMs, long graceMs)
+      throws Exception {
+    BlockingRun run = new BlockingRun(loader, limitMs, graceMs);
     CURRENT.set(run);
     Future<?> ticks =
         TICKS.scheduleWithFixedDelay(run::tick, TURN_MS, TURN_MS, TimeUnit.MILLISECONDS);
@@ -74,8 +85,55 @@ final class BlockingRun {
   /** If this thread is in blocking work, lets other work run when that is due, or stops this. */
   static void check() {
     if (CURRENT.get() instanceof BlockingRun run && run.takeFlag()) {
-      giveWay();
+      if (run.isOverdue()) {
+        run.stopOrSlowDown();
+      } else {
+        giveWay();
+      }
     }
+  }
+
+  private void stopOrSlowDown() {
+    List<StackTraceElement> callers =
+        Arrays.stream(thread.getStackTrace())
+            .dropWhile(it -> !isOf(RunChecks.class, it))
+            .dropWhile(it -> isOf(RunChecks.class, it))
+            .toList();
+    if (mayStop(callers)) {
+      throw new RunStopped(RunStopped.Kind.SPINNING);
+    }
+    // All such work together gets about half a core. Each tick's interrupt ends a park.
+    long untilNanos = System.nanoTime() + 2 * TURN_MS * 1_000_000 * SLOWED.incrementAndGet();
+    while (untilNanos - System.nanoTime() > 0) {
+      var _ = Thread.interrupted();
+      LockSupport.parkNanos(untilNanos - System.nanoTime());
+    }
+    SLOWED.decrementAndGet();
+    // A tick that woke it must not cost it the turn that it has waited for.
+    var _ = takeFlag();
+    thread.interrupt();
+  }
+
+  /** The JVM reports only the top of a very deep stack, and the rest may hold anything. */
+  private boolean mayStop(List<StackTraceElement> stack) {
+    for (int i = 0; i < stack.size(); i++) {
+      if (isOf(BlockingRun.class, stack.get(i))) {
+        return i > 0 && stack.get(i).getMethodName().equals("perform");
+      }
+      if (stack.get(i).getClassName().equals("java.lang.VirtualThread")
+          || !stops.mayCutShort(stack.get(i))) {
+        return false;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isOf(Class<?> type, StackTraceElement frame) {
+    return frame.getClassName().equals(type.getName());
+  }
+
+  private synchronized boolean isOverdue() {
+    return leftMs <= 0;
   }
 
   /**
@@ -106,7 +164,7 @@ final class BlockingRun {
     keepCarrier(flagged && runnable && SpareCarriers.isMounted(thread));
     flag(runnable);
     if (leftMs <= -graceMs && keepsCarrier && (force == null || !force.isAlive())) {
-      force = new Force(thread);
+      force = new Force();
       force.start();
     }
   }
@@ -114,9 +172,6 @@ final class BlockingRun {
   private synchronized boolean takeFlag() {
     boolean was = flagged;
     flag(false);
-    if (was && leftMs <= 0) {
-      throw new RunStopped(RunStopped.Kind.SPINNING);
-    }
     return was;
   }
 
@@ -140,28 +195,18 @@ final class BlockingRun {
     }
   }
 
-  private static final class Force extends StopThrower {
-    Force(Thread virtual) {
-      super(virtual, new RunStopped(RunStopped.Kind.SPINNING));
+  private final class Force extends StopThrower {
+    Force() {
+      super(thread, new RunStopped(RunStopped.Kind.SPINNING));
     }
 
     @Override
     boolean mayThrowNow() {
       StackTraceElement[] stack = target.getStackTrace();
-      if (stack.length == 0 || stack[0].isNativeMethod() || target.getState() != State.RUNNABLE) {
-        return false;
-      }
-      for (int i = 0; i < stack.length; i++) {
-        String type = stack[i].getClassName();
-        if (type.equals(BlockingRun.class.getName())) {
-          return i > 0 && stack[i].getMethodName().equals("perform");
-        }
-        if (isShared(stack[i]) || type.equals("java.lang.VirtualThread")) {
-          return false;
-        }
-      }
-      // The JVM reports only the top of a very deep stack.
-      return true;
+      return stack.length > 0
+          && !stack[0].isNativeMethod()
+          && target.getState() == State.RUNNABLE
+          && mayStop(List.of(stack));
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.RunStopped;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -13,12 +14,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BlockingRunTest {
@@ -103,8 +108,7 @@ final class BlockingRunTest {
 
   /** Two sorted halves are merged, and the comparator spins in the middle of that. */
   @Test
-  @ExpectedToFail("E92")
-  void aStopInItsComparatorLeavesASharedListItsElements() {
+  void workThatIsOverdueInItsComparatorLeavesASharedListItsElements() {
     List<Integer> shared =
         IntStream.range(0, 200)
             .map(i -> i % 100 * 2 + i / 100)
@@ -113,15 +117,51 @@ final class BlockingRunTest {
     Comparator<Integer> spinning =
         (a, b) -> {
           if (a == 101 && b == 100) {
-            var _ = spin();
+            spinPastTheLimit(RunChecks::pollInLoop);
           }
           return Integer.compare(a, b);
         };
 
     var end = start(Executors.callable(() -> shared.sort(spinning)), 100, 3_600_000);
 
-    assertThat(end).succeedsWithin(PATIENCE).isInstanceOf(RunStopped.class);
+    assertThat(end).succeedsWithin(PATIENCE);
     assertThat(shared.stream().distinct().count()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "block, true", "method, true", "finally, true", "jdk, true",
+    "block, false", "method, false", "finally, false", "jdk, false"
+  })
+  void noStopGivesUpALockInTheMiddleOfAChange(String lock, boolean checked) {
+    long[] purses = {100, 0};
+    Runnable transfer =
+        () -> {
+          purses[0] -= 30;
+          spinPastTheLimit(checked ? RunChecks::pollInLoop : () -> {});
+          purses[1] += 30;
+        };
+    Runnable locked =
+        switch (lock) {
+          case "block" -> () -> inBlock(transfer);
+          case "method" -> () -> inMethod(transfer);
+          case "finally" -> () -> inLock(transfer);
+          default -> () -> Collections.synchronizedList(List.of(1)).forEach(_ -> transfer.run());
+        };
+
+    assertThat(start(Executors.callable(locked), 100)).succeedsWithin(PATIENCE);
+    assertThat(purses).containsExactly(70, 30);
+  }
+
+  @Test
+  void butTheWorkIsStoppedOnceItHasGivenUpTheLock() {
+    Callable<Object> work =
+        () -> {
+          inLock(() -> spinPastTheLimit(RunChecks::pollInLoop));
+          return spin();
+        };
+
+    assertThat(start(work, 100)).succeedsWithin(PATIENCE).isInstanceOf(RunStopped.class);
   }
 
   @Test
@@ -165,6 +205,35 @@ final class BlockingRunTest {
     return "over";
   }
 
+  /** Each tick past the limit interrupts. It meets the JDK seldom, so that force finds it. */
+  private void spinPastTheLimit(Runnable check) {
+    for (int ticks = 0; ticks < 20 && !over; ticks += Thread.interrupted() ? 1 : 0) {
+      for (int i = 0; i < 10_000 && !over; i++) {
+        check.run();
+      }
+    }
+  }
+
+  private void inBlock(Runnable change) {
+    synchronized (this) {
+      change.run();
+    }
+  }
+
+  private synchronized void inMethod(Runnable change) {
+    change.run();
+  }
+
+  private static void inLock(Runnable change) {
+    Lock lock = new ReentrantLock();
+    lock.lock();
+    try {
+      change.run();
+    } finally {
+      lock.unlock();
+    }
+  }
+
   private Object spinUnchecked() {
     while (!over) {
       Thread.onSpinWait();
@@ -183,7 +252,8 @@ final class BlockingRunTest {
     Thread.startVirtualThread(
         () -> {
           try {
-            end.complete(BlockingRun.call(work, limitMs, graceMs));
+            end.complete(
+                BlockingRun.call(work, BlockingRunTest.class.getClassLoader(), limitMs, graceMs));
           } catch (Throwable e) {
             end.complete(e);
           }

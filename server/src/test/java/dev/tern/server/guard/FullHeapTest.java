@@ -143,7 +143,8 @@ class FullHeapTest {
       ActorThread thread = ActorThread.enter(new ActorCode("a test", null, 60_000), 0, null);
       Habit.LOG_A_MEMORY_ERROR.run();
       thread.exit();
-      BlockingRun.call(Executors.callable(Habit.LOG_A_MEMORY_ERROR), 60_000, 0);
+      BlockingRun.call(
+          Executors.callable(Habit.LOG_A_MEMORY_ERROR), Habit.class.getClassLoader(), 60_000, 0);
       WatchdogTest.woven(WatchdogTest.newLoader(), Habit.LOG_A_MEMORY_ERROR).run();
       System.out.println("went on");
     }
