@@ -28,7 +28,17 @@ public record CallId(boolean named, long client, long sequence) {
   /** The top bits of the client of an {@link #awaited} id. They leave it 88 bits of its own. */
   private static final long AWAITED_MARK = 0xA3A17ED5C9L;
 
+  /** Those of an awaited id that bears a {@link #day}, which leaves it 72 bits of its own. */
+  private static final long DATED_MARK = AWAITED_MARK ^ 1;
+
   private static final int BITS_BELOW_MARK = 24;
+
+  public static final int DAY_BITS = 16;
+  private static final int LAST_DAY = (1 << DAY_BITS) - 1;
+  private static final long DAY_MS = 86_400_000;
+
+  /** The first of January 2026. */
+  private static final long DAY_0_MS = 1_767_225_600_000L;
 
   public static CallId numbered(long client, long sequence) {
     return new CallId(false, client, sequence);
@@ -76,15 +86,34 @@ public record CallId(boolean named, long client, long sequence) {
     return new CallId(named, derived, drawn() ? ~sequence : sequence);
   }
 
-  /** A named id made from this one, whose outcome is kept until its task releases it. */
-  public CallId asAwaited() {
+  /** The day that a wall clock shows, or 0 if an id cannot bear it. */
+  public static int dayAt(long wallMs) {
+    long day = (wallMs - DAY_0_MS) / DAY_MS;
+    return day > 0 && day <= LAST_DAY ? (int) day : 0;
+  }
+
+  /**
+   * A named id made from this one, whose outcome is kept until its task releases it.
+   *
+   * @param day that on which the task began, or 0
+   */
+  public CallId asAwaited(int day) {
     CallId hash = digestOf(new Output().writeLong(client).writeLong(sequence).toBytes());
     long below = hash.client >>> (Long.SIZE - BITS_BELOW_MARK);
-    return new CallId(true, AWAITED_MARK << BITS_BELOW_MARK | below, hash.sequence);
+    long marked =
+        day == 0
+            ? AWAITED_MARK << BITS_BELOW_MARK | below
+            : DATED_MARK << BITS_BELOW_MARK | (below & ~LAST_DAY) | day;
+    return new CallId(true, marked, hash.sequence);
   }
 
   public boolean awaited() {
-    return named && client >>> BITS_BELOW_MARK == AWAITED_MARK;
+    return (named && client >>> BITS_BELOW_MARK == AWAITED_MARK) || day() > 0;
+  }
+
+  /** For an awaited id, the day on which its task began, if it bears one. Otherwise 0. */
+  public int day() {
+    return named && client >>> BITS_BELOW_MARK == DATED_MARK ? (int) (client & LAST_DAY) : 0;
   }
 
   public static CallId read(Input in) {

@@ -6,6 +6,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.link.Retry;
 import dev.tern.core.link.ShardMessage.EstatePage;
 import dev.tern.core.link.ShardMessage.FetchEstate;
+import dev.tern.core.shard.ForgottenDays;
 import dev.tern.core.shard.JoinedScan;
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Memory;
@@ -91,7 +92,7 @@ public final class EstateTransfer {
     }
     ticket = 0;
     for (Store.Entry entry : page.memories()) {
-      if (Keys.isMemoryOfRegion(entry.key())) {
+      if (Keys.isMemoryOfRegion(entry.key()) && !ForgottenDays.areIn(entry)) {
         // As old as the first page, so that it stops vouching before that expires.
         Memory clock = new Memory(beganS, 0, Memory.read(entry.value()).answer());
         shard.memories().keep(Keys.memoryOfRegion(cluster.region()), clock);
@@ -121,6 +122,7 @@ public final class EstateTransfer {
       shard.send(asker, new EstatePage(request.ticket(), estate, next));
       return;
     }
+    estate.addAll(shard.meta().forgottenDays().entries());
     byte[] clockKey = Keys.memoryOfRegion(request.region());
     shard
         .memories()

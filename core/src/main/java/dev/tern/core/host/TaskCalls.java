@@ -152,7 +152,7 @@ final class TaskCalls implements TaskContext {
       update.awaited = new TaskCall.Awaited(callee, List.of(id));
     } else if (request.idempotencyKey() != null && call.id().named()) {
       update.postmark = Postmark.insteadOf(log.childId(-count));
-      update.awaited = new TaskCall.Awaited(callee, update.postmark.ids());
+      update.awaited = new TaskCall.Awaited(callee, update.postmark.ids(id));
     }
     if (!multi && callee.equals(call.actor())) {
       update.ownUpdate = ownUpdate(request, id);

@@ -44,6 +44,16 @@ final class TaskLog {
   /** What the first run drew or read, and every later run takes over. */
   private record Origin(long seed, long wallMs, int birthRegion) {}
 
+  /** What a task's updates have had since it began, and so must go on with. On disk by ordinal. */
+  private enum Vintage {
+    /** Disk format 4 or older, in which not every postmark was checked. */
+    NO_HOLDS,
+    HOLDS,
+    HOLDS_AND_DAYS;
+
+    private static final Vintage[] ALL = values();
+  }
+
   private final Shard shard;
   private final TaskStorage storage;
   private final CallMessage.Call call;
@@ -54,7 +64,7 @@ final class TaskLog {
 
   private Origin origin;
   private int length;
-  private boolean beganWithHolds = true;
+  private Vintage vintage = Vintage.HOLDS_AND_DAYS;
 
   /** Whether the last entry is an amendment of this generation, which the next one replaces. */
   private boolean amending;
@@ -94,7 +104,7 @@ final class TaskLog {
 
   /** False for a task of disk format 4 or older, in which not every postmark was checked. */
   boolean beganWithHolds() {
-    return beganWithHolds;
+    return vintage != Vintage.NO_HOLDS;
   }
 
   /** The exposure of an update that leaves now. */
@@ -120,7 +130,7 @@ final class TaskLog {
     }
     (fit(step.heard()) ? step : new TaskStep(List.of(), UNREPEATABLE, step.sent()))
         .write(out, shard.site().wallClocks().now());
-    out.writeBoolean(beganWithHolds);
+    out.writeByte(vintage.ordinal());
     // A task that awaits this one may come back at any time, and must find that it has begun.
     Term term = index == 0 && call.id().awaited() ? Term.AWAITED : Term.LASTING;
     if (!keep(stepId(index), new Answer.Confirmed(0, out.toBytes()), term)) {
@@ -201,7 +211,8 @@ final class TaskLog {
     CallId child = id.withClient(id.client() ^ origin.seed()).child(call.actor(), ordinal);
     // A task that began under disk format 3 goes on under the ids that it had there.
     boolean old = !earlier.isEmpty() && earlier.getFirst().sent().generation() == 0;
-    return old || !id.named() ? child : child.asAwaited();
+    int day = vintage == Vintage.HOLDS_AND_DAYS ? CallId.dayAt(origin.wallMs()) : 0;
+    return old || !id.named() ? child : child.asAwaited(day);
   }
 
   private void loadStep(Consumer<@Nullable Answer> then) {
@@ -225,7 +236,7 @@ final class TaskLog {
             }
             TaskStep step =
                 TaskStep.read(in, shard.clockS(), ageS, shard.site().wallClocks().now());
-            beganWithHolds &= in.remaining() > 0 && in.readBoolean();
+            vintage = in.remaining() > 0 ? in.readEnum(Vintage.ALL) : Vintage.NO_HOLDS;
             earlier.add(step);
             amending = step.isAmendment() && step.sent().generation() == storage.generation();
             loadStep(then);
@@ -284,7 +295,9 @@ final class TaskLog {
 
   /** Later steps hang on the seed, so those of a forgotten task are never taken for this one's. */
   private CallId stepId(int index) {
-    return recordId(index == 0 ? 0 : origin.seed(), index);
+    CallId id = recordId(index == 0 ? 0 : origin.seed(), index);
+    // It is awaited as the outcome is, and so must be forgotten with the same day.
+    return index == 0 && call.id().day() > 0 ? id.asAwaited(call.id().day()) : id;
   }
 
   private CallId recordId(long seed, int index) {

@@ -223,6 +223,7 @@ public final class Departure {
           if (shard.site().links().others().size() > 1) {
             clocks.add(shard.witnesses().othersMarks());
           }
+          clocks.addAll(shard.meta().forgottenDays().entries());
           ownership.bequeath(shard.heir(), clocks, List.of(), () -> emptied = true);
         };
     Runnable memories = () -> bequeathAll(Keys.memories(), exceptClocks, last);

@@ -73,10 +73,12 @@ final class Handover {
           resident.sequencer() instanceof Sequencer sequencer
               ? sequencer.feed().untaken()
               : List.of();
+      List<Store.Entry> memories = toSend(lastMemories);
+      memories.addAll(shard.meta().forgottenDays().entries());
       shard.send(
           region,
           new ShardMessage.Handover(
-              id, shard.clockS(), image.header(), image.state(), verdicts, toSend(lastMemories)));
+              id, shard.clockS(), image.header(), image.state(), verdicts, memories));
     }
   }
 

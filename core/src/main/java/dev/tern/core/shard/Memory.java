@@ -119,7 +119,14 @@ public record Memory(
     return term == Term.AWAITED && ageS(nowS) > awaitedS && !answer.equals(NEVER_COLLECTED);
   }
 
-  /** What stays of such a memory. A task's clock may have stood still, and it must not repeat. */
+  /** Whether this has been awaited for so long that only its day need be kept. */
+  boolean abandoned(long nowS) {
+    return term == Term.AWAITED && ageS(nowS) > LASTING_S;
+  }
+
+  /**
+   * What stays of an uncollected one. A task's clock may have stood still, and it must not repeat.
+   */
   Memory stub() {
     return new Memory(keptAtS, method, NEVER_COLLECTED, era, earlierS, term, generation);
   }
@@ -131,7 +138,7 @@ public record Memory(
 
   /** What a repeat of the call is told. */
   public Answer answerTo(CallMessage.Call repeat) {
-    return repeat.method() == method ? answer : OTHER_METHOD;
+    return repeat.method() == method || answer.equals(ForgottenDays.DOUBT) ? answer : OTHER_METHOD;
   }
 
   /** An update still tentative is kept until its verdict, however long that takes. */

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It travels as the call's floor, for which a named id has no other use.
  *
- * @param number the same in every run of the task, and never 0
+ * @param number the same in every run of the task, and never 0. An even one holds the task's
+ *     {@linkplain CallId#day day}.
  */
 public record Postmark(long number) {
   /** For a stamp with no hold: well short of the time that an outcome is kept. */
@@ -31,7 +32,9 @@ public record Postmark(long number) {
 
   /** The postmark that takes the place of one of a task's own ids. */
   public static Postmark insteadOf(CallId id) {
-    return new Postmark((id.client() ^ id.sequence()) >>> 2 | 1);
+    long hash = (id.client() ^ id.sequence()) >>> 2;
+    int low = CallId.DAY_BITS + 1;
+    return new Postmark(id.day() == 0 ? hash | 1 : hash >>> low << low | (long) id.day() << 1);
   }
 
   /** A query has none, whatever it says, or one who may only read could have records kept. */
@@ -40,16 +43,25 @@ public record Postmark(long number) {
   }
 
   /** The ids of what it leaves at the receiver, until the task releases them. */
-  public List<CallId> ids() {
-    return List.of(stampId(), holdId());
+  public List<CallId> ids(CallId key) {
+    return List.of(stampId(key), holdId(key));
   }
 
-  private CallId stampId() {
-    return CallId.numbered(number, 0).asAwaited();
+  private CallId stampId(CallId key) {
+    return CallId.numbered(numberFor(key), 0).asAwaited(day());
   }
 
-  private CallId holdId() {
-    return OutcomeHolds.idOf(number);
+  private CallId holdId(CallId key) {
+    return OutcomeHolds.idOf(numberFor(key));
+  }
+
+  /** A day leaves too few bits to tell a postmark from those on all other keys. */
+  private long numberFor(CallId key) {
+    return day() == 0 ? number : number ^ key.sequence();
+  }
+
+  private int day() {
+    return number % 2 == 0 ? (int) (number >>> 1 & ((1 << CallId.DAY_BITS) - 1)) : 0;
   }
 
   /** {@code doubtful} says whether an earlier attempt may have taken effect. */
@@ -62,14 +74,14 @@ public record Postmark(long number) {
     Call call = attempt.call();
     Postmark postmark = new Postmark(call.floor() >>> 1);
     records.recall(
-        postmark.holdId(),
+        postmark.holdId(call.id()),
         hold -> {
           if (inForce(shard, hold)) {
             then.run();
             return;
           }
           records.recall(
-              postmark.stampId(),
+              postmark.stampId(call.id()),
               stamp -> {
                 postmark.stampAnew(shard, attempt, records, stamp);
                 then.run();
@@ -84,8 +96,9 @@ public record Postmark(long number) {
       attempt.answer(Answers.OLD_POSTMARK);
     } else if (stamp == null || stamp.term() == Memory.Term.AWAITED) {
       // One that was released is met only by a late attempt, which nobody would release again.
-      records.keep(stampId(), new Memory(shard.clockS(), 0, STAMP, 0, Memory.Term.AWAITED));
-      records.keep(holdId(), OutcomeHolds.holdOn(attempt.call().id(), shard.clockS()));
+      CallId key = attempt.call().id();
+      records.keep(stampId(key), new Memory(shard.clockS(), 0, STAMP, 0, Memory.Term.AWAITED));
+      records.keep(holdId(key), OutcomeHolds.holdOn(key, shard.clockS()));
     }
   }
 

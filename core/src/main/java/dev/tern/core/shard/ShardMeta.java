@@ -62,7 +62,8 @@ public final class ShardMeta {
       RestoreWindow restoreWindow,
       List<Long> backups,
       long writtenOffS,
-      long outageCountsUntilS) {
+      long outageCountsUntilS,
+      ForgottenDays forgottenDays) {
     static final Stored FRESH =
         new Stored(
             1,
@@ -76,7 +77,8 @@ public final class ShardMeta {
             RestoreWindow.UNKNOWN,
             List.of(),
             0,
-            0);
+            0,
+            ForgottenDays.NONE);
 
     static Stored read(Input in) {
       long clockS = in.readVarLong();
@@ -94,7 +96,8 @@ public final class ShardMeta {
           in.remaining() > 0 ? in.readList(Input::readLong) : List.of(),
           in.remaining() > 0 ? in.readVarLong() : Math.max(0, clockS - KEPT_BEFORE_SAVE_S),
           // And format 4 here.
-          in.remaining() > 0 ? in.readVarLong() : 0);
+          in.remaining() > 0 ? in.readVarLong() : 0,
+          in.remaining() > 0 ? ForgottenDays.read(in) : ForgottenDays.NONE);
     }
 
     byte[] toBytes() {
@@ -111,6 +114,7 @@ public final class ShardMeta {
           .writeList(backups, (it, to) -> to.writeLong(it))
           .writeVarLong(writtenOffS)
           .writeVarLong(outageCountsUntilS)
+          .writeRaw(forgottenDays.toBytes())
           .toBytes();
     }
   }
@@ -121,6 +125,7 @@ public final class ShardMeta {
   private final StoredCopies storedCopies;
   private Stored stored = Stored.FRESH;
   private long writtenOffS;
+  private ForgottenDays forgottenDays = ForgottenDays.NONE;
   private boolean savedInEpoch;
   private boolean copiesHeld;
 
@@ -237,6 +242,18 @@ public final class ShardMeta {
     }
   }
 
+  public ForgottenDays forgottenDays() {
+    return forgottenDays;
+  }
+
+  /** From this batch on, and in every later epoch, these days are forgotten too. */
+  void forget(ForgottenDays days) {
+    if (!forgottenDays.with(days).equals(forgottenDays)) {
+      forgottenDays = forgottenDays.with(days);
+      save(stored.hasMemories(), stored.heir(), stored.topologyVersion());
+    }
+  }
+
   /** Whether a region is out of reach, or was in the last quarter of an hour, under any epoch. */
   public boolean latelyApart() {
     return clock.nowS() < outageCountsUntilS();
@@ -259,6 +276,7 @@ public final class ShardMeta {
   void restore(Stored found) {
     stored = found;
     writtenOffS = found.writtenOffS();
+    forgottenDays = found.forgottenDays();
     clock.startAt(found.clockS(), found.receiptCapS());
     found.backups().forEach(letterHolds::lease);
   }
@@ -319,7 +337,8 @@ public final class ShardMeta {
             window,
             letterHolds.backups(),
             writtenOffS,
-            outageCountsUntilS());
+            outageCountsUntilS(),
+            forgottenDays);
     savedInEpoch = true;
     stored = next;
     shard.put(Keys.META, next.toBytes());

@@ -46,7 +46,8 @@ final class OldRecordsTest {
                 new RestoreWindow(2, 900),
                 List.of(),
                 0,
-                0));
+                0,
+                ForgottenDays.NONE));
   }
 
   @Test

@@ -48,7 +48,7 @@ final class LastRelaysTest {
         .caller()
         .call(
             MultiProbeRef.Requests.append(register, number, 0),
-            keyOfItsOwn ? id : id.asAwaited(),
+            keyOfItsOwn ? id : id.asAwaited(0),
             keyOfItsOwn ? Postmark.insteadOf(id).asFloor(doubtful) : 0,
             _ -> {});
   }

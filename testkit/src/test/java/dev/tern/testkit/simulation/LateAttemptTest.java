@@ -64,12 +64,12 @@ final class LateAttemptTest {
     scenario.cluster.links().remove(noAnswers);
   }
 
-  /** Its number is in the id of its hold, which sorts first. */
+  /** Its number is in the id of its hold, which sorts first, mixed with the key. */
   private Postmark postmark() {
     byte[] outcomes = Keys.outcomes(FAR, 0);
     byte[] hold = scenario.east.store().keys(FAR.shard(), outcomes).getFirst();
     CallId id = CallId.read(new Input(hold, outcomes.length, hold.length - outcomes.length));
     assertThat(id.client()).isZero();
-    return new Postmark(id.sequence());
+    return new Postmark(id.sequence() ^ CallId.named("pay-out").sequence());
   }
 }

@@ -20,6 +20,8 @@ import dev.tern.testkit.treasury.TreasuryType;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A task began under an older disk format, and its last update was applied unheard. */
 final class OldTaskTest {
@@ -33,8 +35,9 @@ final class OldTaskTest {
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
 
-  @Test
-  void itGoesOnUnderTheIdsThatItHad() {
+  @ParameterizedTest
+  @ValueSource(ints = {NEWER_BYTES, 1})
+  void itGoesOnUnderTheIdsThatItHad(int lessBytes) {
     scenario.deploy(new Catalog(List.of(TreasuryType.INSTANCE, MultiProbeType.INSTANCE)));
     scenario.settled(scenario.inEast, TreasuryRef.Requests.change("far", 0));
     scenario.settled(scenario.inWest, TreasuryRef.Requests.change("crown", 90));
@@ -45,9 +48,10 @@ final class OldTaskTest {
     scenario.world.runForMs(300);
     scenario.west.nodes().forEach(SimNode::crash);
 
-    long seed = new Input(makeOld(0, 0, NEWER_BYTES)).readLong();
-    makeOld(seed, 1, NEWER_BYTES);
-    CallId payment = TASK.withClient(TASK.client() ^ seed).child(CROWN, 1);
+    long seed = new Input(makeOld(0, 0, lessBytes)).readLong();
+    makeOld(seed, 1, lessBytes);
+    CallId child = TASK.withClient(TASK.client() ^ seed).child(CROWN, 1);
+    CallId payment = lessBytes == NEWER_BYTES ? child : child.asAwaited(0);
     scenario.inEast.caller().call(TreasuryRef.Requests.change("far", 90), payment, 0, _ -> {});
     scenario.world.runForMs(5000);
     scenario.west.nodes().forEach(SimNode::start);

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The east has applied an update of a task in the west, which never heard the answer. */
 final class UnheardUpdateTest {
@@ -333,12 +332,45 @@ final class UnheardUpdateTest {
   }
 
   @Test
-  @ExpectedToFail("G40")
   void andSoIsOneWhoseTaskWasNeverRetried() {
     payOutUnheard(PAY_OUT);
     hideAnOutageOfWeeks();
 
     assertThat(outcomesOf(TreasuryType.INSTANCE.id(), "far")).isZero();
+  }
+
+  @Test
+  void andThePostmarkOfSuchATask() {
+    payOutUnheard(UNDER_ITS_OWN_KEY);
+    hideAnOutageOfWeeks();
+
+    assertThat(outcomesOf(TreasuryType.INSTANCE.id(), "far")).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void whatWasForgottenIsNotAppliedAgainAfterARestartOrAMove(boolean ownKey, boolean moves) {
+    Request payOut = payOutUnheard(ownKey ? UNDER_ITS_OWN_KEY : PAY_OUT);
+    hideAnOutageOfWeeks();
+    scenario.east.nodes().forEach(SimNode::crash);
+    scenario.east.nodes().forEach(SimNode::start);
+    scenario.world.runForMs(15_000);
+    if (moves) {
+      confirmed(scenario.inWest, TreasuryRef.Requests.balance("far").withMoveHere());
+    }
+
+    assertThat(scenario.call(scenario.inWest, payOut).getFirst())
+        .isInstanceOf(Answer.InDoubt.class);
+    assertThat(balance("far")).isEqualTo(90);
+  }
+
+  @Test
+  void aTaskOfAnotherDayIsNotHeldUpByWhatWasForgotten() {
+    payOutUnheard(PAY_OUT);
+    hideAnOutageOfWeeks();
+    confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 5));
+
+    assertThat(confirmed(scenario.inWest, PAY_OUT.withIdempotencyKey("next"))).isEqualTo(5L);
   }
 
   private void restartWest() {

@@ -1,0 +1,104 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.shard.Keys;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.MultiProbeType;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The west's copy has applied an update of a task, which never released its outcome. */
+final class ForgottenDaysTest {
+  private static final long DAY_MS = 86_400_000;
+  private static final ActorId ACTOR = ActorId.of(MultiProbeType.INSTANCE.id(), "m");
+
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private final World world = scenario.world;
+  private final int today = CallId.dayAt(scenario.inWest.process().newLoop().wallMs());
+
+  @Test
+  void itsRepeatIsInDoubtOnceThatIsForgotten() {
+    abandon(today);
+
+    assertThat(isKept(today)).isFalse();
+    assertNotAppliedAgain(scenario.inWest);
+  }
+
+  @Test
+  void soItIsAtTheRegionsHeir() {
+    abandon(today);
+    leave();
+
+    assertNotAppliedAgain(scenario.inEast);
+  }
+
+  @Test
+  void andAtTheRegionThatNextBearsItsName() {
+    abandon(today);
+    leave();
+    SimRegion again = scenario.cluster.start(new RegionShape("west", 1, 1, 1, 1 << 20));
+    SimClient client = again.connect(CallerSettings.defaults());
+    assertThat(world.runUntil(again.nodes().getFirst()::ready, 30_000)).isTrue();
+    world.runForMs(15_000);
+
+    assertNotAppliedAgain(client);
+  }
+
+  /** Or a clock that was ahead would have every task of that day held up. */
+  @Test
+  void aDayThatIsYetToComeIsNotForgotten() {
+    abandon(today + 30);
+
+    assertThat(isKept(today + 30)).isTrue();
+  }
+
+  private void abandon(int day) {
+    assertThat(send(scenario.inWest, day)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(isKept(day)).isTrue();
+    scenario.cluster.nodes().forEach(node -> node.process().pause(9 * DAY_MS));
+    world.runForMs(9 * DAY_MS + 45 * 60_000);
+  }
+
+  private void leave() {
+    scenario.west.nodes().getFirst().requestLeave("east");
+    assertThat(world.runUntil(() -> scenario.west.is(Standing.LEFT), 60_000)).isTrue();
+    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.west.store().process().kill();
+    world.runForMs(3000);
+  }
+
+  private void assertNotAppliedAgain(SimClient client) {
+    assertThat(send(client, today)).isInstanceOf(Answer.InDoubt.class);
+    assertThat(scenario.latestLog("m")).containsExactly(1L);
+  }
+
+  private Answer send(SimClient client, int day) {
+    List<Answer> answers = new ArrayList<>();
+    client.caller().call(MultiProbeRef.Requests.append("m", 1, 0), idOf(day), 0, answers::add);
+    world.runForMs(5000);
+    return answers.getLast();
+  }
+
+  private boolean isKept(int day) {
+    int region = scenario.west.entry().orElseThrow().id();
+    byte[] key = Keys.memory(ACTOR, region, idOf(day));
+    return scenario.west.store().peek(ACTOR.shard(), key).isPresent();
+  }
+
+  private static CallId idOf(int day) {
+    return CallId.named("update").asAwaited(day);
+  }
+}
