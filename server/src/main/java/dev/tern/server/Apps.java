@@ -55,6 +55,15 @@ public final class Apps {
     }
   }
 
+  /** Throws {@link BadConfig} if these jars lack a class that their actors need. */
+  static void requireComplete(List<Path> apps) {
+    try (URLClassLoader loader = new JarsFirst(apps)) {
+      MissingClasses.requireNone(loader);
+    } catch (ServiceConfigurationError | LinkageError | IOException e) {
+      throw new BadConfig("cannot load the classes in " + apps + " (" + e + ")", e);
+    }
+  }
+
   private static List<ActorType<?>> types(List<Path> apps, ClassLoader loader) {
     List<ActorType<?>> types = new ArrayList<>();
     for (ActorType<?> type : ServiceLoader.load(ActorType.class, loader)) {

@@ -48,7 +48,7 @@ public final class BuildCheck {
   /**
    * Returns what would lie unused, if these jars go back to an earlier build.
    *
-   * @throws BadConfig if they would lose or strand data
+   * @throws BadConfig if they would lose or strand data, or lack a class
    */
   public List<String> requireFit(List<Path> apps) {
     Schema build = Apps.schemaOf(apps);
@@ -56,6 +56,7 @@ public final class BuildCheck {
     if (!objection.isEmpty()) {
       throw new BadConfig(objection);
     }
+    Apps.requireComplete(apps);
     return history.unusedBy(build).stream()
         .map(it -> "Going back: " + it + ". Its data is kept, unused.")
         .toList();

@@ -12,7 +12,6 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BuildCheckTest {
   @TempDir Path app;
@@ -36,7 +35,21 @@ final class BuildCheckTest {
   }
 
   @Test
-  @ExpectedToFail("U17")
+  void aWholeBuildIsFit() {
+    assertThat(BuildCheck.after(List.of(app)).requireFit(List.of(app))).isEmpty();
+  }
+
+  @Test
+  void soIsOneWhoseLibraryIsInAJarOfItsOwn(@TempDir Path library) throws IOException {
+    Files.move(
+        app.resolve("built/Library.class"),
+        Files.createDirectory(library.resolve("built")).resolve("Library.class"));
+    List<Path> both = List.of(app, library);
+
+    assertThat(BuildCheck.after(both).requireFit(both)).isEmpty();
+  }
+
+  @Test
   void aBuildThatLacksALibraryIsNotFit() throws IOException {
     BuildCheck check = BuildCheck.after(List.of(app));
     Files.delete(app.resolve("built/Library.class"));

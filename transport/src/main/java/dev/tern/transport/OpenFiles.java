@@ -33,6 +33,11 @@ public record OpenFiles(long sockets, int http, int ternPort, int waiting) {
         sockets, http, Math.min(spare - http - waiting, MOST_AT_TERN_PORT), waiting);
   }
 
+  /** A limit that has room for so many WebSockets. */
+  public static long neededFor(int sockets) {
+    return (long) sockets + OTHER_FILES;
+  }
+
   private static long limit() {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
             && unix.getMaxFileDescriptorCount() > 0

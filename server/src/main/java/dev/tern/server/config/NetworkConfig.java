@@ -1,6 +1,7 @@
 package dev.tern.server.config;
 
 import dev.tern.core.port.Address;
+import dev.tern.transport.OpenFiles;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -56,7 +57,7 @@ public record NetworkConfig(
         bind,
         port,
         httpPort,
-        settings.number("network.max_sockets", SocketLimit.here(secured), 1, 10_000_000),
+        SocketLimit.read(settings, OpenFiles.HERE, secured),
         settings.list("network.seeds", List.of(), seed -> Values.addressIn(region, seed)),
         proxy == null ? null : InetSocketAddress.createUnresolved(proxy.host(), proxy.port()),
         settings.list("network.allowed_origins", List.of(), NetworkConfig::origin),

@@ -2,7 +2,9 @@ package dev.tern.server.config;
 
 import dev.tern.transport.OpenFiles;
 
-/** The default of {@code network.max_sockets}: what the heap and the limit on open files allow. */
+/**
+ * {@code network.max_sockets}, which by default is what the heap and the limit on open files allow.
+ */
 final class SocketLimit {
   /** A socket's objects, and the one read that it can hold without being counted. */
   private static final int SOCKET_BYTES = 16 << 10;
@@ -15,8 +17,18 @@ final class SocketLimit {
 
   private SocketLimit() {}
 
-  static int here(boolean secured) {
-    return of(Runtime.getRuntime().maxMemory(), OpenFiles.HERE, secured);
+  /** Refuses a setting by which sockets could take the files that the store needs. */
+  static int read(Settings settings, OpenFiles files, boolean secured) {
+    int usual = of(Runtime.getRuntime().maxMemory(), files, secured);
+    int sockets = settings.number("network.max_sockets", usual, 1, 10_000_000);
+    long most = Math.max(usual, files.sockets());
+    if (sockets > most) {
+      throw new BadConfig(
+          ("network.max_sockets is %d, but the limit on open files has room for %d; lower it, or"
+                  + " raise that limit (ulimit -n) to %d")
+              .formatted(sockets, most, OpenFiles.neededFor(sockets)));
+    }
+    return sockets;
   }
 
   /** Sockets get a quarter of the heap at worst. */

@@ -17,8 +17,11 @@ import java.security.CodeSigner;
 import java.security.CodeSource;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Enumeration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
@@ -135,12 +138,26 @@ public final class WeavingLoader extends URLClassLoader {
     return own(path) instanceof URL file ? file : super.getResource(path);
   }
 
-  /** The node's providers do not fit a service of which the jars have their own version. */
+  /**
+   * The first is what {@link #getResource} gives. The node's providers do not fit a service of
+   * which the jars have their own version.
+   */
   @Override
   public Enumeration<URL> getResources(String path) throws IOException {
     boolean ownService =
         path.startsWith(SERVICES) && ownInJars(fileOf(path.substring(SERVICES.length()))) != null;
-    return ownService ? findResources(path) : super.getResources(path);
+    if (ownService) {
+      return findResources(path);
+    }
+    if (own(path) == null) {
+      return super.getResources(path);
+    }
+    Map<String, URL> files = new LinkedHashMap<>();
+    for (var some :
+        List.of(takenOver.findResources(path), findResources(path), super.getResources(path))) {
+      some.asIterator().forEachRemaining(it -> files.putIfAbsent(it.toString(), it));
+    }
+    return Collections.enumeration(files.values());
   }
 
   /** Null unless the application has a class or resource that comes before the node's. */

@@ -8,7 +8,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SocketLimitTest {
   @ParameterizedTest
@@ -26,7 +25,6 @@ class SocketLimitTest {
 
   /** The node may refuse the setting, or hold fewer than it says. */
   @Test
-  @ExpectedToFail("X15")
   void noSettingGivesSocketsTheFilesOfTheStore() {
     int most = 10_000_000;
     assumeTrue(OpenFiles.HERE.sockets() < most, "this process has files for any setting");

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An application brings a class that its node has too. */
 final class WeavingLoaderTest {
@@ -48,7 +47,6 @@ final class WeavingLoaderTest {
   }
 
   @Test
-  @ExpectedToFail("U71")
   void whichComeFirstAmongAllOfTheirName() throws Exception {
     String name = "META-INF/io.netty.versions.properties";
     add(name, new byte[] {7});

@@ -1,0 +1,82 @@
+package dev.tern.server;
+
+import dev.tern.api.Interceptor;
+import dev.tern.api.spi.ActorType;
+import dev.tern.server.config.BadConfig;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.PoolEntry;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.ServiceLoader;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Finds a class that the application's own code names, and that neither its jars nor the node has.
+ * Its own code is what lies in one jar with an actor or an interceptor, and is reached from those.
+ * Other jars are not read, since libraries name classes that they can do without.
+ */
+final class MissingClasses {
+  private MissingClasses() {}
+
+  static void requireNone(URLClassLoader jars) throws IOException {
+    List<Class<?>> roots =
+        Stream.of(ActorType.class, Interceptor.class)
+            .flatMap(service -> ServiceLoader.load(service, jars).stream())
+            .<Class<?>>map(ServiceLoader.Provider::type)
+            .toList();
+    URL[] homes =
+        roots.stream()
+            .map(it -> it.getProtectionDomain().getCodeSource().getLocation())
+            .toArray(URL[]::new);
+    Deque<String> unread =
+        new ArrayDeque<>(roots.stream().map(it -> it.getName().replace('.', '/')).toList());
+    Set<String> seen = new HashSet<>(unread);
+    try (URLClassLoader own = new URLClassLoader(homes, null)) {
+      while (!unread.isEmpty()) {
+        String user = unread.remove();
+        for (String used : classesNamedBy(user, own)) {
+          if (!seen.add(used)) {
+            continue;
+          }
+          if (jars.getResource(used + ".class") == null) {
+            throw new BadConfig(
+                "%s needs %s, which is in none of the jars; add the jar that has it"
+                    .formatted(user.replace('/', '.'), used.replace('/', '.')));
+          }
+          if (own.findResource(used + ".class") != null) {
+            unread.add(used);
+          }
+        }
+      }
+    }
+  }
+
+  private static List<String> classesNamedBy(String name, ClassLoader loader) throws IOException {
+    try (InputStream file = loader.getResourceAsStream(name + ".class")) {
+      return file == null ? List.of() : classesNamedBy(ClassFile.of().parse(file.readAllBytes()));
+    }
+  }
+
+  /** Its ancestors, and those whose members it uses. Annotations and constants need no class. */
+  private static List<String> classesNamedBy(ClassModel model) {
+    List<ClassEntry> used = new ArrayList<>(model.interfaces());
+    model.superclass().ifPresent(used::add);
+    for (PoolEntry entry : model.constantPool()) {
+      if (entry instanceof MemberRefEntry it && it.owner().asSymbol().isClassOrInterface()) {
+        used.add(it.owner());
+      }
+    }
+    return used.stream().map(ClassEntry::asInternalName).toList();
+  }
+}
