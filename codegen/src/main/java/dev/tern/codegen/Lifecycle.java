@@ -18,9 +18,12 @@ record Lifecycle(
     long expiryMs) {
   record Hook(String name, boolean takesContext) {}
 
+  /** If so, any update may have them, since any may be the first. */
+  boolean creationHasEffects() {
+    return onCreate.filter(Hook::takesContext).isPresent();
+  }
+
   boolean hasEffects() {
-    return expiryMs > 0
-        || onCreate.filter(Hook::takesContext).isPresent()
-        || onDelete.filter(Hook::takesContext).isPresent();
+    return expiryMs > 0 || creationHasEffects() || onDelete.filter(Hook::takesContext).isPresent();
   }
 }

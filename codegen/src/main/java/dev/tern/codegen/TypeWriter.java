@@ -71,7 +71,7 @@ final class TypeWriter {
                     .addStatement("return $L", model.alwaysReadsBack())
                     .build())
             .addMethod(trueOf("onlyReads", it -> model.onlyReading().contains(it.name())))
-            .addMethod(trueOf("hasEffects", ActorModel.Method::hasEffects))
+            .addMethod(trueOf("hasEffects", this::mayHaveEffects))
             .addMethod(invoke())
             .addMethod(checkArguments())
             .addMethod(start());
@@ -181,6 +181,11 @@ final class TypeWriter {
         .addParameter(int.class, "methodId")
         .addStatement("return $L", any.isEmpty() ? CodeBlock.of("false") : any)
         .build();
+  }
+
+  private boolean mayHaveEffects(ActorModel.Method method) {
+    return method.hasEffects()
+        || (method.kind() == ActorMethod.Kind.UPDATE && model.lifecycle().creationHasEffects());
   }
 
   private MethodSpec invoke() {

@@ -52,7 +52,7 @@ public interface ActorType<A> {
     return false;
   }
 
-  /** Whether this very update may send, remind or delete. */
+  /** Whether this very update may send, remind or delete, itself or by creating the actor. */
   default boolean hasEffects(int methodId) {
     return hasEffects();
   }

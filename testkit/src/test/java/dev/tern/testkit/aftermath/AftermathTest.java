@@ -195,6 +195,16 @@ final class AftermathTest {
         .isInstanceOf(Answer.Confirmed.class);
   }
 
+  @Test
+  void norThroughThoseThatItSendsAsItIsCreated() {
+    Town town = new Town(1);
+    SimClient rogue = town.player(0, "rogue");
+
+    IntStream.range(0, 20).forEach(i -> town.call(rogue, BoothRef.Requests.visit("b" + i)));
+
+    assertThat(Stall.STOPS.get()[0]).as("stops, under %s", town.bans()).isEqualTo(3);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void norFromAnotherRegionThanThatOfHisLettersReceiver(boolean throughShared) {
