@@ -18,7 +18,7 @@ an update that never arrived, and a hold that has run out. `#everyOutcomeThatATa
 Four cases that expected a stranded task now expect it to be finished, or wait for longer; each still checks that nothing is paid twice.
 
 **Cost** One more message and write for each update of a task that has a key, off the caller's path. A release is not acknowledged. An outcome whose release is lost, or whose task is never retried,
-keeps its result for a week, and then stays as a stub of about 130 bytes for good. So does one that a move or a leave left behind before it was released. That takes a fault or a move at the very moment, and no budget counts it; see [G40](G40-an-awaited-outcome-stays-for-good.md).
+keeps its result for a week, and then stayed as a stub of about 130 bytes for good. So did one that a move or a leave left behind before it was released. That takes a fault or a move at the very moment, and is mended in [G40](G40-an-awaited-outcome-stays-for-good.md).
 Wire and disk format 4. A hold costs its receiver two more small writes and a message, and an update of the task's own actor now has a postmark too.
 While a task has not heard, its key is remembered for up to a week, for every caller. A copy that cannot be loaded no longer takes such an update. Disk format 5.
 

@@ -1,7 +1,7 @@
 # E36. A banned player could go on causing stops through new letters
 
-Partly fixed. He still can from a cut-off region, or through a shared actor's `@OnCreate`.
-`AftermathTest#norFromARegionThatIsCutOff` is marked as expected to fail. It counts six stops for three. No test shows the way through `@OnCreate`.
+Partly fixed. He still can from a cut-off region.
+`AftermathTest#norFromARegionThatIsCutOff` is marked as expected to fail. It counts six stops for three.
 
 **Showed** A ban named the method that was stopped, so its player could still call another that sent it a letter. Each such letter was run and stopped, up to ten a second on each loop, without end.
 
@@ -10,13 +10,16 @@ Partly fixed. He still can from a cut-off region, or through a shared actor's `@
 **Fix** Three stopped letters or reminders earn a ban of their own. Under it, an update of that player which asks for any effect is undone and declined, and his reminders of the method wait.
 If a service caused the letters, that holds for its calls of the sending actor.
 
-A copy journals the player's name with each update that takes an `UpdateContext`, and the sequencer puts it on the letters. Under the ban, a copy declines such updates unrun.
+A copy journals the player's name with each update that takes an `UpdateContext`, or whose actor's `@OnCreate` does, and the sequencer puts it on the letters. Under the ban, a copy declines such updates unrun.
 Each region's keeper passes such stops on to the others, so they count wherever the player calls.
 
-**Test** `BannedLettersTest#aBannedPlayerCannotGoOnCausingStopsThroughNewLetters` failed before. So did `AftermathTest#aPlayerCannotGoOnCausingStopsThroughTheLettersOfAMultiInstanceActor`, and `#norFromAnotherRegionThanThatOfHisLettersReceiver`. Each demands exactly three stops.
+**Test** `BannedLettersTest#aBannedPlayerCannotGoOnCausingStopsThroughNewLetters` failed before. So did `AftermathTest#aPlayerCannotGoOnCausingStopsThroughTheLettersOfAMultiInstanceActor`, `#norThroughThoseThatItSendsAsItIsCreated` and `#norFromAnotherRegionThanThatOfHisLettersReceiver`. Each demands exactly three stops.
 
 **Cost** For ten minutes such a player can send nothing, by any method, in any region. That can befall one whose three gifts went to another's spoiled actor. Each region has its own ban to release.
 Batches are longer by those names, in disk format 5. A player with 64 KiB of dead letters at a multi-instance actor has his further updates that send their like rejected, where at 1 MiB everybody had.
-A region that is cut off does not hear of the stops meanwhile. The letters of a multi-instance actor's `@OnCreate` may still be held against that actor.
+A region that is cut off does not hear of the stops meanwhile. Under the ban he can make no update of a multi-instance type whose `@OnCreate` takes a context, since any may be the first.
+
+**Left** No fix is possible for a region that is cut off. It sees the same whether or not the player has caused stops elsewhere. To decline him, it would have to decline the letters of every player, against promise 5.
+It counts its own stops, and bans him after three, which are the other three of the marked case.
 
 **Attacked** By reading. Nothing was found.

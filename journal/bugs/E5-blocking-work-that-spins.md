@@ -8,12 +8,12 @@ Partly fixed. Five runs for each core that spin inside the JDK still hold it up.
 **Cause** Such work and stints ran on virtual threads, which are never preempted. Nothing ended work whose task was over.
 
 **Fix** Stints have [their own thread](E4-a-spin-in-a-stint-was-never-stopped.md). `BlockingRun` has work that computes give way every 50 ms, at the checks that are woven into the game's code, and interrupts and stops it after three minutes.
-Work that spins inside the JDK meets no check, so `SpareCarriers` adds a carrier for it, up to four a core. Half a minute after its limit the stop is thrown into it by force, as into a run on a loop.
+Work that spins inside the JDK meets no check, so `SpareCarriers` adds a carrier for it, up to four a core. Half a minute after its limit the stop is thrown into it by force, as into a run on a loop. No stop comes where it could [break what the work shares](E92-force-breaks-a-shared-list.md).
 Platform threads were not used, because a thousand that spin would take the cores from the event loops.
 
 **Test** `BlockingRunTest`. `workThatSpinsWhereNoCheckIsWovenHoldsUpNoOtherWork` failed before the spare carriers, and `workThatSpinsPastItsLimitWhereNoCheckIsWovenIsStopped` before the force. No real node was tried with either.
 
-**Cost** Work that would have ended after more than three minutes is cut short; its task had ended by then. Force can break a structure that the work shares with others.
+**Cost** Work that would have ended after more than three minutes is cut short; its task had ended by then. Work that spins where it cannot be stopped goes on until its node restarts.
 No caller has a share, so hundreds of spinning tasks slow all other blocking work until they are stopped, and five for each core that spin inside the JDK hold it up.
 While any blocking work computes, each woven check on the node may cost a lookup of a thread-local. Spare carriers take their share of the cores from the event loops, and a program that embeds a node sees them too.
 

@@ -7,7 +7,10 @@ it sets are late after the clock is put back. A multi-instance actor's reminder 
 
 **Cause** One host cannot tell such a clock from a suspend, an outage or a correction, after which reminders must fire.
 
-**Fix** Not tried. Hosts could compare their clocks, and go by the majority. Copies were left on the bare clock because a term does not travel with an update:
+**Tried** To believe a step only after ten minutes. The marked case passed, and `SteppedClockTest#aReminderThatCameDueDuringASuspendFiresOnceTheStepHasLasted` failed. It was undone.
+No wait serves both. The two cases are the same, step for step, until one demands that the reminder has fired and the other that it has not. So for a host by itself no fix is possible.
+
+**Fix** One is left to try where there are three hosts or more: they could compare their clocks, and go by the majority. Copies were left on the bare clock because a term does not travel with an update:
 one that held back a step would set reminders early after a suspend.
 
 **Test** `SteppedClockTest#aClockThatStaysAheadForMinutes*` is expected to fail.

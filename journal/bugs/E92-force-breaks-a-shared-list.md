@@ -1,16 +1,21 @@
-# E92. Blocking work that was stopped by force left a shared list without some of its elements
+# E92. Blocking work that was stopped left what it shared half changed
 
-Partly fixed. Force still can, 30 s later.
-`BlockingRunTest#aStopInItsComparatorLeavesASharedListItsElements` is marked as expected to fail. Its stop comes at a check, since force cannot be aimed, and 50 elements of 200 are lost.
+**Showed** Work was sorting a list as its three minutes ended. In 12 tries of 15, with a shorter limit, the list lost elements. A stop at a check in the game's own comparator lost 50 of 200.
+A stop under a lock let the next holder see a transfer that was half made. **Found by** the one who attacked [E5](E5-blocking-work-that-spins.md); the lock by a developer, while mending the sort.
 
-**Showed** Work was sorting a list as its three minutes ended. In 12 tries of 15, with a shorter limit, the list lost elements.
+**Cause** A stop is an error thrown wherever the work is. It cut the JDK's code short, and on its way out gave up every lock.
 
-**Cause** [E5](E5-blocking-work-that-spins.md)'s force came at the limit itself, into any call of the JDK that had taken 50 ms, though it was about to end.
+**Fix** At first force only waited 30 s longer. Now a stop, at a check or by force, is thrown only if every frame of the work may be cut short (`SafeStops`).
+None may be synchronized, have a finally block or a catch of errors, be a static initializer, or belong to one of the JDK's collections, short of a plain visit such as `forEach`.
+Such a stop runs none of the game's code and gives nothing back. So whoever waits his turn for what the work has cannot tell it from work that is slow.
 
-**Fix** Work has 30 s more in which to reach a woven check. Force is only for what has met none by then.
+Anywhere else the work is interrupted, and goes on until it can be stopped. At its checks it is slowed, so that all such work together has about half a core.
 
-**Test** `BlockingRunTest#butASortThatIsUnderWayAtTheLimitMayEnd` fails without the fix.
+**Test** `BlockingRunTest#noStopGivesUpALockInTheMiddleOfAChange` has four kinds of lock, with checks and by force. All eight fail without the fix, as does `#workThatIsOverdueInItsComparatorLeavesASharedListItsElements`.
+That replaces the marked case, which asked that a comparator which never returns be stopped, and the list be whole. The missing elements are then in the sort's own buffer, so the comparator now returns, a second or more past the limit.
+`#butTheWorkIsStoppedOnceItHasGivenUpTheLock` guards the other side.
 
-**Cost** Work that spins in the JDK keeps its carrier for 30 s longer. Force can still break what such work shares with others, and so can a stop at a check in the game's own comparator.
+**Cost** Work that never leaves such a frame is never stopped. It keeps its locks, and one of its loop's 4,096 places for blocking work, until the node restarts.
+If it spins inside the JDK, as a regular expression in a try-with-resources can, it also keeps a core busy: see E5. So does one whose stack is deeper than the JVM reports.
 
-**Attacked** By reading: the interrupt and the stop at a check still come at the limit, and only force waits. Nothing was found. No test has force come after a grace above 0.
+**Limits** Code that reads what other work is changing, with no lock, can see it half changed, whether or not that work is stopped.

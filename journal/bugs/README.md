@@ -136,7 +136,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks ran on, stopped the true one, and could grant a name twice. By reading, it still runs on after an accepted loss, or if it has one member. | **partly fixed** | None. |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | fixed | |
-| [U40](U40-a-collection-that-changes-when-read.md) | A proved query changed a collection that changes when it is read. It still can change one of the application's own. | **partly fixed** | `UnprovedPurityTest` |
+| [U40](U40-a-collection-that-changes-when-read.md) | A proved query changed a collection that changes when it is read. | fixed | |
 | [D6](D6-loading-changed-a-record.md) | A record whose constructor changed its components was changed again by every load. | fixed | |
 | [W10](W10-a-watch-shows-a-lost-value.md) | After an accepted loss, a watch went on showing the lost value. | fixed | |
 | [E14](E14-a-stop-breaks-a-class.md) | A stop in a static initializer had sound calls rejected until a restart. | fixed | |
@@ -182,7 +182,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [L10](L10-slow-updates-are-never-shed.md) | Updates of 250 ms were never shed, and nobody was served. | fixed | |
 | [E12](E12-a-ban-throws-away-accepted-work.md) | A ban threw away work that was already accepted. | fixed | |
 | [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md) | A ban for filling the heap set its player's sound letters aside. | fixed | |
-| [E36](E36-a-banned-player-keeps-causing-stops.md) | A banned player could go on causing stops through new letters. He still can from a cut-off region, or through a shared actor's `@OnCreate`. | **partly fixed** | `AftermathTest` |
+| [E36](E36-a-banned-player-keeps-causing-stops.md) | A banned player could go on causing stops through new letters. He still can from a cut-off region. | **partly fixed** | `AftermathTest` |
 | [E35](E35-many-poisoned-backlogs-fill-a-loop.md) | The poisoned backlogs of many actors filled their sequencers' loop. | fixed | |
 | [E34](E34-a-leak-costs-a-second-node.md) | One player's leaking reminders cost two nodes. | fixed | |
 | [E90](E90-a-burst-of-leaking-letters-ends-every-node.md) | One player's burst of leaking letters ended every node, and more after their restart. | **partly fixed** | What is left is [E91](E91-leaks-on-several-nodes-at-once.md). |
@@ -193,7 +193,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E18](E18-dead-letters-close-a-hub.md) | Letters to nowhere closed a hub to everybody. | fixed | |
 | [E22](E22-stops-that-earn-no-ban.md) | Stops in watches and interceptors earned no ban. | fixed | |
 | [E5](E5-blocking-work-that-spins.md) | Blocking work that spun stopped all other blocking work on its node, and every busy sequencer. Five runs for each core that spin inside the JDK still hold it up. | **partly fixed** | `BlockingRunTest` |
-| [E92](E92-force-breaks-a-shared-list.md) | Blocking work that was stopped by force left a shared list without some of its elements. Force still can, 30 s later. | **partly fixed** | `BlockingRunTest` |
+| [E92](E92-force-breaks-a-shared-list.md) | Blocking work that was stopped left what it shared half changed. | fixed | |
 | [E52](E52-work-that-gives-way-starves-new-work.md) | On busy cores, blocking work that gave way still starved new work. | fixed | |
 | [E10](E10-a-logged-memory-error-ends-nodes.md) | An `OutOfMemoryError` that the game logged ended node after node. | fixed | |
 | [T1](T1-a-blocked-letter-ends-every-node.md) | One letter that waited for a monitor ended every node, and again after a restart. On a machine that stalls it may still reach a second. | **partly fixed** | `StuckLetterTest` |
@@ -212,7 +212,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [L8](L8-waking-large-actors-fills-the-heap.md) | Waking many large actors at once ended a node. | fixed | |
 | [G7](G7-timed-out-calls-stay-in-memory.md) | Forwarded calls that had timed out stayed in memory while the store was away. | fixed | |
 | [L23](L23-keys-pile-up-while-a-region-is-away.md) | Sequencers' keys pile up without bound while a region is away. They also did while one kept restarting. | **partly fixed** | `KeyHorizonTest` |
-| [G40](G40-an-awaited-outcome-stays-for-good.md) | An outcome that its task never releases stays for good. | **open, not tried** | `UnheardUpdateTest` |
+| [G40](G40-an-awaited-outcome-stays-for-good.md) | An outcome that its task never releases stayed for good. One whose id bears no day that has passed still does. | **partly fixed** | `ForgottenDaysTest` |
 | [L24](L24-an-update-of-seconds-is-never-decided.md) | An update that took seconds was never decided. | fixed | |
 | [G4](G4-a-node-without-its-store-keeps-shards.md) | A node that started without its store kept its shards. | fixed | |
 | [L42](L42-a-node-without-its-store-is-given-shards-again.md) | A node that had started without its store was given shards again and again. | fixed | |
@@ -235,7 +235,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [O8](O8-unsaved-verdicts-crashed-a-shard.md) | A restore left a sequencer's unsaved verdicts in the outbox, and a later leave crashed the shard for ever. | fixed | |
 | [D9](D9-large-loads-stop-postgres-reads.md) | On PostgreSQL, a burst of large loads stopped a loop's loads for minutes. | fixed | |
 | [U15](U15-region-founded-again-on-its-old-schema.md) | A region that joined again took over its old PostgreSQL schema. | fixed | |
-| [X15](X15-connections-fail-replicas.md) | With few file descriptors, a stranger's connections made replicas fail. They still can if `network.max_sockets` is raised. | **partly fixed** | `SocketLimitTest` |
+| [X15](X15-connections-fail-replicas.md) | With few file descriptors, a stranger's connections made replicas fail. | fixed | |
 | [X12](X12-observer-reads-an-admins-path.md) | An observer could list the senders of dead letters. | fixed | |
 | [X61](X61-a-retired-key-stayed-trusted.md) | A retired token key stayed trusted, if the new file could not be read at first. | fixed | |
 | [X62](X62-replacing-the-authority-cut-nodes-off.md) | Replacing the authority as the documents say cut off clients, commands and nodes. | fixed | |
@@ -295,12 +295,12 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E19](E19-waiting-letters-close-their-sender.md) | Letters that must wait close their sender to all other receivers. They still do if they are for many receivers, or multiply. | **partly fixed** | `CloggedSenderTest` |
 | [E20](E20-letters-starve-behind-a-cut.md) | A letter to a neighbour did not leave while thousands waited for a cut-off region. | fixed | |
 | [E25](E25-a-fast-clock-fires-reminders.md) | A clock that was ahead for a minute fired reminders days early, and those set meanwhile late. | **partly fixed** | What is left is [E60](E60-a-clock-that-stays-wrong.md). |
-| [E60](E60-a-clock-that-stays-wrong.md) | A clock that stays wrong moves reminders. | **open, not tried** | `SteppedClockTest` |
+| [E60](E60-a-clock-that-stays-wrong.md) | A clock that stays wrong moves reminders. | **open, tried** | `SteppedClockTest` |
 | [K49](K49-ready-with-hung-disks.md) | `/readyz` passed a node whose store's disks all hung. | fixed | |
 | [M21](M21-staged-pieces-stay-on-disk.md) | The pieces of a staged state stayed on disk after a crash. | fixed | |
 | [U16](U16-the-test-kit-misses-randomness.md) | The test kit missed randomness in hooks and letters. | fixed | |
-| [U17](U17-libraries-load-differently.md) | Libraries loaded in one way locally, and in another in production. `tern check` still misses a library that is in no jar. | **partly fixed** | `BuildCheckTest` |
-| [U71](U71-a-library-got-the-nodes-resources.md) | An application's own library was given the node's resources. `getResources` still lists the node's first. | **partly fixed** | `WeavingLoaderTest` |
+| [U17](U17-libraries-load-differently.md) | Libraries loaded in one way locally, and in another in production. | fixed | |
+| [U71](U71-a-library-got-the-nodes-resources.md) | An application's own library was given the node's resources. | fixed | |
 | [S15](S15-marks-and-a-signal.md) | A failed write of the sync mark went unreported, and a flight recording flooded the log. | fixed | |
 | [U18](U18-untrue-statements.md) | Statements in the documents were not true. | fixed | |
 

@@ -1,8 +1,5 @@
 # X15. With few file descriptors, a stranger's connections make replicas fail
 
-Partly fixed. They still can if `network.max_sockets` is raised.
-`SocketLimitTest#noSettingGivesSocketsTheFilesOfTheStore` is marked as expected to fail. It shows that the setting is taken beyond the files, and opens no connection.
-
 **Showed** The nodes may open only 2,048 files, and a stranger opens connections and sends nothing. Replicas fail with "Too many open files", and rebuild their
 tables. No confirmed update was missing afterwards. Once, a sound replica set its data aside as damaged.
 
@@ -10,11 +7,12 @@ tables. No confirmed update was missing afterwards. Once, a sound replica set it
 
 **Fix** `OpenFiles` sizes every room for connections from the limit, and leaves a quarter of it, up to 4,096, to the store. A sync mark that cannot be opened for lack of descriptors fails the start of the replica, which is tried again,
 and is taken neither for damaged nor for missing. Nor is RocksDB's "Too many open files" taken for damage.
+A node does not start if `network.max_sockets` passes the room that the files have for sockets, and says what limit it needs.
 
-**Test** `OpenFilesTest` and `SyncMarkTest`. The second failed without the fix in an earlier form; the first tests new code.
+**Test** `OpenFilesTest` and `SyncMarkTest`. The second failed without the fix in an earlier form; the first tests new code. `SocketLimitTest#noSettingGivesSocketsTheFilesOfTheStore` failed until the setting was checked.
 The first case, rerun: after 224,400 connections no replica had failed, and no update was missing.
 
-**Cost** Under 40,960 files a node holds fewer connections: with 20,000, about 4,300 over HTTP and 2,600 at Tern's port. A `network.max_sockets` above its default can still use up the files.
+**Cost** Under 40,960 files a node holds fewer connections: with 20,000, about 4,300 over HTTP and 2,600 at Tern's port. A node that ran with too high a `network.max_sockets` no longer starts.
 A `NoteFile` or an identity file that cannot be opened still counts as missing.
 
 **Attacked** The first case was run again with 1,024 files: after 192,600 connections no replica had failed, and no update was missing. `OpenFilesTest` fails with the old fixed rooms, and `SyncMarkTest` without the look at the folder.

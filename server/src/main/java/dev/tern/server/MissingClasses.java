@@ -19,12 +19,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Finds a class that the application's own code names, and that neither its jars nor the node has.
- * Its own code is what lies in one jar with an actor or an interceptor, and is reached from those.
- * Other jars are not read, since libraries name classes that they can do without.
+ * Its own code is what an actor or an interceptor reaches in its jar and its family of packages.
+ * Libraries are not read, even in that jar, since they name classes that they can do without.
  */
 final class MissingClasses {
   private MissingClasses() {}
@@ -42,6 +43,7 @@ final class MissingClasses {
     Deque<String> unread =
         new ArrayDeque<>(roots.stream().map(it -> it.getName().replace('.', '/')).toList());
     Set<String> seen = new HashSet<>(unread);
+    Set<String> families = seen.stream().map(MissingClasses::familyOf).collect(Collectors.toSet());
     try (URLClassLoader own = new URLClassLoader(homes, null)) {
       while (!unread.isEmpty()) {
         String user = unread.remove();
@@ -54,12 +56,18 @@ final class MissingClasses {
                 "%s needs %s, which is in none of the jars; add the jar that has it"
                     .formatted(user.replace('/', '.'), used.replace('/', '.')));
           }
-          if (own.findResource(used + ".class") != null) {
+          if (families.contains(familyOf(used)) && own.findResource(used + ".class") != null) {
             unread.add(used);
           }
         }
       }
     }
+  }
+
+  /** The first two parts of the name of a class's package. */
+  private static String familyOf(String name) {
+    List<String> parts = List.of(name.split("/", -1));
+    return String.join("/", parts.subList(0, Math.min(2, parts.size() - 1)));
   }
 
   private static List<String> classesNamedBy(String name, ClassLoader loader) throws IOException {

@@ -18,6 +18,17 @@ final class BuildCheckTest {
 
   @BeforeEach
   void compileAnActorAndItsLibrary() throws IOException {
+    Path library =
+        Files.writeString(
+            app.resolve("Dice.java"),
+            """
+            package other;
+            public class Dice {
+              public static long roll() { return 1; }
+              static Object plot() { return new Charts(); }
+            }
+            class Charts {}
+            """);
     Path source =
         Files.writeString(
             app.resolve("Hero.java"),
@@ -28,9 +39,9 @@ final class BuildCheckTest {
               long gold;
               @Update public void earn() { gold += Library.wage(); }
             }
-            class Library { static long wage() { return 1; } }
+            class Library { static long wage() { return other.Dice.roll(); } }
             """);
-    String[] arguments = {"-proc:full", "-d", app.toString(), source.toString()};
+    String[] arguments = {"-proc:full", "-d", app.toString(), source.toString(), library.toString()};
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
   }
 
@@ -47,6 +58,13 @@ final class BuildCheckTest {
     List<Path> both = List.of(app, library);
 
     assertThat(BuildCheck.after(both).requireFit(both)).isEmpty();
+  }
+
+  @Test
+  void andOneThatHoldsALibraryWithoutAllThatThisCouldUse() throws IOException {
+    Files.delete(app.resolve("other/Charts.class"));
+
+    assertThat(BuildCheck.after(List.of(app)).requireFit(List.of(app))).isEmpty();
   }
 
   @Test

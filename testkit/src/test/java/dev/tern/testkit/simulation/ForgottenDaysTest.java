@@ -19,6 +19,7 @@ import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The west's copy has applied an update of a task, which never released its outcome. */
 final class ForgottenDaysTest {
@@ -65,7 +66,17 @@ final class ForgottenDaysTest {
     assertThat(isKept(today + 30)).isTrue();
   }
 
+  @Test
+  @ExpectedToFail("G40")
+  void anOutcomeWhoseIdBearsNoDayIsForgottenToo() {
+    abandon(0);
+
+    assertThat(isKept(0)).isFalse();
+  }
+
+  /** The actor lives in the east, so that no handover takes the days there. */
   private void abandon(int day) {
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.append("m", 0, 0));
     assertThat(send(scenario.inWest, day)).isInstanceOf(Answer.Confirmed.class);
     assertThat(isKept(day)).isTrue();
     scenario.cluster.nodes().forEach(node -> node.process().pause(9 * DAY_MS));
@@ -82,7 +93,7 @@ final class ForgottenDaysTest {
 
   private void assertNotAppliedAgain(SimClient client) {
     assertThat(send(client, today)).isInstanceOf(Answer.InDoubt.class);
-    assertThat(scenario.latestLog("m")).containsExactly(1L);
+    assertThat(scenario.latestLog("m")).containsExactly(0L, 1L);
   }
 
   private Answer send(SimClient client, int day) {
