@@ -41,7 +41,9 @@ final class BuildCheckTest {
             }
             class Library { static long wage() { return other.Dice.roll(); } }
             """);
-    String[] arguments = {"-proc:full", "-d", app.toString(), source.toString(), library.toString()};
+    String[] arguments = {
+      "-proc:full", "-d", app.toString(), source.toString(), library.toString()
+    };
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
   }
 
