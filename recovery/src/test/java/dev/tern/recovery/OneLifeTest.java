@@ -294,7 +294,8 @@ final class OneLifeTest {
     drill.region("north").destroy();
     drill.declareLost("north");
     drill.restore("east");
-    assertThat(drill.world.runUntil(() -> drill.region("south").is(Standing.LEFT), 120_000)).isTrue();
+    assertThat(drill.world.runUntil(() -> drill.region("south").is(Standing.LEFT), 120_000))
+        .isTrue();
     drill.world.runForMs(3000);
     return cut;
   }

@@ -12,13 +12,23 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BuildCheckTest {
   @TempDir Path app;
 
   @BeforeEach
   void compileAnActorAndItsLibrary() throws IOException {
+    Path library =
+        Files.writeString(
+            app.resolve("Dice.java"),
+            """
+            package other;
+            public class Dice {
+              public static long roll() { return 1; }
+              static Object plot() { return new Charts(); }
+            }
+            class Charts {}
+            """);
     Path source =
         Files.writeString(
             app.resolve("Hero.java"),
@@ -29,14 +39,37 @@ final class BuildCheckTest {
               long gold;
               @Update public void earn() { gold += Library.wage(); }
             }
-            class Library { static long wage() { return 1; } }
+            class Library { static long wage() { return other.Dice.roll(); } }
             """);
-    String[] arguments = {"-proc:full", "-d", app.toString(), source.toString()};
+    String[] arguments = {
+      "-proc:full", "-d", app.toString(), source.toString(), library.toString()
+    };
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
   }
 
   @Test
-  @ExpectedToFail("U17")
+  void aWholeBuildIsFit() {
+    assertThat(BuildCheck.after(List.of(app)).requireFit(List.of(app))).isEmpty();
+  }
+
+  @Test
+  void soIsOneWhoseLibraryIsInAJarOfItsOwn(@TempDir Path library) throws IOException {
+    Files.move(
+        app.resolve("built/Library.class"),
+        Files.createDirectory(library.resolve("built")).resolve("Library.class"));
+    List<Path> both = List.of(app, library);
+
+    assertThat(BuildCheck.after(both).requireFit(both)).isEmpty();
+  }
+
+  @Test
+  void andOneThatHoldsALibraryWithoutAllThatThisCouldUse() throws IOException {
+    Files.delete(app.resolve("other/Charts.class"));
+
+    assertThat(BuildCheck.after(List.of(app)).requireFit(List.of(app))).isEmpty();
+  }
+
+  @Test
   void aBuildThatLacksALibraryIsNotFit() throws IOException {
     BuildCheck check = BuildCheck.after(List.of(app));
     Files.delete(app.resolve("built/Library.class"));

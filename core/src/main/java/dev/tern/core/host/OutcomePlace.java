@@ -39,7 +39,7 @@ final class OutcomePlace {
     }
     underKey.whenKnown(
         () -> {
-          if (underKey.memory() instanceof Memory it && it.method() == call.method()) {
+          if (underKey.memory() instanceof Memory it && it.mayBeOf(call.method())) {
             then.accept(it);
             return;
           }
@@ -55,7 +55,7 @@ final class OutcomePlace {
   /** The outcome of another method's call under the task's key. */
   @Nullable Memory ofAnotherMethod() {
     Memory kept = underKey == null ? null : underKey.memory();
-    return kept != null && kept.method() != call.method() ? kept : null;
+    return kept != null && !kept.mayBeOf(call.method()) ? kept : null;
   }
 
   /** Where the outcome goes, if it is kept in this turn. */

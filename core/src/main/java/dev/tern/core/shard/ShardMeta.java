@@ -64,7 +64,8 @@ public final class ShardMeta {
       List<Long> backups,
       long writtenOffS,
       long outageCountsUntilS,
-      long unnotedMarksUntilS) {
+      long unnotedMarksUntilS,
+      ForgottenDays forgottenDays) {
     static final Stored FRESH =
         new Stored(
             1,
@@ -79,7 +80,8 @@ public final class ShardMeta {
             List.of(),
             0,
             0,
-            0);
+            0,
+            ForgottenDays.NONE);
 
     static Stored read(Input in) {
       long clockS = in.readVarLong();
@@ -98,7 +100,8 @@ public final class ShardMeta {
           in.remaining() > 0 ? in.readVarLong() : Math.max(0, clockS - KEPT_BEFORE_SAVE_S),
           // And format 4 here.
           in.remaining() > 0 ? in.readVarLong() : 0,
-          in.remaining() > 0 ? in.readVarLong() : clockS + CLOCK_SAVE_S + Outcomes.KEPT_S);
+          in.remaining() > 0 ? in.readVarLong() : clockS + CLOCK_SAVE_S + Outcomes.KEPT_S,
+          in.remaining() > 0 ? ForgottenDays.read(in) : ForgottenDays.NONE);
     }
 
     byte[] toBytes() {
@@ -116,6 +119,7 @@ public final class ShardMeta {
           .writeVarLong(writtenOffS)
           .writeVarLong(outageCountsUntilS)
           .writeVarLong(unnotedMarksUntilS)
+          .writeRaw(forgottenDays.toBytes())
           .toBytes();
     }
   }
@@ -126,6 +130,7 @@ public final class ShardMeta {
   private final StoredCopies storedCopies;
   private Stored stored = Stored.FRESH;
   private long writtenOffS;
+  private ForgottenDays forgottenDays = ForgottenDays.NONE;
   private boolean savedInEpoch;
   private boolean copiesHeld;
 
@@ -242,6 +247,18 @@ public final class ShardMeta {
     }
   }
 
+  public ForgottenDays forgottenDays() {
+    return forgottenDays;
+  }
+
+  /** From this batch on, and in every later epoch, these days are forgotten too. */
+  void forget(ForgottenDays days) {
+    if (!forgottenDays.with(days).equals(forgottenDays)) {
+      forgottenDays = forgottenDays.with(days);
+      save(stored.hasMemories(), stored.heir(), stored.topologyVersion());
+    }
+  }
+
   /** Whether a region is out of reach, or was in the last quarter of an hour, under any epoch. */
   public boolean latelyApart() {
     return clock.nowS() < outageCountsUntilS();
@@ -269,6 +286,7 @@ public final class ShardMeta {
   void restore(Stored found) {
     stored = found;
     writtenOffS = found.writtenOffS();
+    forgottenDays = found.forgottenDays();
     clock.startAt(found.clockS(), found.receiptCapS());
     found.backups().forEach(letterHolds::lease);
   }
@@ -330,7 +348,8 @@ public final class ShardMeta {
             letterHolds.backups(),
             writtenOffS,
             outageCountsUntilS(),
-            stored.unnotedMarksUntilS());
+            stored.unnotedMarksUntilS(),
+            forgottenDays);
     savedInEpoch = true;
     stored = next;
     shard.put(Keys.META, next.toBytes());

@@ -47,7 +47,8 @@ final class OldRecordsTest {
                 List.of(),
                 0,
                 0,
-                1530));
+                1530,
+                ForgottenDays.NONE));
   }
 
   @Test
