@@ -34,6 +34,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [U8](U8-a-newer-library-changed-stored-values.md) | A newer library changed what a stored constant meant, and its new fields were not saved. | fixed | |
 | [U3](U3-old-handover-stood-in-for-an-actor.md) | A backup that was called whole held an old handover in place of an actor. | fixed | |
 | [U120](U120-a-backup-lacked-actors-bound-for-a-leaver.md) | A backup that was called whole lacked actors whose handover was addressed to a region that had left. | fixed | |
+| [U121](U121-a-restore-from-before-a-drop-gave-zeros.md) | A restore from a backup that was older than a moved and dropped field gave zeros, and said nothing. | fixed | |
 | [S14](S14-failed-fsync.md) | Entries whose fsync had failed counted as durable a second later. | fixed | |
 | [D3](D3-connections-followed-a-lowered-synchronous-commit.md) | Open connections followed PostgreSQL when its `synchronous_commit` was lowered. | fixed | |
 | [S12](S12-founder-on-a-vanished-folder.md) | A founder whose folder vanished under it took the empty folder for its first disk. | fixed | |

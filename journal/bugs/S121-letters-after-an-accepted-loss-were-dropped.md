@@ -6,8 +6,12 @@
 
 **Cause** The sender's numbers had gone back with its group, and the receiver's had not, so it took the new letters for repeats. Only a restore skipped numbers ([O1](O1-letters-of-a-fresh-name-were-dropped.md)).
 
-**Fix** A sender's header says how many of its shard's accepted losses its numbers allow for. For each further one it skips 2³² numbers, before its next letter or its next move.
+**Fix** A sender's header says how many of its shard's accepted losses its numbers allow for. For each further one it skips 2²⁸ numbers, before its next letter or its next move.
+An actor that an heir creates under a leaver's name begins above all that, since the loss may have taken its creation.
 
 **Test** `SecondLifeTest.andThoseOfASenderThatAcceptedLossesTookBack` failed before. The tester's script now passes.
 
-**Cost** Up to 8 bytes more in each header of a shard that has accepted a loss, as part of disk format 5, and 4 for each letter's number.
+**Attacked** A second tester found that a sender whose first letters were lost moved away without skipping, and by reading, that an heir would create it so.
+Both are mended, and `evenIfItsNextLetterIsFromARegionThatJoinedLater` failed before. A loss that takes over 268 million letters of one sender is not provided for.
+
+**Cost** An actor that an heir has created has some 15 bytes more in its header. Up to 8 bytes more in each header of a shard that has accepted a loss, as part of disk format 5, and 4 for each letter's number.

@@ -53,7 +53,7 @@ public final class Restore {
   private final List<Source> newestFirst;
   private final String heir;
   private final Set<String> givenUp;
-  private boolean acceptsLostLetters;
+  private boolean acceptsLoss;
   private Tally tally = Tally.NONE;
 
   /**
@@ -73,9 +73,9 @@ public final class Restore {
     this.givenUp = Set.copyOf(givenUp);
   }
 
-  /** An operator's word that the old cluster cannot give one backup of all its regions. */
-  public Restore acceptingLostLetters() {
-    acceptsLostLetters = true;
+  /** An operator's word that there is no backup of one moment, or none from after a drop. */
+  public Restore acceptingLoss() {
+    acceptsLoss = true;
     return this;
   }
 
@@ -106,8 +106,11 @@ public final class Restore {
             newestFirst.stream().map(it -> it.manifest().id()).toList(),
             origin(topology));
     requireCovered(topology);
-    if (topology.awaitsDirectory() && !acceptsLostLetters) {
+    if (topology.awaitsDirectory() && !acceptsLoss) {
       requireOneMoment();
+    }
+    if (!acceptsLoss) {
+      requireNoFieldDropped(withBackedUpSchemas(topology));
     }
     return Losses.advance(topology, it -> it.restoredBy(attempt, taker.id()));
   }
@@ -121,6 +124,20 @@ public final class Restore {
       throw new RecoveryFailed(
           "No backup given holds all the actors of %s. Nothing was changed. Add an earlier backup that does, or give them up for good by repeating tern restore with --without-backup %s"
               .formatted(String.join(", ", lacking), String.join(" --without-backup ", lacking)));
+    }
+  }
+
+  /**
+   * The release that moved such a field's value is gone, so it would stay where none can read it.
+   */
+  private void requireNoFieldDropped(SchemaHistory history) {
+    for (Source source : newestFirst) {
+      List<String> dropped = history.droppedSince(source.manifest().topology().schemas());
+      if (!dropped.isEmpty()) {
+        throw new RecoveryFailed(
+            "%s was written by a build that may no longer serve: \"%s\". Nothing was changed. Give a backup from after the drop, or restore into a new cluster on the build that moves the value. If it had moved before this backup, or you give it up, repeat tern restore with --accept-data-loss."
+                .formatted(source.folder().path(), String.join(". ", dropped)));
+      }
     }
   }
 

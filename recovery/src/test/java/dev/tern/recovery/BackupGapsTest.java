@@ -239,7 +239,7 @@ final class BackupGapsTest {
     deployTheMarket(next);
     assertThatThrownBy(() -> next.restore("east", last, ofSurvivor))
         .hasMessageContaining("--accept-data-loss");
-    next.acceptsLostLetters = true;
+    next.acceptsLoss = true;
 
     assertThat(next.restore("east", last, ofSurvivor).restored()).isPositive();
   }

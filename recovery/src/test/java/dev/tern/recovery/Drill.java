@@ -75,7 +75,7 @@ final class Drill {
   boolean commitsVanish;
 
   /** While this is set, a restore into this cluster takes separate backups. */
-  boolean acceptsLostLetters;
+  boolean acceptsLoss;
 
   /** Which reads are held back, and those that have been. */
   record SlowRead(ActorId actor, List<Runnable> held) {}
@@ -170,7 +170,7 @@ final class Drill {
             .map(Topology.Region::name)
             .collect(toSet());
     Restore restore = new Restore(envoy, name, sources, heir, sources.isEmpty() ? all : givenUp);
-    return (acceptsLostLetters ? restore.acceptingLostLetters() : restore).run(_ -> {});
+    return (acceptsLoss ? restore.acceptingLoss() : restore).run(_ -> {});
   }
 
   Restore.Tally restore(String heir, BackupFolder... backups) {

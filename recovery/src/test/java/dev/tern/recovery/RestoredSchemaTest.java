@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.codec.Field;
+import dev.tern.api.spi.codec.Shape;
 import dev.tern.core.Catalog;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.market.MultiTraderType;
@@ -11,7 +13,9 @@ import dev.tern.testkit.market.SingleTraderType;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +56,36 @@ final class RestoredSchemaTest {
     deploy(next, MultiTraderType.INSTANCE);
 
     assertThat(next.cluster.nodes()).allMatch(it -> it.refusal().contains("SingleTrader"));
+  }
+
+  @Test
+  void aBackupFromBeforeAFieldWasDroppedNeedsTheOperatorsWord() {
+    deploy(next, withAllFieldsDropped(SingleTraderType.INSTANCE));
+
+    assertThatThrownBy(() -> next.restore("east", backup))
+        .isInstanceOf(RecoveryFailed.class)
+        .hasMessageContaining("SingleTrader.")
+        .hasMessageContaining("--accept-data-loss");
+    assertThat(next.cluster.directory().topology().recovering()).isFalse();
+
+    next.acceptsLoss = true;
+    assertThat(next.restore("east", backup).restored()).isOne();
+  }
+
+  private static ActorType<?> withAllFieldsDropped(ActorType<?> type) {
+    Shape.Struct old = type.state();
+    List<String> names = old.fields().get().stream().map(Field::name).toList();
+    Shape.Struct none = new Shape.Struct(old.name(), List::of, names, old.isClass());
+    return (ActorType<?>)
+        Proxy.newProxyInstance(
+            ActorType.class.getClassLoader(),
+            new Class<?>[] {ActorType.class},
+            (proxy, method, given) ->
+                switch (method.getName()) {
+                  case "state" -> none;
+                  case "with" -> proxy;
+                  default -> method.invoke(type, given);
+                });
   }
 
   private static void deploy(Drill drill, ActorType<?>... besideTheProbes) {

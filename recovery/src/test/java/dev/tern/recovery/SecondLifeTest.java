@@ -124,6 +124,38 @@ final class SecondLifeTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void evenIfItsNextLetterIsFromARegionThatJoinedLater(boolean firstRegionLeaves) {
+    Drill alone = new Drill(4, "tern", 0, "east");
+    deployTheMarket(alone);
+    SimStore store = alone.region("east").store();
+    String sender = traderIn(0);
+    String friend = traderIn(1023);
+    SimStore.Copy older = store.copy();
+    give(alone, "east", sender, friend, 1);
+    alone.world.runForMs(100);
+    alone.cluster.nodes().forEach(SimNode::crash);
+    store.acceptLoss(0, older);
+    alone.cluster.nodes().forEach(SimNode::start);
+    alone.world.runForMs(10_000);
+
+    alone.rejoin("west");
+    if (firstRegionLeaves) {
+      alone.region("east").nodes().getFirst().requestLeave("west");
+      assertThat(alone.world.runUntil(() -> alone.region("east").is(Standing.LEFT), 120_000))
+          .isTrue();
+      alone.world.runForMs(3000);
+    } else {
+      alone.call("west", SingleTraderRef.Requests.books(sender).withMoveHere());
+    }
+    give(alone, "west", sender, friend, 2);
+    alone.world.runForMs(5000);
+
+    Answer books = alone.call("west", SingleTraderRef.Requests.books(friend)).getFirst();
+    assertThat(((Answer.Confirmed) books).version()).as("gifts that arrived").isEqualTo(2);
+  }
+
   @Test
   void aTaskIsNotRunAgainOnAnActorThatALostHeirHadCreatedForALeaver() {
     drill.confirm("east", look("bo"));

@@ -56,14 +56,16 @@ public final class RestoreCommand implements Runnable {
           "Takes the lost regions' minted keys, and any actor whose region's name has not joined again.")
   String heir;
 
-  // Lets a restore go on from backups that were not taken together; the gain has no figure. Off,
-  // since letters between their regions are lost. Give it only if no backup of the whole cluster
-  // exists. See journal/bugs/U7-letter-between-two-reads-of-a-backup.md.
+  // Lets a restore go on from backups that were not taken together, or are from before a field was
+  // dropped; the gain has no figure. Off, since letters or values can be lost. Give it only if
+  // there
+  // is no better backup. See journal/bugs/U7-letter-between-two-reads-of-a-backup.md and
+  // journal/bugs/U121-a-restore-from-before-a-drop-gave-zeros.md.
   @Option(
       names = "--accept-data-loss",
       description =
-          "Into a new cluster, from separate backups of different regions: give up the letters that passed between them.")
-  boolean acceptsLostLetters;
+          "Give up the fields that were dropped since a backup, and in a new cluster the letters that passed between separate backups.")
+  boolean acceptsLoss;
 
   @Spec CommandSpec command;
 
@@ -74,7 +76,7 @@ public final class RestoreCommand implements Runnable {
         verified(origin.backups),
         heir,
         origin.givenUp,
-        acceptsLostLetters,
+        acceptsLoss,
         command.commandLine().getOut());
   }
 
@@ -106,14 +108,13 @@ public final class RestoreCommand implements Runnable {
       List<Restore.Source> sources,
       String heir,
       Set<String> givenUp,
-      boolean acceptsLostLetters,
+      boolean acceptsLoss,
       PrintWriter out) {
     Restore.Tally tally =
         entrance.run(
             (cluster, envoy) -> {
               Restore restore = new Restore(envoy, cluster, sources, heir, givenUp);
-              return (acceptsLostLetters ? restore.acceptingLostLetters() : restore)
-                  .run(out::println);
+              return (acceptsLoss ? restore.acceptingLoss() : restore).run(out::println);
             });
     out.printf(
         "Restored %d actors. %d had moved to other regions, and stay as they are. %d that other regions knew of were in no backup, and start afresh.%n",

@@ -192,8 +192,9 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
     }
     runQueued();
     refuseQueued();
-    if (affairs != null) {
-      affairs.retire();
+    // An accepted loss may have taken its first letters, whose numbers it must skip all the same.
+    if (affairs != null || shard.acceptedLosses() > 0) {
+      openAffairs().retire();
     }
   }
 
@@ -284,7 +285,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
     return Keys.outcome(id, home.location().era(), call);
   }
 
-  private Affairs openAffairs() {
+  Affairs openAffairs() {
     if (affairs == null) {
       affairs = new Affairs(home.post(), type, id, home, this);
     }

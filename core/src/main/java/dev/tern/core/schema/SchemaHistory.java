@@ -165,6 +165,11 @@ public record SchemaHistory(
         : toSchema;
   }
 
+  /** Says which of a backup's fields have been dropped since, perhaps after their values moved. */
+  public List<String> droppedSince(SchemaHistory backup) {
+    return conflicts(backup.latest).filter(Conflict::outdated).map(Conflict::problem).toList();
+  }
+
   /**
    * The history of a cluster that takes in the data of a backup, whose own history has no objection
    * to this one's latest build.

@@ -325,7 +325,7 @@ final class DisasterScript {
             "restore into " + heir.name() + " from " + paths,
             envoy ->
                 new Restore(envoy, deployment.name, sources, heir.name(), givenUp)
-                    .acceptingLostLetters()
+                    .acceptingLoss()
                     .run(_ -> {})));
     return heir;
   }

@@ -1,0 +1,13 @@
+# U121. A restore from before a drop gave zeros
+
+**Showed** Ana had 500 in `gold` when a backup was taken. One release moved it to `coins`, and the next dropped `gold`. Her region was then restored from that backup, with exit code 0, and she had nothing.
+
+**Found by** A tester, on real processes.
+
+**Cause** A backup was taken to fit if its schema had ever been deployed. Nobody asked whether one of its fields had been dropped since.
+
+**Fix** Such a restore is refused before it changes anything, and names the field. The operator can give a later backup, restore into a new cluster on the build that moves the value, or give `--accept-data-loss`.
+
+**Test** `RestoredSchemaTest.aBackupFromBeforeAFieldWasDroppedNeedsTheOperatorsWord` fails without the fix. The tester's script now sees the refusal.
+
+**Cost** Any backup from before a drop needs that word, even if every value had moved by then. So take a backup after each drop.
