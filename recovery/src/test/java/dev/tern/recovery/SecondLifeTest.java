@@ -138,7 +138,8 @@ final class SecondLifeTest {
     alone.cluster.nodes().forEach(SimNode::crash);
     store.acceptLoss(0, older);
     alone.cluster.nodes().forEach(SimNode::start);
-    alone.world.runForMs(10_000);
+    // For a quarter of an hour no actor leaves such a shard.
+    alone.world.runForMs(16 * 60_000);
 
     alone.rejoin("west");
     if (firstRegionLeaves) {

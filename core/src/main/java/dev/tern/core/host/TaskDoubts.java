@@ -28,7 +28,7 @@ final class TaskDoubts {
 
   static final Answer FORGOTTEN =
       new Answer.InDoubt(
-          "this attempt made no call, because the task's actor was restored in the last 15 minutes"
+          "this attempt made no call, because the task's actor went back in time in the last 15 minutes"
               + " and may have forgotten an earlier one; if the call is new, make it later or with"
               + " no idempotency key, and otherwise look at the actors that it calls");
 

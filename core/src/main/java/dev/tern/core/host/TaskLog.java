@@ -273,10 +273,11 @@ final class TaskLog {
 
   /**
    * Null if a task that has no log has never run. Otherwise its updates may stand at actors that
-   * survived a restore, and a new run could not be made to send the same ones under the same ids.
+   * survived a loss, and a new run could not be made to send the same ones under the same ids.
    */
   private @Nullable Answer doubtOfFirstRun() {
-    if ((!call.id().named() && !call.repeated()) || !storage.mayLackRecords(0)) {
+    boolean mayBeRepeat = call.id().named() || call.repeated();
+    if (!mayBeRepeat || !(storage.mayLackRecords(0) || shard.meta().lostLately())) {
       return null;
     }
     // Otherwise each failover of an idle shard would start the wait again.

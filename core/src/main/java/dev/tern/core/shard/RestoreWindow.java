@@ -12,7 +12,7 @@ import dev.tern.api.spi.Output;
  */
 record RestoreWindow(int fromEra, long untilS) {
   /** For as long as a repeat is promised to be the same call. */
-  private static final long LENGTH_S = 15 * 60;
+  static final long LENGTH_S = 15 * 60;
 
   /** A new shard took no part in any restore, and cannot tell how long ago the last one was. */
   static final RestoreWindow UNKNOWN = new RestoreWindow(1, LENGTH_S);

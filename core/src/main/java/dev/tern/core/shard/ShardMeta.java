@@ -65,7 +65,8 @@ public final class ShardMeta {
       long writtenOffS,
       long outageCountsUntilS,
       long unnotedMarksUntilS,
-      ForgottenDays forgottenDays) {
+      ForgottenDays forgottenDays,
+      LossWindow lossWindow) {
     static final Stored FRESH =
         new Stored(
             1,
@@ -81,7 +82,8 @@ public final class ShardMeta {
             0,
             0,
             0,
-            ForgottenDays.NONE);
+            ForgottenDays.NONE,
+            LossWindow.NONE);
 
     static Stored read(Input in) {
       long clockS = in.readVarLong();
@@ -101,7 +103,8 @@ public final class ShardMeta {
           // And format 4 here.
           in.remaining() > 0 ? in.readVarLong() : 0,
           in.remaining() > 0 ? in.readVarLong() : clockS + CLOCK_SAVE_S + Outcomes.KEPT_S,
-          in.remaining() > 0 ? ForgottenDays.read(in) : ForgottenDays.NONE);
+          in.remaining() > 0 ? ForgottenDays.read(in) : ForgottenDays.NONE,
+          in.remaining() > 0 ? LossWindow.read(in) : LossWindow.NONE);
     }
 
     byte[] toBytes() {
@@ -120,6 +123,7 @@ public final class ShardMeta {
           .writeVarLong(outageCountsUntilS)
           .writeVarLong(unnotedMarksUntilS)
           .writeRaw(forgottenDays.toBytes())
+          .writeRaw(lossWindow.toBytes())
           .toBytes();
     }
   }
@@ -131,6 +135,7 @@ public final class ShardMeta {
   private Stored stored = Stored.FRESH;
   private long writtenOffS;
   private ForgottenDays forgottenDays = ForgottenDays.NONE;
+  private LossWindow lossWindow = LossWindow.NONE;
   private boolean savedInEpoch;
   private boolean copiesHeld;
 
@@ -203,6 +208,14 @@ public final class ShardMeta {
   /** Whether an actor of this era may have lost the record of a call that can still be repeated. */
   public boolean restoredLately(int era) {
     return stored.restoreWindow().covers(era, clock.nowS());
+  }
+
+  /**
+   * Whether an accepted loss may have taken such a record. No other region knows of that, so no
+   * actor leaves meanwhile.
+   */
+  public boolean lostLately() {
+    return lossWindow.covers(clock.nowS());
   }
 
   public boolean aheadOf(Topology topology) {
@@ -288,6 +301,7 @@ public final class ShardMeta {
     writtenOffS = found.writtenOffS();
     forgottenDays = found.forgottenDays();
     clock.startAt(found.clockS(), found.receiptCapS());
+    lossWindow = found.lossWindow().after(shard.acceptedLosses(), clock.nowS());
     found.backups().forEach(letterHolds::lease);
   }
 
@@ -349,7 +363,8 @@ public final class ShardMeta {
             writtenOffS,
             outageCountsUntilS(),
             stored.unnotedMarksUntilS(),
-            forgottenDays);
+            forgottenDays,
+            lossWindow);
     savedInEpoch = true;
     stored = next;
     shard.put(Keys.META, next.toBytes());

@@ -48,7 +48,8 @@ final class OldRecordsTest {
                 0,
                 0,
                 1530,
-                ForgottenDays.NONE));
+                ForgottenDays.NONE,
+                LossWindow.NONE));
   }
 
   @Test

@@ -1,0 +1,13 @@
+# S122. After an accepted loss, a task ran again
+
+**Showed** One of a region's two groups accepted a loss. Keyed tasks that had been confirmed were repeated within a minute, and 5 of 24 updated an actor of the other group a second time.
+
+**Found by** A tester, on real processes.
+
+**Cause** The task's log had gone back with its group, so the repeat drew new ids for its updates. Only a restore [guarded against that](../tasks.md#a-log-that-a-restore-took-away).
+
+**Fix** A shard that finds that its group has accepted a loss runs no task that may be a repeat and has no log, for 15 minutes. Since no other region knows of the loss, none of its actors leaves meanwhile.
+
+**Test** The three cases of `AcceptedLossTest` failed before. The tester's script now passes.
+
+**Cost** For those 15 minutes the group's keyed tasks are in doubt, new ones too, and moves and a leave wait. So they do after the upgrade to disk format 5, in a group that has ever accepted a loss. A shard's record has two more numbers.

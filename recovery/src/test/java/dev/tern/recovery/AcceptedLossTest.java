@@ -1,0 +1,75 @@
+package dev.tern.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.world.SimStore;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An accepted loss has taken a task's log, and not the actor that the task updated. */
+final class AcceptedLossTest {
+  private static final long MINUTE_MS = 60_000;
+
+  private final Drill drill = new Drill(11, "tern", 0, "east");
+  private final Request task = relay(10).withIdempotencyKey("once");
+
+  @BeforeEach
+  void runTheTaskAndLoseItsLog() {
+    SimStore store = drill.region("east").store();
+    drill.confirm("east", SingleProbeRef.Requests.look("ana"));
+    SimStore.Copy older = store.copy();
+    assertThat(drill.call("east", task)).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+    drill.cluster.nodes().forEach(SimNode::crash);
+    store.acceptLoss(ActorId.of(SingleProbeType.INSTANCE.id(), "ana").shard(), older);
+    drill.cluster.nodes().forEach(SimNode::start);
+    drill.world.runForMs(10_000);
+  }
+
+  @Test
+  void itsRepeatMakesNoCall() {
+    assertThat(drill.call("east", task)).hasExactlyElementsOfTypes(Answer.InDoubt.class);
+
+    assertThat(updatesOfBo("east")).containsExactly(11L);
+  }
+
+  @Test
+  void norInARegionThatJoinsAndAsksForTheActor() {
+    drill.rejoin("west");
+
+    drill.call("west", SingleProbeRef.Requests.look("ana").withMoveHere());
+    drill.call("west", task);
+
+    assertThat(updatesOfBo("west")).containsExactly(11L);
+  }
+
+  @Test
+  void aLeaveWaitsUntilNoRepeatCanComeAndThenKeyedTasksRunAgain() {
+    drill.rejoin("west");
+    drill.region("east").nodes().getFirst().requestLeave("west");
+    drill.world.runForMs(MINUTE_MS);
+    drill.call("west", task);
+    assertThat(updatesOfBo("west")).containsExactly(11L);
+
+    assertThat(drill.world.runUntil(() -> drill.region("east").is(Standing.LEFT), 17 * MINUTE_MS))
+        .isTrue();
+    drill.world.runForMs(3000);
+    assertThat(drill.call("west", relay(20).withIdempotencyKey("another")))
+        .hasExactlyElementsOfTypes(Answer.Confirmed.class);
+  }
+
+  private List<Long> updatesOfBo(String region) {
+    return drill.confirm(region, SingleProbeRef.Requests.look("bo"));
+  }
+
+  private static Request relay(long tag) {
+    return SingleProbeRef.Requests.relay("ana", tag, "bo", "lobby");
+  }
+}
