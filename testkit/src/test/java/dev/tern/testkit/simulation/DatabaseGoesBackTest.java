@@ -167,7 +167,7 @@ final class DatabaseGoesBackTest {
 
     void assertStops() {
       world.runForMs(10_000);
-      assertThat(look()).isNotInstanceOf(Answer.Confirmed.class);
+      assertThat(look()).isInstanceOf(Answer.Refused.class);
       assertThat(region.nodes())
           .filteredOn(it -> it.process().alive())
           .allMatch(SimNode::stoppedForItsStore);
