@@ -28,3 +28,11 @@ A failover to a standby that lacks commits stops the region, where it used to lo
 **Attacked** With [K7](K7-disks-that-go-back-together.md), and on the simulated store only. That found [S43](S43-the-witness-is-not-heard.md).
 
 **Attacked again** The local marks were tried against `accept-loss` under running hosts, in `EmptyDisksIT`, and against the faults of `OneRegionIT`. They stopped no sound region.
+
+**Attacked on real processes** A real streaming standby that lacked 40 confirmed updates was promoted, in a cluster of one region. The region stopped, and showed no old state, when one node died with the primary, and when all did. A standby that lacked nothing served on.
+Two runs under load, with kills, pauses, power cuts, crashes of the database, and a damaged or unwritable `marks`, lost none of 23,929 confirmed calls, and stopped no sound region.
+
+**One attack succeeded,** in all four runs, and no disk was lost in it. All nodes but one, of two or three, were paused or killed, and dropped. The last confirmed the updates, and died with the primary. The others came back, confirmed old state of all 40 actors, and updated it.
+"Most of the five" was counted among the present members, so one disk was enough, and in an only region no roll is called.
+
+The case that is now marked K7 is unchanged but for its mark. Its twin in `DatabaseGoesBackTest` took any answer but a confirmed one. It now demands a refusal, as the older case does, and passes.

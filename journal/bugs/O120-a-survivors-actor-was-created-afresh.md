@@ -12,3 +12,6 @@ So virginia created them in a later generation, and acknowledged oregon's handov
 **Test** `OneLifeTest.anActorOnItsWayToALeaverWhoseHeirIsLostIsNotCreatedAfresh` and `andComesFromABackupIfItsSenderIsLostToo` failed before. The tester's script now passes.
 
 **Cost** Such an actor waits for its sender. If two restores by an older release left a lost actor a pointer that names a leaver, that actor is no longer created when it is called.
+
+**Attacked on real processes** The tester's script passed, and so did three variants of five regions and 400 actors, once each, with updates at two regions. In one the sender was paused until the leaver had left and the heir had restarted.
+In one the sender was lost too, and restored into another heir. In the third the actors were in no backup, and two restores passed before their first call: each was created once. No update was lost that a backup held or a survivor had confirmed.

@@ -11,3 +11,6 @@
 **Test** `NewWitnessTest`. Its first case failed without the fix. The second shows that a region which is cut off still bears the loss of one witness after another.
 
 **Cost** An epoch tells each witness once that it is trusted. After a witness is lost, the other hosts ask those that are left. If the region is cut off, a shard that opens before their answer refuses calls until it comes.
+
+**Attacked on real processes** Once, with seven nodes and PostgreSQL. An actor moved east, and the east was cut off. Two witnesses were killed and three frozen, the tables were put back, and those three were killed.
+The node that was asked confirmed nothing for 20 s, and stopped once the east answered. The run did not choose the actor's host, nor show that the five were dropped a few at a time.

@@ -18,3 +18,6 @@ Two more cases hold what must not wait.
 **Cost** After a node is killed or loses power, no actor moves out of its region for 2.2 s more. A call that demands the move may be refused meanwhile, and a leave pauses. `Trust` has two more fields.
 
 **Siblings** [S110](S110-most-hosts-without-the-store.md) and [S111](S111-new-witnesses-vouched-for-the-old.md).
+
+**Attacked on real processes** Once, with PostgreSQL. One node of three was paused, and a move east took 3.1 s, against 0.2 s in a region with no node away. The other two were killed, the tables put back and the east cut off. The sleeper woke, and one of the two restarted.
+The region confirmed nothing, and stopped. The restarted node's `marks` could tell it that much, so this run does not single out the wait.
