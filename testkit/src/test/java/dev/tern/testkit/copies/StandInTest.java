@@ -319,7 +319,11 @@ final class StandInTest {
     }
     byte[] metaKey = {'w'};
     byte[] meta = store.peek(actor.shard(), metaKey).orElseThrow();
-    store.poke(actor.shard(), metaKey, withoutLastNumber(withoutLastNumber(meta)));
+    // Format 5 added two times, no forgotten days (a length and a zero), and two counts of no loss.
+    for (int numbers = 0; numbers < 6; numbers++) {
+      meta = withoutLastNumber(meta);
+    }
+    store.poke(actor.shard(), metaKey, meta);
     ticker.near.nodes().forEach(SimNode::start);
     world.runForMs(15_000);
   }
