@@ -99,7 +99,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S20](S20-sighting-beyond-every-log.md) | A group went on without an entry that one of its members knew to be committed. | fixed | |
 | [S120](S120-a-forgotten-name-was-granted-again.md) | After an accepted loss, a region that joined created a second instance of actors that had lost nothing. | fixed | |
 | [S121](S121-letters-after-an-accepted-loss-were-dropped.md) | After an accepted loss, the letters of new confirmed updates were dropped in silence. | fixed | |
-| [S122](S122-a-task-ran-again-after-an-accepted-loss.md) | After an accepted loss, the repeat of a task updated an intact actor twice. | fixed | |
+| [S122](S122-a-task-ran-again-after-an-accepted-loss.md) | After an accepted loss, the repeat of a task updated an intact actor twice. One whose log lost only its end can still run on in another region. | **partly fixed** | `AcceptedLossTest` |
 | [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart on old disks too. | **partly fixed** | `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState`, of which no fix is possible, and `OnlyRegionGoesBackTest` |
 | [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. | fixed | |
 | [S40](S40-an-epoch-granted-again.md) | A running host took an epoch again from a store that had gone back, and served its old state. | fixed | |

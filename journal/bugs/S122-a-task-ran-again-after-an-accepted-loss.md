@@ -1,5 +1,7 @@
 # S122. After an accepted loss, a task ran again
 
+Partly fixed. A log that lost only its end can still run on, if its actor first moves to another region.
+
 **Showed** One of a region's two groups accepted a loss. Keyed tasks that had been confirmed were repeated within a minute, and 5 of 24 updated an actor of the other group a second time.
 
 **Found by** A tester, on real processes.
@@ -10,4 +12,10 @@
 
 **Test** The three cases of `AcceptedLossTest` failed before. The tester's script now passes.
 
-**Cost** For those 15 minutes the group's keyed tasks are in doubt, new ones too, and moves and a leave wait. So they do after the upgrade to disk format 5, in a group that has ever accepted a loss. A shard's record has two more numbers.
+**Attacked** A second tester found that a task whose log had lost only its later steps ran on, read other things, and paid a second actor, in 12 of 40 cases.
+A task with a step from before the loss, or from the 30 s after it, is now given up. `oneWhoseLogLostOnlyItsEndDoesNotRunOn` failed before.
+
+**Left** Only the shard knows when its loss was. If a region joins, the actor moves there, and the key is repeated over 15 minutes after the loss, the task runs on. `norOnceItsActorHasMoved` is expected to fail.
+The time of the loss could travel in the actor's header. That has not been tried.
+
+**Cost** A task that was unfinished at the loss stays so. For those 15 minutes the group's keyed tasks are in doubt, new ones too, and moves and a leave wait. So they do after the upgrade to disk format 5, in a group that has ever accepted a loss. A shard's record has two more numbers.

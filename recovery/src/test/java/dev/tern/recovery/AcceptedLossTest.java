@@ -6,13 +6,15 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.shard.Keys;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.world.SimStore;
+import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An accepted loss has taken a task's log, and not the actor that the task updated. */
 final class AcceptedLossTest {
@@ -21,20 +23,9 @@ final class AcceptedLossTest {
   private final Drill drill = new Drill(11, "tern", 0, "east");
   private final Request task = relay(10).withIdempotencyKey("once");
 
-  @BeforeEach
-  void runTheTaskAndLoseItsLog() {
-    SimStore store = drill.region("east").store();
-    drill.confirm("east", SingleProbeRef.Requests.look("ana"));
-    SimStore.Copy older = store.copy();
-    assertThat(drill.call("east", task)).hasExactlyElementsOfTypes(Answer.Confirmed.class);
-    drill.cluster.nodes().forEach(SimNode::crash);
-    store.acceptLoss(ActorId.of(SingleProbeType.INSTANCE.id(), "ana").shard(), older);
-    drill.cluster.nodes().forEach(SimNode::start);
-    drill.world.runForMs(10_000);
-  }
-
   @Test
   void itsRepeatMakesNoCall() {
+    runTheTaskAndLoseItsLogAfter(0);
     assertThat(drill.call("east", task)).hasExactlyElementsOfTypes(Answer.InDoubt.class);
 
     assertThat(updatesOfBo("east")).containsExactly(11L);
@@ -42,6 +33,7 @@ final class AcceptedLossTest {
 
   @Test
   void norInARegionThatJoinsAndAsksForTheActor() {
+    runTheTaskAndLoseItsLogAfter(0);
     drill.rejoin("west");
 
     drill.call("west", SingleProbeRef.Requests.look("ana").withMoveHere());
@@ -52,6 +44,7 @@ final class AcceptedLossTest {
 
   @Test
   void aLeaveWaitsUntilNoRepeatCanComeAndThenKeyedTasksRunAgain() {
+    runTheTaskAndLoseItsLogAfter(0);
     drill.rejoin("west");
     drill.region("east").nodes().getFirst().requestLeave("west");
     drill.world.runForMs(MINUTE_MS);
@@ -63,6 +56,43 @@ final class AcceptedLossTest {
     drill.world.runForMs(3000);
     assertThat(drill.call("west", relay(20).withIdempotencyKey("another")))
         .hasExactlyElementsOfTypes(Answer.Confirmed.class);
+  }
+
+  /** What it read after that step may have changed, and would lead it to other actors. */
+  @Test
+  void oneWhoseLogLostOnlyItsEndDoesNotRunOn() {
+    runTheTaskAndLoseItsLogAfter(1);
+
+    assertThat(drill.call("east", task)).hasExactlyElementsOfTypes(Answer.InDoubt.class);
+  }
+
+  @Test
+  @ExpectedToFail("S122")
+  void norOnceItsActorHasMoved() {
+    runTheTaskAndLoseItsLogAfter(1);
+    drill.world.runForMs(16 * MINUTE_MS);
+    drill.rejoin("west");
+    drill.confirm("west", SingleProbeRef.Requests.look("ana").withMoveHere());
+
+    assertThat(drill.call("west", task)).hasExactlyElementsOfTypes(Answer.InDoubt.class);
+  }
+
+  private void runTheTaskAndLoseItsLogAfter(int steps) {
+    SimStore store = drill.region("east").store();
+    ActorId ana = ActorId.of(SingleProbeType.INSTANCE.id(), "ana");
+    drill.confirm("east", SingleProbeRef.Requests.look("ana"));
+    List<Answer> answers = new ArrayList<>();
+    drill.client("east").caller().call(task, answers::add);
+    drill.world.runUntil(() -> store.keys(ana.shard(), Keys.memories(ana)).size() >= steps, 2000);
+    SimStore.Copy older = store.copy();
+    assertThat(answers).isEmpty();
+    drill.world.runForMs(2000);
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+
+    drill.cluster.nodes().forEach(SimNode::crash);
+    store.acceptLoss(ana.shard(), older);
+    drill.cluster.nodes().forEach(SimNode::start);
+    drill.world.runForMs(10_000);
   }
 
   private List<Long> updatesOfBo(String region) {

@@ -26,6 +26,11 @@ final class TaskDoubts {
           "the task is part done, and cannot safely repeat an update that it sent through a"
               + " region now gone or over 16 minutes ago; look at the actors that it calls");
 
+  static final Answer END_LOST =
+      new Answer.InDoubt(
+          "the task is part done, and an accepted loss may have taken the record of what it did"
+              + " next; look at the actors that it calls");
+
   static final Answer FORGOTTEN =
       new Answer.InDoubt(
           "this attempt made no call, because the task's actor went back in time in the last 15 minutes"

@@ -251,6 +251,11 @@ final class TaskLog {
               then.accept(giveUp());
               return;
             }
+            if (shard.meta().lostSince(shard.clockS() - ageS)) {
+              keepOutcome(TaskDoubts.END_LOST, Term.LASTING);
+              then.accept(TaskDoubts.END_LOST);
+              return;
+            }
             TaskStep step =
                 TaskStep.read(in, shard.clockS(), ageS, shard.site().wallClocks().now());
             vintage = in.remaining() > 0 ? in.readEnum(Vintage.ALL) : Vintage.NO_HOLDS;

@@ -22,6 +22,11 @@ record LossWindow(long losses, long untilS) {
     return nowS < untilS;
   }
 
+  /** Whether the window opened at this time on the shard's clock, or later. */
+  boolean follows(long timeS) {
+    return losses > 0 && timeS <= untilS - RestoreWindow.LENGTH_S;
+  }
+
   static LossWindow read(Input in) {
     return new LossWindow(in.readVarLong(), in.readVarLong());
   }

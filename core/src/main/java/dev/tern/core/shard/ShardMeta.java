@@ -218,6 +218,11 @@ public final class ShardMeta {
     return lossWindow.covers(clock.nowS());
   }
 
+  /** Whether a loss may have been accepted since then. With it, the clock went back to a save. */
+  public boolean lostSince(long timeS) {
+    return lossWindow.follows(timeS - CLOCK_SAVE_S);
+  }
+
   public boolean aheadOf(Topology topology) {
     return stored.topologyVersion() > topology.version();
   }
