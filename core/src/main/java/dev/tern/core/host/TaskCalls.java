@@ -86,6 +86,10 @@ final class TaskCalls implements TaskContext {
     return fingerprint;
   }
 
+  int count() {
+    return count;
+  }
+
   long version() {
     return version;
   }

@@ -5,9 +5,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
-import dev.tern.core.Limits;
 import dev.tern.core.SecretRandom;
-import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.shard.Attempt;
@@ -32,12 +30,6 @@ import org.jspecify.annotations.Nullable;
  * nothing. The steps last until the task has ended, so that no retry takes it for new.
  */
 final class TaskLog {
-  /** Larger answers are left out of a step, and a retry cannot get past it. */
-  private static final int MOST_STEP_BYTES = Limits.RESULT_BYTES;
-
-  /** The fingerprint of such a step. No run's calls come to it. */
-  private static final long UNREPEATABLE = 0;
-
   /** Any later, a sweep may have begun on the steps, and the task is given up. */
   private static final long FINISHABLE_FOR_S = Memory.LASTING_S / 2;
 
@@ -118,15 +110,6 @@ final class TaskLog {
     return new Exposure(shard.site().cluster().region(), storage.generation(), shard.clockS());
   }
 
-  /** Whether a step can hold these answers, so that a retry can get past it. */
-  static boolean fit(List<TaskStep.Told> heard) {
-    long bytes = 0;
-    for (TaskStep.Told told : heard) {
-      bytes += Answers.payloadBytes(told.answer());
-    }
-    return bytes <= MOST_STEP_BYTES;
-  }
-
   /** Adds a step to the open batch, or returns false if that cannot be done here and now. */
   boolean append(TaskStep step) {
     int index = amending && step.isAmendment() ? length - 1 : length;
@@ -134,8 +117,7 @@ final class TaskLog {
     if (index == 0) {
       out.writeLong(origin.seed()).writeLong(origin.wallMs()).writeVarLong(origin.birthRegion());
     }
-    (fit(step.heard()) ? step : new TaskStep(List.of(), UNREPEATABLE, step.sent()))
-        .write(out, shard.site().wallClocks().now());
+    step.write(out, shard.site().wallClocks().now());
     out.writeByte(vintage.ordinal());
     if (!call.id().named()) {
       out.writeVarLong(floor);

@@ -134,6 +134,19 @@ final class TaskReplayTest {
     }
   }
 
+  /** Fifteen books are more than one commit can hold. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 15})
+  void aTaskThatReadsMuchBetweenTwoUpdatesIsFinishedByARetry(int books) {
+    Request pay =
+        TreasuryRef.Requests.payAfterAudit("crown", "far", books).withIdempotencyKey("once");
+    stopHalfWay(pay);
+
+    confirmed(scenario.inWest, pay);
+
+    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(-1L, 1L);
+  }
+
   @Test
   void aRetryMintsTheSameKey() {
     Request spinOff = TreasuryRef.Requests.spinOff("crown", "far").withIdempotencyKey("once");

@@ -48,6 +48,22 @@ public class Treasury {
     return subsidiaries;
   }
 
+  @Query
+  public byte[] book() {
+    return new byte[4_500_000];
+  }
+
+  /** Takes out 1, reads so many large books in turn, and then pays it. */
+  @Task
+  public static CompletableFuture<Long> payAfterAudit(TaskContext context, String to, int books) {
+    TreasuryRef own = TreasuryRef.of(context, context.key());
+    CompletableFuture<Long> gold = own.change(-1);
+    for (int i = 0; i < books; i++) {
+      gold = gold.thenCompose(it -> own.book().thenApply(_ -> it));
+    }
+    return gold.thenCompose(TreasuryRef.of(context, to)::change);
+  }
+
   /** Takes 10, 20, 30 and so on from the payers at once, and pays each sum in as it comes. */
   @Task
   public static CompletableFuture<Void> levy(TaskContext context, List<String> payers) {

@@ -1,0 +1,14 @@
+# E120. A task that read over 8 MiB between two updates stayed half done
+
+**Showed** A task made a debit, read two results of 4.5 MB, and sent a credit into a partition. Each retry was *in doubt*, and blamed the task's code for making other calls. The credit never came.
+
+**Found by** a tester, on real processes.
+
+**Cause** A step whose answers passed 8 MiB was logged without them, under a fingerprint that no run could match. Its updates left all the same.
+
+**Fix** That case is gone. `UnloggedAnswers` splits the answers into several steps, each with the fingerprint that the code had at its end. So each is an ordinary step,
+and a retry can go on from any of them. An update leaves only after the step that ends with it. A task whose shard has a full batch now waits for the commit, where it gave up its run, so the steps need not fit one commit.
+
+**Test** `TaskReplayTest#aTaskThatReadsMuchBetweenTwoUpdatesIsFinishedByARetry`, with 9 MB and with 67 MB.
+
+**Cost** Such a task now writes all that it read before its next update, which waits for that, and a retry reads it all back. No format has changed. A task that an older build logged so still cannot be finished: its answers were never stored.
