@@ -27,9 +27,6 @@ final class SharedKeys {
   private static final Answer OTHER_METHOD =
       new Answer.Rejected("this idempotency key was used for another method; use a new key", false);
 
-  private static final Answer TOO_MUCH_TO_REPEAT =
-      new Answer.InDoubt("the outcome of this idempotency key is too large to be repeated now");
-
   /** The verdicts all go in one commit, beside the state. */
   private static final int MAX_UNSAVED_BYTES = 2 << 20;
 
@@ -54,7 +51,7 @@ final class SharedKeys {
     /**
      * Gives a named update the verdict that its key has, or else has it run.
      *
-     * @param full whether its page has no room for another result
+     * @param full whether its page has no room for another result, so that a repeat gets none
      */
     Answer decide(Update update, boolean full, Supplier<Answer> run) {
       Memory first = earlier.getOrDefault(update.id(), decided.get(update.id()));
@@ -67,8 +64,8 @@ final class SharedKeys {
       if (first.method() != update.method()) {
         return OTHER_METHOD;
       }
-      return full && first.answer() instanceof Answer.Confirmed
-          ? TOO_MUCH_TO_REPEAT
+      return full && first.answer() instanceof Answer.Confirmed it
+          ? new Answer.Confirmed(it.version(), null)
           : first.answer();
     }
   }
