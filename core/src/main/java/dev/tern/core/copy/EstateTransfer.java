@@ -20,7 +20,8 @@ import java.util.List;
 
 /**
  * Brings a shard the {@link Estate} of the region that last bore its region's name, from that
- * region's heir. To its clients the name is one region, so its keys and receipts must hold on.
+ * region's heir. To its clients the name is one region, so its keys and receipts must hold on. With
+ * them comes what that region had itself fetched, of still earlier bearers.
  */
 public final class EstateTransfer {
   public static final Answer PENDING =
@@ -61,9 +62,9 @@ public final class EstateTransfer {
     return pending;
   }
 
-  /** Whether this is the region whose receipts are fetched. */
+  /** Whether this is one of the regions whose receipts are fetched. */
   public boolean isFrom(int region) {
-    return region == previous && previous != 0;
+    return cluster.topology().isEarlierIncarnation(region, cluster.region());
   }
 
   /** The heir's part. From here on it must know that the name has a new bearer. */
@@ -116,7 +117,9 @@ public final class EstateTransfer {
   private void reply(int asker, FetchEstate request, Store.Page page) {
     List<Store.Entry> estate = new ArrayList<>(page.entries());
     estate.removeIf(
-        it -> Keys.isMemoryOfRegion(it.key()) || Keys.regionOfMemory(it.key()) != request.region());
+        it ->
+            Keys.isMemoryOfRegion(it.key())
+                || !cluster.topology().isEarlierIncarnation(Keys.regionOfMemory(it.key()), asker));
     if (page.more()) {
       byte[] next = Keys.after(page.entries().getLast().key());
       shard.send(asker, new EstatePage(request.ticket(), estate, next));

@@ -121,6 +121,11 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
     return 0;
   }
 
+  /** Whether {@code earlier} bore a region's name at any time before it. */
+  public boolean isEarlierIncarnation(int earlier, int id) {
+    return earlier >= FIRST_REGION && earlier < id && sameName(earlier, id);
+  }
+
   /** The last region to have joined under this one's name, which may be itself. */
   public int latestIncarnation(int id) {
     for (int later = regions.size(); later > id; later--) {

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Receipts and idempotency keys of a region that leaves, and whose name is then used again. */
 final class RejoinTest {
@@ -100,6 +101,32 @@ final class RejoinTest {
       assertThat(scenario.settled(client, tooEarly)).isInstanceOf(Answer.Rejected.class);
     }
     assertThat(scenario.latestLog("m")).containsExactly(1L, 2L, 4L);
+  }
+
+  @Test
+  void aReceiptAnswersAtEveryLaterNamesake() {
+    join("north");
+    List<Answer> applied = scenario.call(scenario.inWest, append(2));
+    List<Answer> keyed = scenario.call(scenario.inWest, append(3).withIdempotencyKey("k"));
+    List<Answer> declined = scenario.call(scenario.inWest, append(4).withIfVersion(0));
+    leave(scenario.west, "east");
+    leave(join("west"), "north");
+    SimClient client = connect(join("west"));
+
+    assertThat(version(verdict(client, applied))).isEqualTo(2);
+    assertThat(version(verdict(client, keyed))).isEqualTo(3);
+    assertThat(verdict(client, declined))
+        .isInstanceOfSatisfying(Answer.Rejected.class, it -> assertThat(it.lost()).isFalse());
+  }
+
+  @Test
+  @ExpectedToFail("M121")
+  void theSecondNamesakeKnowsThatAnUpdateWasLost() {
+    List<Answer> lost = loseWithItsClient(append(2));
+    leave(scenario.west, "east");
+    leave(join("west"), "east");
+
+    assertThat(verdict(connect(join("west")), lost)).isInstanceOf(Answer.Rejected.class);
   }
 
   @Test
