@@ -52,6 +52,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E110](E110-a-retry-heard-another-failure.md) | A task's retry was told another exception than its blocking work had thrown, and was confirmed with a wrong result. | fixed | |
 | [E111](E111-a-later-task-cut-off-a-slow-one.md) | A slow task with no key was cut off half-way by its caller's next. | fixed | |
 | [E112](E112-a-half-done-task-was-invalid.md) | A half-done task was answered *invalid* if an update had taken its key. | fixed | |
+| [E120](E120-a-task-that-read-much-stayed-half-done.md) | A task that read over 8 MiB between two updates could not be finished by a retry. | fixed | |
 | [E8](E8-a-cancelled-reminder-fires.md) | A cancelled reminder fired. | fixed | |
 | [E9](E9-a-deletion-is-forgotten.md) | A deletion that fell due during a ban was forgotten. | fixed | |
 | [X10](X10-a-player-uses-up-a-tasks-key.md) | A player could use up a task's idempotency key, and skip its charge. | fixed | |
@@ -262,6 +263,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
 | [M11](M11-no-store-no-cold-copies.md) | A region whose own store was away refused every copy that was not in memory. It still refuses new actors if it cannot tell that they are new. | **partly fixed** | `StandInTest` |
+| [M120](M120-large-repeats-got-no-verdict.md) | Repeats of keys with large results got no verdict in another region. Some can still be confirmed there without their results. | **partly fixed** | `LargeRepeatsTest` |
+| [M121](M121-a-receipt-after-two-leaves.md) | A receipt was invalid once its region had left and joined twice. That of a lost update still is. | **partly fixed** | `RejoinTest` |
 | [M73](M73-a-copy-falls-dormant-without-its-store.md) | A copy fell dormant while its store was known to be away, and was then refused. | fixed | |
 | [M74](M74-a-stand-in-refuses-a-recent-client.md) | Without its store, a cold copy refused a client that had lately updated it. It still does just after its shard has moved. | **partly fixed** | `StandInTest` |
 | [M38](M38-a-cut-off-region-misses-a-few-calls.md) | A cut-off region failed a few calls that it should have served. | fixed | |
