@@ -16,6 +16,7 @@ import javax.lang.model.element.ExecutableElement;
 import javax.lang.model.element.Modifier;
 import javax.lang.model.element.TypeElement;
 import javax.lang.model.type.DeclaredType;
+import javax.lang.model.type.TypeKind;
 import javax.lang.model.util.ElementFilter;
 import javax.lang.model.util.Elements;
 
@@ -29,6 +30,9 @@ final class QueryProof {
   /** What the JDK calls by itself. */
   private static final List<String> CALLBACKS =
       List.of("equals", "hashCode", "toString", "compareTo", "compare", "iterator");
+
+  /** Of these it calls no others. */
+  private static final Set<String> ROOTS = Set.of("java.lang.Object", "java.lang.Record", "java.lang.Enum");
 
   private final Trees trees;
   private final Elements elements;
@@ -85,6 +89,7 @@ final class QueryProof {
     }
     Deque<String> called = new ArrayDeque<>(CALLBACKS);
     called.add(query);
+    classes.stream().filter(it -> !isOfJdk(it)).flatMap(this::callbacksOf).forEach(called::add);
     // Encoding the result calls these.
     classes.forEach(
         type ->
@@ -103,6 +108,19 @@ final class QueryProof {
   private boolean hidesCode(TypeElement type) {
     return !isOfJdk(type)
         && (trees.getTree(type) == null || type.getModifiers().contains(Modifier.SEALED));
+  }
+
+  /** The JDK may call whatever its own types declare, as a stream does a stored predicate's test. */
+  private Stream<String> callbacksOf(TypeElement type) {
+    Stream<String> own =
+        isOfJdk(type) && !ROOTS.contains(type.getQualifiedName().toString())
+            ? ElementFilter.methodsIn(type.getEnclosedElements()).stream().map(it -> it.getSimpleName().toString())
+            : Stream.of();
+    return Stream.concat(
+        own,
+        Stream.concat(Stream.of(type.getSuperclass()), type.getInterfaces().stream())
+            .filter(it -> it.getKind() == TypeKind.DECLARED)
+            .flatMap(it -> callbacksOf((TypeElement) ((DeclaredType) it).asElement())));
   }
 
   private boolean onlyReads(ExecutableElement method, Deque<String> called) {

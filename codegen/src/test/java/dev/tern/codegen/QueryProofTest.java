@@ -86,6 +86,22 @@ class QueryProofTest {
     assertThat(type.onlyReads(type.methods().getFirst().id())).isFalse();
   }
 
+  @Test
+  void norIfOneOfAnInterfaceOfTheJdkDoes() {
+    ActorType<?> type =
+        Compilation.ofHero(
+                """
+                interface Rule extends java.util.function.Predicate<String> {}
+                static final class Quota implements Rule { long used; public boolean test(String name) { return ++used < 4; } }
+                final List<String> names = new ArrayList<>();
+                Quota quota = new Quota();
+                @Query long look() { return names.stream().filter(quota).count(); }""")
+            .load()
+            .type();
+
+    assertThat(type.onlyReads(type.methods().getFirst().id())).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -43,12 +43,24 @@ final class DataFolder implements AutoCloseable {
   }
 
   static DataFolder open(NodeConfig config) {
+    return open(config, true);
+  }
+
+  /** Leaves its format as it is, so that the release that wrote it can still start on it. */
+  static DataFolder openToRead(NodeConfig config) {
+    return open(config, false);
+  }
+
+  private static DataFolder open(NodeConfig config, boolean writing) {
     try {
       DataFolder folder = hold(Files.createDirectories(config.dataDir()).toRealPath());
       try {
         folder.lock();
         folder.mark(String.join("@", config.cluster(), config.region(), config.name()));
-        folder.markFormat();
+        if (folder.knownFormat() != Formats.DISK.newest() && writing) {
+          // Durable before anything is written in it, so that no older release misreads the folder.
+          folder.markDurably(FORMAT + Formats.DISK.newest());
+        }
         return folder;
       } catch (IOException | RuntimeException e) {
         folder.close();
@@ -101,11 +113,8 @@ final class DataFolder implements AutoCloseable {
     }
   }
 
-  /**
-   * Refuses a folder in a format that this release does not know. The mark of the newest format is
-   * durable before anything is written in it, so that an older release never misreads the folder.
-   */
-  private void markFormat() throws IOException {
+  /** Refuses a folder in a format that this release does not know. A new one's is 0. */
+  private int knownFormat() throws IOException {
     int found = 0;
     try (DirectoryStream<Path> marks = Files.newDirectoryStream(path, FORMAT + "[0-9]*")) {
       for (Path mark : marks) {
@@ -125,9 +134,7 @@ final class DataFolder implements AutoCloseable {
                       ? "it cannot be downgraded, so run the release that wrote it"
                       : "upgrade through the releases in between"));
     }
-    if (found != Formats.DISK.newest()) {
-      markDurably(FORMAT + Formats.DISK.newest());
-    }
+    return found;
   }
 
   /** The fingerprint of the schema that this node last served with. */

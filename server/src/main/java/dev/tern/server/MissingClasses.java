@@ -10,6 +10,14 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.instruction.ConstantInstruction.LoadConstantInstruction;
+import java.lang.classfile.instruction.ExceptionCatch;
+import java.lang.classfile.instruction.NewMultiArrayInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.util.Optional;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.util.ArrayDeque;
@@ -76,15 +84,34 @@ final class MissingClasses {
     }
   }
 
-  /** Its ancestors, and those whose members it uses. Annotations and constants need no class. */
+  /** Its ancestors, and those that its code uses. Annotations and constants need no class. */
   private static List<String> classesNamedBy(ClassModel model) {
     List<ClassEntry> used = new ArrayList<>(model.interfaces());
     model.superclass().ifPresent(used::add);
     for (PoolEntry entry : model.constantPool()) {
-      if (entry instanceof MemberRefEntry it && it.owner().asSymbol().isClassOrInterface()) {
+      if (entry instanceof MemberRefEntry it) {
         used.add(it.owner());
       }
     }
-    return used.stream().map(ClassEntry::asInternalName).toList();
+    model.methods().stream()
+        .flatMap(method -> method.code().stream())
+        .flatMap(CodeModel::elementStream)
+        .forEach(element -> classNamedBy(element).ifPresent(used::add));
+    return used.stream()
+        .map(it -> it.asSymbol().descriptorString())
+        .filter(it -> it.endsWith(";"))
+        .map(it -> it.substring(it.indexOf('L') + 1, it.length() - 1))
+        .toList();
+  }
+
+  private static Optional<ClassEntry> classNamedBy(CodeElement element) {
+    return switch (element) {
+      case ExceptionCatch it -> it.catchType();
+      case TypeCheckInstruction it -> Optional.of(it.type());
+      case NewReferenceArrayInstruction it -> Optional.of(it.componentType());
+      case NewMultiArrayInstruction it -> Optional.of(it.arrayType());
+      case LoadConstantInstruction it when it.constantEntry() instanceof ClassEntry named -> Optional.of(named);
+      default -> Optional.empty();
+    };
   }
 }

@@ -28,7 +28,7 @@ public final class StoppedNodes implements AutoCloseable {
     if (!Files.isDirectory(node.dataDir())) {
       throw new BadConfig(node.dataDir() + " is not there; set data_dir to where the disk is now");
     }
-    held.add(DataFolder.open(node));
+    held.add(DataFolder.openToRead(node));
     Path folder = held.getLast().store();
     StoreIdentity found = StoreIdentity.onDisk(folder).orElse(null);
     if (found == null) {

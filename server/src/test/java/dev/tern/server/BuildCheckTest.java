@@ -12,6 +12,8 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BuildCheckTest {
   @TempDir Path app;
@@ -39,7 +41,13 @@ final class BuildCheckTest {
               long gold;
               @Update public void earn() { gold += Library.wage(); }
             }
-            class Library { static long wage() { return other.Dice.roll(); } }
+            class Library {
+              static long wage() { try { return other.Dice.roll(); } catch (Caught e) { return 0; } }
+              static boolean knows(Object it) { return it instanceof Tested[] || it == Named.class; }
+            }
+            class Caught extends RuntimeException {}
+            class Tested {}
+            class Named {}
             """);
     String[] arguments = {
       "-proc:full", "-d", app.toString(), source.toString(), library.toString()
@@ -69,10 +77,11 @@ final class BuildCheckTest {
     assertThat(BuildCheck.after(List.of(app)).requireFit(List.of(app))).isEmpty();
   }
 
-  @Test
-  void aBuildThatLacksALibraryIsNotFit() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"Library", "Caught", "Tested", "Named"})
+  void aBuildThatLacksALibraryIsNotFit(String lacking) throws IOException {
     BuildCheck check = BuildCheck.after(List.of(app));
-    Files.delete(app.resolve("built/Library.class"));
+    Files.delete(app.resolve("built/" + lacking + ".class"));
 
     assertThatThrownBy(() -> check.requireFit(List.of(app))).isInstanceOf(BadConfig.class);
   }

@@ -16,9 +16,23 @@ class DataFolderTest {
   @TempDir Path path;
 
   private DataFolder open(String cluster, String name) {
-    return DataFolder.open(
-        NodeConfig.of(
-            Map.of("cluster", cluster, "name", name, "region", "r", "data_dir", path.toString())));
+    return DataFolder.open(config(cluster, name));
+  }
+
+  private NodeConfig config(String cluster, String name) {
+    return NodeConfig.of(
+        Map.of("cluster", cluster, "name", name, "region", "r", "data_dir", path.toString()));
+  }
+
+  @Test
+  void aBackupOfStoppedDisksLeavesAnOlderReleasesFolderInItsFormat() throws IOException {
+    Files.createFile(path.resolve("format@" + (Formats.DISK.newest() - 1)));
+
+    try (StoppedNodes nodes = new StoppedNodes()) {
+      nodes.add(config("c", "n"), _ -> {});
+    }
+
+    assertThat(path.resolve("format@" + Formats.DISK.newest())).doesNotExist();
   }
 
   @Test

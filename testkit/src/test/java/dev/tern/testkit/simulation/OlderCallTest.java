@@ -50,6 +50,34 @@ final class OlderCallTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          record Sword(long edge, Optional<Boolean> runes) {} Sword sword = new Sword(0, Optional.empty()); | sword = new Sword(0, Optional.of(false)) | Optional[false]
+          record Sword(long edge, Long runes) {} Sword sword = new Sword(0, null); | sword = new Sword(0, 0L) | 0
+          record Sword(long edge, String runes) {} Sword sword = new Sword(0, null); | sword = new Sword(0, "") | ''
+          record Gem(int size) {} record Sword(long edge, Gem runes) {} Sword sword = new Sword(0, null); | sword = new Sword(0, new Gem(0)) | Gem[size=0]
+          static class Sword { long edge; boolean runes = true; } Sword sword = new Sword(); | sword.runes = false | false
+          """)
+  void evenIfItsValueIsFalseZeroOrEmpty(String state, String carving, String runes) {
+    deployAndCarve(
+        Instances.SINGLE,
+        """
+        %s
+        @Update void carve() { %s; }
+        @Update void wield(Sword given) { sword = given; }
+        @Update void post(UpdateContext context, Sword given) { context.send(KnightRef.to("ana").wield(given)); }
+        @Query String show() { return sword.edge + " " + sword.runes; }
+        """
+            .formatted(state, carving));
+
+    call(withOlderSword("bo", "post"));
+
+    assertThat(shown()).isEqualTo("0 " + runes);
+  }
+
+  @ParameterizedTest
   @EnumSource
   void norDoesOneThatErasesNothingFail(Instances kind) {
     deployAndCarve(kind, WHOLE);

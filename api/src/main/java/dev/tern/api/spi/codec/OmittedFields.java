@@ -247,7 +247,7 @@ public final class OmittedFields {
   }
 
   /** Whether the next value is what an absent component is read as. It is left unread. */
-  private static boolean isZero(Shape shape, Input in) {
+  static boolean isZero(Shape shape, Input in) {
     Input value = ahead(in);
     if (!(shape instanceof Shape.Primitive primitive)) {
       boolean readAsNull =

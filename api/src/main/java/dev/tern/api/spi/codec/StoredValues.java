@@ -12,7 +12,8 @@ import java.util.Map;
 
 /**
  * The values in a state that are not zero, null or empty, each counted under the field that holds
- * it most directly. It goes by shapes alone.
+ * it most directly. It also notes each field that would be read as something else if it were left
+ * out, such as a false where there could be none. It goes by shapes alone.
  */
 public final class StoredValues {
   private static final long[] NONE = {};
@@ -22,6 +23,12 @@ public final class StoredValues {
     final Field field;
     long[] hashes = NONE;
     int count;
+
+    /** How often it is present, whatever it holds. */
+    int set;
+
+    /** How often it is zero in a class, where its initial value may be another. */
+    int unset;
 
     Tally(Field field) {
       this.field = field;
@@ -52,13 +59,12 @@ public final class StoredValues {
   }
 
   private boolean hasAll(Tally wanted) {
+    Tally own = tallies.getOrDefault(Name.of(wanted.field), new Tally(wanted.field));
     int found = 0;
-    if (tallies.get(Name.of(wanted.field)) instanceof Tally own) {
-      for (int i = 0; i < own.count && found < wanted.count; i++) {
-        found += own.hashes[i] == wanted.hashes[found] ? 1 : 0;
-      }
+    for (int i = 0; i < own.count && found < wanted.count; i++) {
+      found += own.hashes[i] == wanted.hashes[found] ? 1 : 0;
     }
-    return found == wanted.count;
+    return found == wanted.count && own.set >= wanted.set && own.unset >= wanted.unset;
   }
 
   private void addFields(Shape.Struct struct, Input in, int depth) {
@@ -67,7 +73,13 @@ public final class StoredValues {
       int tag = in.readInt();
       if (OmittedFields.take(tag, unseen) instanceof Field field) {
         Tally tally = tallies.computeIfAbsent(Name.of(field), _ -> new Tally(field));
-        add(field.shape(), field.open(tag, in), depth + 1, tally);
+        Input value = field.open(tag, in);
+        if (!OmittedFields.isZero(field.shape(), value)) {
+          tally.set++;
+        } else if (struct.isClass() && depth > 0) {
+          tally.unset++;
+        }
+        add(field.shape(), value, depth + 1, tally);
       } else {
         Field.skip(tag, in);
       }
