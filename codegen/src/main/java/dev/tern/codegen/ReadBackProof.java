@@ -38,8 +38,6 @@ final class ReadBackProof {
     return !visited.add(name)
         || (trees.getTree(struct.element()) != null
             && constructible(struct)
-            && struct.element().getRecordComponents().stream()
-                .allMatch(it -> trees.getTree(it.getAccessor()) == null)
             && struct.members().stream().allMatch(member -> readable(member, struct)));
   }
 

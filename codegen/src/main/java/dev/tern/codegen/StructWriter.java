@@ -65,19 +65,17 @@ final class StructWriter {
             member.storedName(),
             codec(member));
     fields.put(member, constants.declare(ClassName.get(Field.class), label, field));
-    if (!struct.isRecord()) {
-      TypeName type = member.type().java();
-      CodeBlock handle =
-          CodeBlock.of(
-              "$T.handle($T.lookup(), $T.class, $S, $T.class)",
-              Structs.class,
-              MethodHandles.class,
-              member.owner(),
-              member.name(),
-              type instanceof ParameterizedTypeName generic ? generic.rawType() : type);
-      handles.put(
-          member, constants.declare(ClassName.get(VarHandle.class), label + "_handle", handle));
-    }
+    TypeName type = member.type().java();
+    CodeBlock handle =
+        CodeBlock.of(
+            "$T.handle($T.lookup(), $T.class, $S, $T.class)",
+            Structs.class,
+            MethodHandles.class,
+            member.owner(),
+            member.name(),
+            type instanceof ParameterizedTypeName generic ? generic.rawType() : type);
+    handles.put(
+        member, constants.declare(ClassName.get(VarHandle.class), label + "_handle", handle));
   }
 
   private MethodSpec shapeMethod() {
@@ -107,7 +105,11 @@ final class StructWriter {
     for (Member member : struct.storedOrder()) {
       method
           .addStatement("$L.writeHeader(out)", fields.get(member))
-          .addStatement("$L.write($L, out, depth + 1)", codec(member), get(member));
+          .addStatement(
+              "$L.$L($L, out, depth + 1)",
+              codec(member),
+              member.refilled() ? "writeForRefill" : "write",
+              get(member));
     }
     return method.endControlFlow().build();
   }
@@ -191,10 +193,12 @@ final class StructWriter {
         .collect(CodeBlock.joining("$W|| "));
   }
 
+  /** A record is sent as its accessors show it, but stored as it is. */
   private CodeBlock get(Member member) {
+    CodeBlock field = CodeBlock.of("($T) $L.get(value)", member.type().java(), handles.get(member));
     return struct.isRecord()
-        ? CodeBlock.of("value.$L()", member.name())
-        : CodeBlock.of("($T) $L.get(value)", member.type().java(), handles.get(member));
+        ? CodeBlock.of("out.takesState() ? $L : value.$L()", field, member.name())
+        : field;
   }
 
   private CodeBlock set(Member member) {

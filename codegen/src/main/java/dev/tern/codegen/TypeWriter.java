@@ -23,6 +23,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.TypedMethod;
 import dev.tern.api.spi.codec.Names;
 import dev.tern.api.spi.codec.Shape;
+import dev.tern.api.spi.codec.Structs;
 import dev.tern.api.spi.codec.UnknownFields;
 import dev.tern.codegen.ActorModel.Method;
 import dev.tern.codegen.ActorModel.Parameter;
@@ -167,7 +168,9 @@ final class TypeWriter {
         .addParameter(model.actor(), "actor")
         .addParameter(Output.class, "out")
         .addStatement(
-            "$L.write(actor, out, 0)", constants.codec(new ValueType.Struct(model.actor())))
+            "$T.writeState($L, actor, out)",
+            Structs.class,
+            constants.codec(new ValueType.Struct(model.actor())))
         .build();
   }
 

@@ -12,6 +12,7 @@ class ReadBackProofTest {
       strings = {
         "long gold; String name; int[] runes; Optional<UUID> id;",
         "record Pet(int age, List<Pet> young) { Pet() { this(0, null); } } Map<String, Pet> pets;",
+        "record Pet(int age) { public int age() { return age + 1; } } Pet pet;",
         "static class Bag { final Deque<Long> coins = new ArrayDeque<>(); } Bag bag = new Bag();",
         "record Price(int gold) { Price { if (gold < 0) throw new Error(); } } @Update void pay(Price p) {}"
       })
@@ -28,7 +29,6 @@ class ReadBackProofTest {
         "long gold; @OnLoad void check() { if (gold < 0) throw new Error(); }",
         "record Pet(int age) {} Set<List<Pet>> pets;",
         "record Pet(int age) {} Map<Pet, Long> prices;",
-        "record Pet(int age) { public int age() { return age + 1; } } Pet pet;",
         "Set<List<String>> teams;",
         "Deque<String> turns;"
       })

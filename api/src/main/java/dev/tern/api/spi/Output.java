@@ -20,6 +20,7 @@ public final class Output {
   private byte[] bytes;
   private int size;
   private @Nullable UnknownFields unknownFields;
+  private boolean takesState;
 
   public Output() {
     this(64);
@@ -143,6 +144,15 @@ public final class Output {
   /** What to write along with the structs that it was read for, if anything. */
   public @Nullable UnknownFields unknownFields() {
     return unknownFields;
+  }
+
+  /** Whether an actor's state is being written, which must come back just as it is. */
+  public boolean takesState() {
+    return takesState;
+  }
+
+  public void setTakesState(boolean takesState) {
+    this.takesState = takesState;
   }
 
   public void setUnknownFields(@Nullable UnknownFields all) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * kind and fields, and its updates, since a letter, a reminder or a journal may name any of them.
  */
 public final class Schema {
+  private static final int HAS_EFFECTS = 1;
+  private static final int HAS_ALL_MARKS = 2;
+
   /** Of a build without actors. */
   public static final Schema EMPTY = of(List.of());
 
@@ -46,7 +49,7 @@ public final class Schema {
     return of(
         types.stream().anyMatch(ActorType::hasEffects),
         types.stream().map(Schema::stored).sorted(Comparator.comparing(StoredType::name)).toList(),
-        new ShapeTable());
+        Marks.ALL);
   }
 
   private static StoredType stored(ActorType<?> type) {
@@ -61,8 +64,11 @@ public final class Schema {
             .toList());
   }
 
-  private static Schema of(boolean hasEffects, List<StoredType> types, ShapeTable shapes) {
-    Output out = new Output().writeBoolean(hasEffects);
+  private static Schema of(boolean hasEffects, List<StoredType> types, Marks marks) {
+    ShapeTable shapes = new ShapeTable(marks);
+    Output out =
+        new Output()
+            .writeByte((hasEffects ? HAS_EFFECTS : 0) | (marks == Marks.ALL ? HAS_ALL_MARKS : 0));
     out.writeList(types, (type, _) -> write(type, shapes, out));
     byte[] bytes = out.toBytes();
     try {
@@ -90,14 +96,24 @@ public final class Schema {
     return fingerprint;
   }
 
-  /** What the same source had in releases that did not mark classes. */
-  long unmarkedFingerprint() {
-    return of(hasEffects(), types(), ShapeTable.withoutMarks()).fingerprint;
+  /** The same source, as a release that had only these marks recorded it. */
+  public Schema withOnly(Marks marks) {
+    return of(hasEffects(), types(), marks);
+  }
+
+  /** Its fingerprint, and those that the same source had in earlier releases. */
+  List<Long> fingerprints() {
+    return List.of(
+        fingerprint, withOnly(Marks.CLASSES).fingerprint, withOnly(Marks.NONE).fingerprint);
+  }
+
+  boolean hasAllMarks() {
+    return (bytes[0] & HAS_ALL_MARKS) != 0;
   }
 
   /** Whether any of its actors can set a reminder. */
   boolean hasEffects() {
-    return new Input(bytes).readBoolean();
+    return (bytes[0] & HAS_EFFECTS) != 0;
   }
 
   /** Whether a field of another build is dropped by every struct that has its owner's name here. */

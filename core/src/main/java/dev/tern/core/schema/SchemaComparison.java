@@ -35,10 +35,16 @@ final class SchemaComparison {
   private final List<Conflict> conflicts = new ArrayList<>();
   private final Set<List<StructKey>> compared = new HashSet<>();
 
-  private SchemaComparison() {}
+  /** Whether both schemas have all marks, so that the lack of one means something. */
+  private final boolean marked;
+
+  private SchemaComparison(boolean marked) {
+    this.marked = marked;
+  }
 
   static List<Conflict> between(Schema recorded, Schema build) {
-    SchemaComparison comparison = new SchemaComparison();
+    SchemaComparison comparison =
+        new SchemaComparison(recorded.hasAllMarks() && build.hasAllMarks());
     List<StoredType> built = build.types();
     for (StoredType old : recorded.types()) {
       named(built, StoredType::name, old.name())
@@ -121,6 +127,11 @@ final class SchemaComparison {
           "%s is stored as a class, and this build makes it a record, in which a field that was added later would be zero and not its initial value"
               .formatted(path),
           "Keep %s a class, or add a field of another name for the record".formatted(now.name()));
+    } else if (marked && !old.isClass() && now.isClass()) {
+      stranded(
+          "%s is stored as a record, and this build makes it a class, in which a field that was added later would have its initial value and not be zero"
+              .formatted(path),
+          "Keep %s a record, or add a field of another name for the class".formatted(now.name()));
     }
     compareNewFields(path, old, now);
     boolean carries =
@@ -179,11 +190,11 @@ final class SchemaComparison {
   }
 
   /** Whether the outsides agree; what lies within structs and enums is compared afterwards. */
-  private static boolean fits(Shape old, Shape now, boolean widening) {
+  private boolean fits(Shape old, Shape now, boolean widening) {
     if (old instanceof Shape.Primitive from && now instanceof Shape.Primitive to) {
       return widening ? Widening.widens(from, to) : from == to;
     }
-    boolean same = old.sameKind(now);
+    boolean same = old.sameKind(now) && (!marked || old.isRestricted() == now.isRestricted());
     for (int i = 0; same && i < old.arguments().size(); i++) {
       same = fits(old.arguments().get(i), now.arguments().get(i), widening);
     }

@@ -45,15 +45,15 @@ public record SchemaHistory(
   private static final int MOST_REMEMBERED = 256;
 
   /**
-   * Whether a build of this schema has been admitted before, perhaps by a release that did not mark
-   * classes. Such a build counts as new only if it is the latest, so that its marks get recorded.
+   * Whether a build of this schema has been admitted before, perhaps by a release that had fewer
+   * marks. Such a build counts as new only if it is the latest, so that its marks get recorded.
    */
   public boolean includes(Schema build) {
     if (deployed.contains(build.fingerprint())) {
       return true;
     }
-    long unmarked = build.unmarkedFingerprint();
-    return unmarked != latest.fingerprint() && deployed.contains(unmarked);
+    List<Long> known = build.fingerprints();
+    return !known.contains(latest.fingerprint()) && known.stream().anyMatch(deployed::contains);
   }
 
   /** Whether this very build has been admitted before, and not only one that stores the same. */
@@ -194,8 +194,7 @@ public record SchemaHistory(
   private boolean leavesBehind(Conflict conflict, Schema build) {
     return conflict.outdated()
         && deployed.size() >= 2
-        && !List.of(build.fingerprint(), build.unmarkedFingerprint())
-            .contains(deployed.get(deployed.size() - 2));
+        && !build.fingerprints().contains(deployed.get(deployed.size() - 2));
   }
 
   private Stream<Conflict> conflicts(Schema build) {

@@ -26,7 +26,10 @@ final class ShapeTable {
     LIST,
     SET,
     MAP,
-    OPTIONAL
+    OPTIONAL,
+    DEQUE,
+    SORTED_SET,
+    SORTED_MAP
   }
 
   /** Generated code makes a new {@link Shape.Struct} each time, but always of the same fields. */
@@ -42,16 +45,19 @@ final class ShapeTable {
   private final Map<StructKey, Integer> written = new HashMap<>();
   private final List<Shape.Struct> read = new ArrayList<>();
 
-  private String classMark = CLASS;
+  private final Marks marks;
 
-  /** Writes as earlier releases did. */
-  static ShapeTable withoutMarks() {
-    ShapeTable table = new ShapeTable();
-    table.classMark = "";
-    return table;
+  ShapeTable() {
+    this(Marks.ALL);
+  }
+
+  /** One that writes only these marks. */
+  ShapeTable(Marks marks) {
+    this.marks = marks;
   }
 
   void write(Shape shape, Output out) {
+    boolean marked = marks == Marks.ALL && shape.isRestricted();
     switch (shape) {
       case Shape.Primitive it -> begin(Kind.PRIMITIVE, out).writeByte(it.ordinal());
       case Shape.Scalar it -> begin(Kind.SCALAR, out).writeByte(it.ordinal());
@@ -62,11 +68,12 @@ final class ShapeTable {
         writeNames(it.dropped(), out);
       }
       case Shape.Struct it ->
-          writeStruct(it, it.isClass() ? classMark : "", begin(Kind.STRUCT, out));
-      case Shape.ListOf it -> write(it.element(), begin(Kind.LIST, out));
-      case Shape.SetOf it -> write(it.element(), begin(Kind.SET, out));
+          writeStruct(
+              it, it.isClass() && marks != Marks.NONE ? CLASS : "", begin(Kind.STRUCT, out));
+      case Shape.ListOf it -> write(it.element(), begin(marked ? Kind.DEQUE : Kind.LIST, out));
+      case Shape.SetOf it -> write(it.element(), begin(marked ? Kind.SORTED_SET : Kind.SET, out));
       case Shape.MapOf it -> {
-        write(it.key(), begin(Kind.MAP, out));
+        write(it.key(), begin(marked ? Kind.SORTED_MAP : Kind.MAP, out));
         write(it.value(), out);
       }
       case Shape.OptionalOf it -> write(it.value(), begin(Kind.OPTIONAL, out));
@@ -90,7 +97,8 @@ final class ShapeTable {
   }
 
   Shape read(Input in) {
-    return switch (in.readEnum(Kind.values())) {
+    Kind kind = in.readEnum(Kind.values());
+    return switch (kind) {
       case PRIMITIVE -> in.readEnum(Shape.Primitive.values());
       case SCALAR -> in.readEnum(Shape.Scalar.values());
       case BOXED -> new Shape.Boxed(in.readEnum(Shape.Primitive.values()));
@@ -101,9 +109,9 @@ final class ShapeTable {
         yield new Shape.EnumOf(name, constants, constants, in.readList(Input::readString));
       }
       case STRUCT -> readStruct(in);
-      case LIST -> new Shape.ListOf(read(in));
-      case SET -> new Shape.SetOf(read(in));
-      case MAP -> new Shape.MapOf(read(in), read(in));
+      case LIST, DEQUE -> new Shape.ListOf(read(in), kind == Kind.DEQUE);
+      case SET, SORTED_SET -> new Shape.SetOf(read(in), kind == Kind.SORTED_SET);
+      case MAP, SORTED_MAP -> new Shape.MapOf(read(in), read(in), kind == Kind.SORTED_MAP);
       case OPTIONAL -> new Shape.OptionalOf(read(in));
     };
   }

@@ -45,7 +45,7 @@ final class StateLoss {
         wasWritten
             ? "read back (%s); have it leave what the constructors and @OnLoad take unchanged"
                 .formatted(where)
-            : "saved (%s); look for half an emoji in a string, a subclass, a comparator or a cycle"
+            : "saved (%s); look for half an emoji in a string, a subclass, a comparator or a cycle, or a sorted set or map whose declared type is not sorted"
                 .formatted(where);
     return ActorFailures.rejection(
         new Rejected("the update would leave a state that cannot be " + why));
@@ -81,8 +81,7 @@ final class StateLoss {
     again.setUnknownFields(written.unknownFields());
     type.writeState(loaded, again);
     if (!Arrays.equals(state.array(), 0, state.size(), again.array(), 0, again.size())) {
-      throw new Malformed(
-          "loading would change the state; no constructor, accessor or @OnLoad may alter it");
+      throw new Malformed("loading would change the state; no constructor or @OnLoad may alter it");
     }
   }
 }

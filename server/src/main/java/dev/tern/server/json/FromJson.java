@@ -66,8 +66,8 @@ final class FromJson {
         Codecs.STRING.write(storedNames.get(constants.indexOf(value.textValue())), out, 0);
       }
       case Shape.Struct struct -> writeStruct(struct, value);
-      case Shape.ListOf(Shape element) -> writeElements(element, value);
-      case Shape.SetOf(Shape element) -> writeElements(element, value);
+      case Shape.ListOf(Shape element, _) -> writeElements(element, value);
+      case Shape.SetOf(Shape element, _) -> writeElements(element, value);
       case Shape.MapOf map -> writeMap(map, value);
       case Shape.OptionalOf(Shape content) -> {
         Sizes.write(value.isNull() ? 0 : 1, out);

@@ -48,11 +48,11 @@ final class JsonSchemas {
         yield choice;
       }
       case Shape.Struct struct -> named(structs.of(struct));
-      case Shape.ListOf(Shape element) -> array(of(element));
-      case Shape.SetOf(Shape element) -> array(of(element));
-      case Shape.MapOf(Shape key, Shape value) when MapKeys.of(key) == MapKeys.PAIRED ->
+      case Shape.ListOf(Shape element, _) -> array(of(element));
+      case Shape.SetOf(Shape element, _) -> array(of(element));
+      case Shape.MapOf(Shape key, Shape value, _) when MapKeys.of(key) == MapKeys.PAIRED ->
           array(tuple(List.of(of(key), of(value))));
-      case Shape.MapOf(_, Shape value) -> type("object").set("additionalProperties", of(value));
+      case Shape.MapOf(_, Shape value, _) -> type("object").set("additionalProperties", of(value));
       case Shape.OptionalOf(Shape value) -> orNull(of(value));
       case Shape.OrNull(Shape value) -> orNull(of(value));
     };

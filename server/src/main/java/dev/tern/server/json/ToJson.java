@@ -31,8 +31,8 @@ record ToJson(Input in, JsonGenerator json) {
       }
       case Shape.ArrayOf(Primitive element) -> copyArray(element);
       case Shape.Struct struct -> copyStruct(struct.fields().get(), depth);
-      case Shape.ListOf(Shape element) -> copyElements(element, Sizes.read(in), depth);
-      case Shape.SetOf(Shape element) -> copyElements(element, Sizes.read(in), depth);
+      case Shape.ListOf(Shape element, _) -> copyElements(element, Sizes.read(in), depth);
+      case Shape.SetOf(Shape element, _) -> copyElements(element, Sizes.read(in), depth);
       case Shape.MapOf map -> copyMap(map, depth);
       case Shape.OptionalOf(Shape content) ->
           copy(Sizes.read(in) == 0 ? Primitive.VOID : content, depth);

@@ -104,13 +104,13 @@ public final class TypeScriptTypes {
               ? "never"
               : constants.stream().map(TypeScriptTypes::quote).collect(joining(" | "));
       case Shape.Struct struct -> structs.of(struct);
-      case Shape.ListOf(Shape element) -> array(element);
-      case Shape.SetOf(Shape element) -> array(element);
-      case Shape.MapOf(Shape key, Shape value) when MapKeys.of(key) == MapKeys.PAIRED ->
+      case Shape.ListOf(Shape element, _) -> array(element);
+      case Shape.SetOf(Shape element, _) -> array(element);
+      case Shape.MapOf(Shape key, Shape value, _) when MapKeys.of(key) == MapKeys.PAIRED ->
           "[%s, %s][]".formatted(type(key), type(value));
-      case Shape.MapOf(Shape.EnumOf key, Shape value) ->
+      case Shape.MapOf(Shape.EnumOf key, Shape value, _) ->
           "{ [key in %s]?: %s }".formatted(type(key), type(value));
-      case Shape.MapOf(_, Shape value) -> "{ [key: string]: %s }".formatted(type(value));
+      case Shape.MapOf(_, Shape value, _) -> "{ [key: string]: %s }".formatted(type(value));
       case Shape.OptionalOf(Shape value) -> type(value) + " | null";
       case Shape.OrNull(Shape value) -> type(value) + " | null";
     };

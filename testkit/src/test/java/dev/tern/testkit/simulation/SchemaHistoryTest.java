@@ -6,6 +6,7 @@ import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.schema.Marks;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Which builds may follow which. Text before {@code ::} annotates the actor's class. */
 final class SchemaHistoryTest {
@@ -45,6 +47,12 @@ final class SchemaHistoryTest {
           @Dropped("gold") :: long gems;     | long gems; long gold;               | Keep @Dropped("gold") on Hero
           @Dropped("pay()") :: long gems;    | long gems; @Update void pay() {}    | Keep @Dropped("pay()") on Hero
           static class Pet { int age; } Pet pet; | record Pet(int age) {} Pet pet; | Keep Pet a class
+          record Pet(int age) {} Pet pet; | static class Pet { int age; } Pet pet; | Keep Pet a record
+          List<String> tags;         | Deque<String> tags;             | stored as List<String>, and this build reads it as Deque<String>
+          List<Set<String>> tags;    | List<SortedSet<String>> tags;   | reads it as List<SortedSet<String>>
+          Map<String, String> tags;  | SortedMap<String, String> tags; | reads it as SortedMap<String, String>
+          SortedSet<String> tags;    | Set<String> tags;               | stored as SortedSet<String>
+          @Update void seat(List<String> all) {} | @Update void seat(Deque<String> all) {} | this build takes (Deque<String> all)
           long wonFee;                       | @Dropped("wonFee") :: long epicOre; | Hero.epicOre would be stored under the id of the dropped "wonFee"
           @Dropped("*") ::                   | long gold;                          | Hero dropped "*"
           @Dropped("B") enum R { A } R r;    | enum R { A, B } R r;                | Keep @Dropped("B") on R
@@ -64,7 +72,8 @@ final class SchemaHistoryTest {
           int gold;   | @RenamedFrom("gold") long coins;
           float luck; Map<Short, List<byte[]>> runs; | double luck; Map<Long, List<int[]>> runs;
           String name; | @org.jspecify.annotations.Nullable String name;
-          record Pet(int age, List<Pet> young) {} Pet pet; | static class Beast { @RenamedFrom("age") long years; List<Beast> young; } Beast pet;
+          record Pet(int age, List<Pet> young) {} Pet pet; | record Beast(@RenamedFrom("age") long years, List<Beast> young) {} Beast pet;
+          static class Pet { int age; TreeSet<Long> days; } Pet pet; | static class Beast { @RenamedFrom("age") long years; SortedSet<Long> days; } Beast pet;
           record Pet(int age, int xp) {} Pet pet; | @Dropped("xp") record Pet(@RenamedFrom("age") int years) {} Pet pet;
           enum R { A, B, C } R r; | @Dropped("C") enum Rank { D, @RenamedFrom("B") BETTER, A } Rank r;
           @Update void payRent(int gold) {} | @RenamedFrom("payRent") @Update void pay(UpdateContext context, int coins) {}
@@ -146,23 +155,28 @@ final class SchemaHistoryTest {
     assertThat(history.objection(hero("int gold;"))).contains("Hero.gold", "dropped");
   }
 
-  /** Releases that did not mark classes recorded one just as they did a record. */
-  @Test
-  void aBuildFromBeforeClassesWereMarkedMayComeBackWhenItIsCompiledAgain() {
-    String recorded = "record Pet(int age) {} Pet pet;";
-    Schema again = hero("static class Pet { int age; } Pet pet;");
-    SchemaHistory history = after(recorded, recorded + " long gems;");
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "CLASSES"})
+  void aBuildFromBeforeClassesWereMarkedMayComeBackWhenItIsCompiledAgain(Marks marks) {
+    String source = "static class Pet { int age; } Pet pet; Deque<String> turns;";
+    Schema again = hero(source);
+    SchemaHistory history =
+        SchemaHistory.NONE
+            .with(again.withOnly(marks))
+            .with(hero(source + " long gems;").withOnly(marks));
 
     assertThat(history.objection(again)).isEmpty();
     assertThat(history.with(again)).isEqualTo(history);
   }
 
-  @Test
-  void ifItIsTheLatestItsClassesAreMarkedFromThenOn() {
-    String recorded = "record Pet(int age) {} Pet pet;";
-    SchemaHistory history = after(recorded, "static class Pet { int age; } Pet pet;");
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "CLASSES"})
+  void ifItIsTheLatestItsClassesAreMarkedFromThenOn(Marks marks) {
+    Schema again = hero("static class Pet { int age; } Pet pet; Deque<String> turns;");
+    SchemaHistory history = SchemaHistory.NONE.with(again.withOnly(marks)).with(again);
 
-    assertThat(history.objection(hero(recorded))).contains("Keep Pet a class");
+    assertThat(history.objection(hero("record Pet(int age) {} Pet pet; List<String> turns;")))
+        .contains("Keep Pet a class", "stored as Deque<String>");
   }
 
   /** The first two builds share a schema. The second moves the gold, and the third drops it. */

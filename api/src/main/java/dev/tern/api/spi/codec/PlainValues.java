@@ -30,8 +30,8 @@ public final class PlainValues {
         yield primitive(primitive, in);
       }
       case Shape.ArrayOf(Primitive element) -> array(element, in);
-      case Shape.ListOf(Shape element) -> list(element, Sizes.read(in), in, depth);
-      case Shape.SetOf(Shape element) -> list(element, Sizes.read(in), in, depth);
+      case Shape.ListOf(Shape element, _) -> list(element, Sizes.read(in), in, depth);
+      case Shape.SetOf(Shape element, _) -> list(element, Sizes.read(in), in, depth);
       case Shape.MapOf map -> map(map, in, depth);
       case Shape.Struct struct -> struct(struct.fields().get(), in, depth);
       case Shape.OptionalOf(Shape content) -> Sizes.read(in) == 0 ? null : read(content, in, depth);

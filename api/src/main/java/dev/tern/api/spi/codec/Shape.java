@@ -16,9 +16,12 @@ public sealed interface Shape {
       case ArrayOf(Primitive element) -> element.describe() + "[]";
       case EnumOf enumOf -> enumOf.name();
       case Struct struct -> struct.name();
-      case ListOf(Shape element) -> "List<" + element.describe() + ">";
-      case SetOf(Shape element) -> "Set<" + element.describe() + ">";
-      case MapOf(Shape key, Shape value) -> "Map<" + key.describe() + ", " + value.describe() + ">";
+      case ListOf(Shape element, boolean isDeque) ->
+          (isDeque ? "Deque<" : "List<") + element.describe() + ">";
+      case SetOf(Shape element, boolean isSorted) ->
+          (isSorted ? "SortedSet<" : "Set<") + element.describe() + ">";
+      case MapOf(Shape key, Shape value, boolean isSorted) ->
+          (isSorted ? "SortedMap<" : "Map<") + key.describe() + ", " + value.describe() + ">";
       case OptionalOf(Shape value) -> "Optional<" + value.describe() + ">";
       case OrNull(Shape value) -> value.describe();
     };
@@ -34,9 +37,9 @@ public sealed interface Shape {
     return switch (this) {
       case Boxed(Primitive primitive) -> List.of(primitive);
       case ArrayOf(Primitive element) -> List.of(element);
-      case ListOf(Shape element) -> List.of(element);
-      case SetOf(Shape element) -> List.of(element);
-      case MapOf(Shape key, Shape value) -> List.of(key, value);
+      case ListOf(Shape element, _) -> List.of(element);
+      case SetOf(Shape element, _) -> List.of(element);
+      case MapOf(Shape key, Shape value, _) -> List.of(key, value);
       case OptionalOf(Shape value) -> List.of(value);
       case OrNull(Shape value) -> value.arguments();
       case Primitive _, Scalar _, EnumOf _, Struct _ -> List.of();
@@ -48,6 +51,19 @@ public sealed interface Shape {
     return bare() instanceof Enum<?>
         ? bare().equals(other.bare())
         : bare().getClass() == other.bare().getClass();
+  }
+
+  /**
+   * Whether it is a deque, which holds no null, or a sorted set or map, which keeps no order but
+   * its own. The bytes of a value do not say so.
+   */
+  default boolean isRestricted() {
+    return switch (bare()) {
+      case ListOf list -> list.isDeque();
+      case SetOf set -> set.isSorted();
+      case MapOf map -> map.isSorted();
+      default -> false;
+    };
   }
 
   /** A value of fixed width that cannot be null. */
@@ -135,13 +151,13 @@ public sealed interface Shape {
   }
 
   /** A count, and the elements. */
-  record ListOf(Shape element) implements Shape {}
+  record ListOf(Shape element, boolean isDeque) implements Shape {}
 
   /** A count, and the elements. */
-  record SetOf(Shape element) implements Shape {}
+  record SetOf(Shape element, boolean isSorted) implements Shape {}
 
   /** A count, and keys and values by turns. */
-  record MapOf(Shape key, Shape value) implements Shape {}
+  record MapOf(Shape key, Shape value, boolean isSorted) implements Shape {}
 
   /** A count of 0 or 1, and the value. */
   record OptionalOf(Shape value) implements Shape {}

@@ -30,9 +30,9 @@ final class Signatures {
       case Shape.ArrayOf(Primitive element) -> write(element, out.writeByte(ARRAY));
       case Shape.EnumOf _ -> out.writeByte(ENUM);
       case Shape.Struct _ -> out.writeByte(STRUCT);
-      case Shape.ListOf(Shape element) -> write(element, out.writeByte(LIST));
-      case Shape.SetOf(Shape element) -> write(element, out.writeByte(SET));
-      case Shape.MapOf(Shape key, Shape value) -> write(value, write(key, out.writeByte(MAP)));
+      case Shape.ListOf(Shape element, _) -> write(element, out.writeByte(LIST));
+      case Shape.SetOf(Shape element, _) -> write(element, out.writeByte(SET));
+      case Shape.MapOf(Shape key, Shape value, _) -> write(value, write(key, out.writeByte(MAP)));
       case Shape.OptionalOf(Shape value) -> write(value, out.writeByte(OPTIONAL));
       case Shape.OrNull(Shape value) -> write(value, out);
     };
@@ -48,9 +48,9 @@ final class Signatures {
       case ARRAY -> new Shape.ArrayOf(primitive(in.readByte()));
       case ENUM -> new Shape.EnumOf("an enum", List.of(), List.of(), List.of());
       case STRUCT -> new Shape.Struct("a record or class", List::of);
-      case LIST -> new Shape.ListOf(argument(in, depth));
-      case SET -> new Shape.SetOf(argument(in, depth));
-      case MAP -> new Shape.MapOf(argument(in, depth), argument(in, depth));
+      case LIST -> new Shape.ListOf(argument(in, depth), false);
+      case SET -> new Shape.SetOf(argument(in, depth), false);
+      case MAP -> new Shape.MapOf(argument(in, depth), argument(in, depth), false);
       case OPTIONAL -> new Shape.OptionalOf(argument(in, depth));
       default -> leaf(code);
     };
@@ -66,10 +66,10 @@ final class Signatures {
         Math.max(0, shape instanceof Shape.Struct ? Structs.begin(in, depth) : Sizes.read(in));
     switch (shape) {
       case Shape.ArrayOf(Primitive element) -> in.skip(ArrayCodecs.lengthBytes(size, element));
-      case Shape.ListOf(Shape element) -> skipEach(size, List.of(element), in, depth);
-      case Shape.SetOf(Shape element) -> skipEach(size, List.of(element), in, depth);
+      case Shape.ListOf(Shape element, _) -> skipEach(size, List.of(element), in, depth);
+      case Shape.SetOf(Shape element, _) -> skipEach(size, List.of(element), in, depth);
       case Shape.OptionalOf(Shape value) -> skipEach(size, List.of(value), in, depth);
-      case Shape.MapOf(Shape key, Shape value) -> skipEach(size, List.of(key, value), in, depth);
+      case Shape.MapOf(Shape key, Shape value, _) -> skipEach(size, List.of(key, value), in, depth);
       case Shape.Struct _ -> {
         for (int left = size; left > 0; left--) {
           skip(read(in.readInt() & 0xFF, in, 0), in, depth + 1);

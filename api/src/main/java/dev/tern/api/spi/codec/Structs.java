@@ -12,6 +12,16 @@ import org.jspecify.annotations.Nullable;
 public final class Structs {
   private Structs() {}
 
+  /** Writes an actor's state. */
+  public static <A> void writeState(Codec<A> codec, A actor, Output out) {
+    out.setTakesState(true);
+    try {
+      codec.write(actor, out, 0);
+    } finally {
+      out.setTakesState(false);
+    }
+  }
+
   /** Writes how a struct starts, and returns whether its fields must follow. */
   public static boolean begin(
       @Nullable Object value, Class<?> declared, int fields, Output out, int depth) {

@@ -1,0 +1,12 @@
+package dev.tern.core.schema;
+
+/** What a schema says of types that have the same bytes. Earlier releases said less. */
+public enum Marks {
+  NONE,
+
+  /** It marks classes, but one that has no class looks as if it had no marks. */
+  CLASSES,
+
+  /** It also marks deques and sorted sets and maps, and says that it has all marks. */
+  ALL
+}
