@@ -160,6 +160,10 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W22](W22-watch-given-a-value-that-was-not-read.md) | A TypeScript watch was given `undefined` for a value that its node could not read. | fixed | |
 | [W23](W23-null-key-shown-as-a-word.md) | A null key of a map was shown as the key `"null"`. | fixed | |
 | [D7](D7-a-class-that-became-a-record-lost-a-value.md) | Turning a class into a record zeroed a field that was added to it earlier. | fixed | |
+| [D110](D110-a-record-became-a-class.md) | A build that made a record a class, or a list a deque, changed or stranded stored values. | fixed | |
+| [D111](D111-an-accessor-changed-what-was-saved.md) | A record whose accessor clamps a component was saved with another value. | fixed | |
+| [D112](D112-a-sorted-map-stopped-sorting.md) | A sorted map or set that was declared as a plain one stopped sorting once it was loaded. | fixed | |
+| [D113](D113-a-new-initial-value-changed-stored-actors.md) | A new initial value of an added field changed the actors that were stored without it. | **partly fixed** | `ChangedByABuildTest` |
 | [D8](D8-a-new-field-took-a-dropped-ones-value.md) | A new field whose id equalled that of a dropped field took over its value. | fixed | |
 
 ## 4. Other security holes, crashes and hangs

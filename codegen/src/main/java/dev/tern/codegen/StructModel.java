@@ -17,9 +17,15 @@ record StructModel(TypeElement element, List<Member> members) {
    *
    * @param owner the class that declares it
    * @param refilled whether it is a final collection, which is read into and never assigned
+   * @param initial as {@link InitialValues} digests it
    */
   record Member(
-      String name, String storedName, ValueType type, ClassName owner, boolean refilled) {}
+      String name,
+      String storedName,
+      ValueType type,
+      ClassName owner,
+      boolean refilled,
+      String initial) {}
 
   ClassName name() {
     return ClassName.get(element);

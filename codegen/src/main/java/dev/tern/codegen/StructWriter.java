@@ -58,12 +58,13 @@ final class StructWriter {
     String label = name.simpleName() + "_" + member.name();
     CodeBlock field =
         CodeBlock.of(
-            "$T.of($S, $S, $S, $L.shape())",
+            "$T.of($S, $S, $S, $L.shape()).startingAs($S)",
             Field.class,
             name.simpleName(),
             member.name(),
             member.storedName(),
-            codec(member));
+            codec(member),
+            member.initial());
     fields.put(member, constants.declare(ClassName.get(Field.class), label, field));
     TypeName type = member.type().java();
     CodeBlock handle =

@@ -47,12 +47,14 @@ final class TypeReader {
   private final Elements elements;
   private final Types types;
   private final TypeElement actor;
+  private final ProcessingEnvironment environment;
   private final Mistakes mistakes;
   private final Map<TypeElement, StructModel> structs = new LinkedHashMap<>();
   private final Set<TypeElement> enums = new LinkedHashSet<>();
   private List<ClassName> services = List.of();
 
   TypeReader(ProcessingEnvironment environment, TypeElement actor, Mistakes mistakes) {
+    this.environment = environment;
     this.elements = environment.getElementUtils();
     this.types = environment.getTypeUtils();
     this.actor = actor;
@@ -231,7 +233,8 @@ final class TypeReader {
         StoredNames.of(field),
         type,
         ClassName.get(owner),
-        isFinal);
+        isFinal,
+        InitialValues.of(field, type, environment));
   }
 
   private void checkIds(List<StructModel.Member> members, TypeElement struct) {

@@ -7,6 +7,6 @@ public enum Marks {
   /** It marks classes, but one that has no class looks as if it had no marks. */
   CLASSES,
 
-  /** It also marks deques and sorted sets and maps, and says that it has all marks. */
+  /** It also marks deques and sorted sets and maps, has initial values, and says that it does. */
   ALL
 }

@@ -120,7 +120,7 @@ public final class Schema {
   public boolean hasDropped(Field field) {
     Map<String, List<Shape.Struct>> byName = structsByName;
     if (byName == null) {
-      ShapeTable shapes = new ShapeTable();
+      ShapeTable shapes = reader();
       types(shapes);
       byName = shapes.structs().stream().collect(Collectors.groupingBy(Shape.Struct::name));
       structsByName = byName;
@@ -130,7 +130,11 @@ public final class Schema {
   }
 
   List<StoredType> types() {
-    return types(new ShapeTable());
+    return types(reader());
+  }
+
+  private ShapeTable reader() {
+    return new ShapeTable(hasAllMarks() ? Marks.ALL : Marks.CLASSES);
   }
 
   private List<StoredType> types(ShapeTable shapes) {

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -38,20 +39,34 @@ final class SchemaComparison {
   /** Whether both schemas have all marks, so that the lack of one means something. */
   private final boolean marked;
 
-  private SchemaComparison(boolean marked) {
+  private final List<String> addedBefore;
+  private final Set<String> addedNow = new TreeSet<>();
+
+  private SchemaComparison(boolean marked, List<String> addedBefore) {
     this.marked = marked;
+    this.addedBefore = addedBefore;
   }
 
-  static List<Conflict> between(Schema recorded, Schema build) {
+  List<Conflict> conflicts() {
+    return conflicts;
+  }
+
+  /** The build's fields that stored values may lack, each as {@code Owner.field}. */
+  Set<String> addedFields() {
+    return addedNow;
+  }
+
+  /** The added fields are those of the recorded schema that stored values may lack. */
+  static SchemaComparison between(Schema recorded, List<String> addedFields, Schema build) {
     SchemaComparison comparison =
-        new SchemaComparison(recorded.hasAllMarks() && build.hasAllMarks());
+        new SchemaComparison(recorded.hasAllMarks() && build.hasAllMarks(), addedFields);
     List<StoredType> built = build.types();
     for (StoredType old : recorded.types()) {
       named(built, StoredType::name, old.name())
           .ifPresentOrElse(
               now -> comparison.compareTypes(old, now), () -> comparison.missingType(old));
     }
-    return comparison.conflicts;
+    return comparison;
   }
 
   private void missingType(StoredType old) {
@@ -134,6 +149,7 @@ final class SchemaComparison {
           "Keep %s a record, or add a field of another name for the class".formatted(now.name()));
     }
     compareNewFields(path, old, now);
+    compareInitialValues(path, old, now);
     boolean carries =
         isActor && now.fields().get().stream().noneMatch(it -> drops(old.dropped(), it.name()));
     for (Field field : old.fields().get()) {
@@ -173,6 +189,24 @@ final class SchemaComparison {
                   .formatted(path, field.name(), dropped),
               "Give it another name");
         }
+      }
+    }
+  }
+
+  /** What was stored before a field was added has that field's initial value at every load. */
+  private void compareInitialValues(String path, Shape.Struct old, Shape.Struct now) {
+    for (Field field : now.fields().get()) {
+      Optional<Field> same = named(old.fields().get(), Field::name, field.name());
+      if (same.isPresent() && !addedBefore.contains(old.name() + "." + field.name())) {
+        continue;
+      }
+      addedNow.add(now.name() + "." + field.name());
+      String was = same.map(Field::initial).orElse("");
+      if (!was.isEmpty() && !field.initial().isEmpty() && !was.equals(field.initial())) {
+        stranded(
+            "%s.%s was added later, and this build gives it another initial value, which would change it in all that was stored before"
+                .formatted(path, field.name()),
+            "Keep its initial value, and set the new one in @OnCreate or where the object is made");
       }
     }
   }

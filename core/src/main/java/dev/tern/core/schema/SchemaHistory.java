@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param secret goes into the random numbers of every update. It is drawn with the first build, and
  *     only nodes and backups hold it.
  * @param upToDate the regions all of whose hosts were last known to run the last of the builds
+ * @param addedFields those of the latest schema that stored values may lack
  */
 public record SchemaHistory(
     Schema latest,
@@ -26,9 +27,10 @@ public record SchemaHistory(
     boolean hadEffects,
     List<Build> builds,
     long secret,
-    List<Integer> upToDate) {
+    List<Integer> upToDate,
+    List<String> addedFields) {
   public static final SchemaHistory NONE =
-      new SchemaHistory(Schema.EMPTY, List.of(), false, List.of(), 0, List.of());
+      new SchemaHistory(Schema.EMPTY, List.of(), false, List.of(), 0, List.of(), List.of());
 
   /** One build: the fingerprint of its schema, and the digest of its code. */
   public record Build(long fingerprint, long digest) {}
@@ -40,6 +42,9 @@ public record SchemaHistory(
 
   /** Disks of format 4 and backups of format 3 have no region that is up to date. */
   private static final int HAS_REGIONS = 4;
+
+  /** Nor do they say which fields were added. */
+  private static final int HAS_ADDED_FIELDS = 8;
 
   /** How many changes of the schema a cluster can go back, and how many builds it remembers. */
   private static final int MOST_REMEMBERED = 256;
@@ -113,7 +118,7 @@ public record SchemaHistory(
     Stream<Integer> others = upToDate.stream().filter(it -> it != region);
     List<Integer> next =
         (runsLast ? Stream.concat(others, Stream.of(region)) : others).sorted().toList();
-    return new SchemaHistory(latest, deployed, hadEffects, builds, secret, next);
+    return new SchemaHistory(latest, deployed, hadEffects, builds, secret, next, addedFields);
   }
 
   /** What would lie unused under a build that there is no objection to. */
@@ -133,7 +138,8 @@ public record SchemaHistory(
         hadEffects || build.hasEffects(),
         builds,
         secret,
-        upToDate);
+        upToDate,
+        addedFieldsOf(build));
   }
 
   /** The same, with the build's code on record too, and with a secret if there was none. */
@@ -146,12 +152,13 @@ public record SchemaHistory(
         next.hadEffects,
         all,
         secret == 0 ? random.nextLong() : secret,
-        all.equals(builds) ? upToDate : List.of());
+        all.equals(builds) ? upToDate : List.of(),
+        next.addedFields);
   }
 
   /** What may be shown to a client or an observer. */
   public SchemaHistory withoutSecret() {
-    return new SchemaHistory(latest, deployed, hadEffects, builds, 0, upToDate);
+    return new SchemaHistory(latest, deployed, hadEffects, builds, 0, upToDate, addedFields);
   }
 
   /** Why the last build of this cluster must not serve a backup's data, or nothing. */
@@ -174,13 +181,21 @@ public record SchemaHistory(
     if (deployed.containsAll(backup.deployed) && joined.equals(builds)) {
       return this;
     }
+    Schema last = backup.includes(latest) ? backup.latest : latest;
     return new SchemaHistory(
-        backup.includes(latest) ? backup.latest : latest,
+        last,
         join(backup.deployed, deployed),
         hadEffects || backup.hadEffects,
         joined,
         secret,
-        joined.equals(builds) ? upToDate : List.of());
+        joined.equals(builds) ? upToDate : List.of(),
+        Stream.concat(addedFieldsOf(last).stream(), backup.addedFieldsOf(last).stream())
+            .distinct()
+            .toList());
+  }
+
+  private List<String> addedFieldsOf(Schema build) {
+    return List.copyOf(SchemaComparison.between(latest, addedFields, build).addedFields());
   }
 
   /** Whether the last build of this schema to have been recorded is another. */
@@ -198,7 +213,9 @@ public record SchemaHistory(
   }
 
   private Stream<Conflict> conflicts(Schema build) {
-    return latest.equals(build) ? Stream.of() : SchemaComparison.between(latest, build).stream();
+    return latest.equals(build)
+        ? Stream.of()
+        : SchemaComparison.between(latest, addedFields, build).conflicts().stream();
   }
 
   private static <T> List<T> join(List<T> older, List<T> newer) {
@@ -217,7 +234,8 @@ public record SchemaHistory(
         (flags & HAD_EFFECTS) != 0,
         hasBuilds ? in.readList(_ -> new Build(in.readLong(), in.readLong())) : List.of(),
         hasBuilds ? in.readLong() : 0,
-        (flags & HAS_REGIONS) != 0 ? in.readList(Input::readVarInt) : List.of());
+        (flags & HAS_REGIONS) != 0 ? in.readList(Input::readVarInt) : List.of(),
+        (flags & HAS_ADDED_FIELDS) != 0 ? in.readList(Input::readString) : List.of());
   }
 
   public void write(Output out) {
@@ -227,13 +245,17 @@ public record SchemaHistory(
         .writeByte(
             (hadEffects ? HAD_EFFECTS : 0)
                 | (hasBuilds ? HAS_BUILDS : 0)
-                | (upToDate.isEmpty() ? 0 : HAS_REGIONS));
+                | (upToDate.isEmpty() ? 0 : HAS_REGIONS)
+                | (addedFields.isEmpty() ? 0 : HAS_ADDED_FIELDS));
     if (hasBuilds) {
       out.writeList(builds, (it, _) -> out.writeLong(it.fingerprint()).writeLong(it.digest()))
           .writeLong(secret);
     }
     if (!upToDate.isEmpty()) {
       out.writeList(upToDate, (region, _) -> out.writeVarLong(region));
+    }
+    if (!addedFields.isEmpty()) {
+      out.writeList(addedFields, (field, _) -> out.writeString(field));
     }
   }
 }

@@ -47,11 +47,6 @@ final class ShapeTable {
 
   private final Marks marks;
 
-  ShapeTable() {
-    this(Marks.ALL);
-  }
-
-  /** One that writes only these marks. */
   ShapeTable(Marks marks) {
     this.marks = marks;
   }
@@ -92,8 +87,20 @@ final class ShapeTable {
       writeNames(struct.dropped(), out.writeString(prefix + struct.name()));
       out.writeList(
           struct.fields().get().stream().sorted(Comparator.comparing(Field::storedName)).toList(),
-          (field, _) -> write(field.shape(), out.writeString(field.storedName())));
+          (field, _) -> writeField(field, out));
     }
+  }
+
+  private void writeField(Field field, Output out) {
+    write(field.shape(), out.writeString(field.storedName()));
+    if (marks == Marks.ALL) {
+      out.writeString(field.initial());
+    }
+  }
+
+  private Field readField(String owner, Input in) {
+    Field field = Field.of(owner, in.readString(), read(in));
+    return marks == Marks.ALL ? field.startingAs(in.readString()) : field;
   }
 
   Shape read(Input in) {
@@ -127,7 +134,7 @@ final class ShapeTable {
       String name = isClass ? spelled.substring(CLASS.length()) : spelled;
       List<Field> fields = new ArrayList<>();
       read.add(new Shape.Struct(name, () -> fields, in.readList(Input::readString), isClass));
-      fields.addAll(in.readList(_ -> Field.of(name, in.readString(), read(in))));
+      fields.addAll(in.readList(_ -> readField(name, in)));
     }
     return read.get(number);
   }

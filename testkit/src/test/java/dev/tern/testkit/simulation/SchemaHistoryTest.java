@@ -86,6 +86,42 @@ final class SchemaHistoryTest {
     assertThat(after(old).objection(hero(now))).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          int gems = 5;   | int gems = -5;
+          int gems;       | @RenamedFrom("gems") long jewels = 1;
+          double luck = -.5; | double luck = .5;
+          String title;   | String title = "null";
+          int[] runes;    | int[] runes = {1};
+          static final int START = 1; int gems = START; | static final int START = 2; int gems = START;
+          enum R { A, B } R r = R.A; | enum R { A, B } R r = R.B;
+          """)
+  void theInitialValueOfAnAddedFieldStays(String added, String changed) {
+    SchemaHistory history = after("", added, added + " long later;");
+
+    assertThat(history.objection(hero(changed + " long later;")))
+        .contains("another initial value", "@OnCreate");
+  }
+
+  @Test
+  void butItMayBeSpelledAnewAndThatOfAFirstFieldMayChange() {
+    SchemaHistory history = after("int gold = 1;", "int gold = 2; int gems = 5; float luck;");
+    String source =
+        "static final long START = 5L; int gold = 3; long gems = Hero.START; double luck = 0.0;";
+
+    assertThat(history.objection(hero(source))).isEmpty();
+  }
+
+  @Test
+  void aRestoredClusterKnowsWhichFieldsWereAdded() {
+    SchemaHistory restored = after("int gems = 5;").afterRestoring(after("", "int gems = 5;"));
+
+    assertThat(restored.objection(hero("int gems = 6;"))).contains("another initial value");
+  }
+
   @Test
   void aTypeMayBeRenamedOnlyBySayingSo() {
     SchemaHistory history = after("long gold;");

@@ -11,9 +11,16 @@ import java.util.Arrays;
  * @param storedName the name that it was first deployed under
  * @param tag 24 bits of the stored name's hash, then the first byte of the type's signature
  * @param typeArguments the rest of the signature, which is empty for most types
+ * @param initial a digest of its initial value, or empty if that is not known
  */
 public record Field(
-    String owner, String name, String storedName, Shape shape, int tag, byte[] typeArguments) {
+    String owner,
+    String name,
+    String storedName,
+    Shape shape,
+    int tag,
+    byte[] typeArguments,
+    String initial) {
 
   public static Field of(String owner, String name, Shape shape) {
     return of(owner, name, name, shape);
@@ -23,7 +30,17 @@ public record Field(
     byte[] signature = Signatures.write(shape, new Output()).toBytes();
     int tag = idOf(storedName) << 8 | signature[0];
     return new Field(
-        owner, name, storedName, shape, tag, Arrays.copyOfRange(signature, 1, signature.length));
+        owner,
+        name,
+        storedName,
+        shape,
+        tag,
+        Arrays.copyOfRange(signature, 1, signature.length),
+        "");
+  }
+
+  public Field startingAs(String value) {
+    return new Field(owner, name, storedName, shape, tag, typeArguments, value);
   }
 
   /** What stands for a field of this name. */

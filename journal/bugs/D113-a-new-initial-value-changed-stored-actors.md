@@ -1,0 +1,16 @@
+# D113. A new initial value of an added field changed the actors that were stored without it
+
+**Showed** A class gained `int wear = 100`, and a later build made that 7. An actor that had had no update since the first build showed 100 and then 7, at the same version.
+
+**Found by** a tester, by reading, and shown in the simulator.
+
+**Cause** A field that the bytes lack gets its initial value at each load, and the schema did not hold that value.
+
+**Fix** The schema holds a digest of each initial value, and the history lists the fields that were added later. A build that changes the initial value of such a field is refused. The compiler knows literals, and the constants of the enclosing classes and of the package. It counts all other initializers as one value.
+
+**Still open** A change goes unseen if both values are computed, imported, inherited constants, set by a constructor or in a library. So does one of a field that was added under an earlier release, or before a restore into a cluster that knew all of the backup's builds.
+The exact value could be had by making an object when the schema is made. That was not built: it runs the application's constructors unguarded at each start, cannot make an actor that takes services, and a value that differs from run to run would have every node refused.
+
+**Test** `SchemaHistoryTest#theInitialValueOfAnAddedFieldStays`, and `ChangedByABuildTest#anAddedFieldKeeps*`. `#alsoIfThatIsComputed` is expected to fail.
+
+**Cost** Such a field keeps its initial value for good. Any new initial value makes a new fingerprint. Who may read the schema can test a guess at an initial value.
