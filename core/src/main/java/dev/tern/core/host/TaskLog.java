@@ -44,9 +44,20 @@ final class TaskLog {
   /** What the first run drew or read, and every later run takes over. */
   private record Origin(long seed, long wallMs, int birthRegion) {}
 
+  /** What a task's updates have had since it began, and so must go on with. On disk by ordinal. */
+  private enum Vintage {
+    /** Disk format 4 or older, in which not every postmark was checked. */
+    NO_HOLDS,
+    HOLDS,
+    HOLDS_AND_DAYS;
+
+    private static final Vintage[] ALL = values();
+  }
+
   private final Shard shard;
   private final TaskStorage storage;
   private final CallMessage.Call call;
+  private final OutcomePlace outcomePlace;
   private final List<TaskStep> earlier = new ArrayList<>(0);
 
   /** A run may outlast a restore, which then may have undone what it did at first. */
@@ -54,15 +65,21 @@ final class TaskLog {
 
   private Origin origin;
   private int length;
-  private boolean beganWithHolds = true;
+  private Vintage vintage = Vintage.HOLDS_AND_DAYS;
+
+  /** The first run's, since a later attempt's may have passed a task that is still running. */
+  private long floor;
 
   /** Whether the last entry is an amendment of this generation, which the next one replaces. */
   private boolean amending;
 
-  TaskLog(Shard shard, TaskStorage storage, CallMessage.Call call) {
+  /** {@code floor} is what {@link #floor} says unless an earlier run has logged another. */
+  TaskLog(Shard shard, TaskStorage storage, CallMessage.Call call, long floor) {
+    this.floor = floor;
     this.shard = shard;
     this.storage = storage;
     this.call = call;
+    this.outcomePlace = new OutcomePlace(storage, call, recordId(0, -1));
     this.beganInEra = era();
     Site site = shard.site();
     this.origin =
@@ -74,15 +91,14 @@ final class TaskLog {
 
   /** Reads what earlier runs left, and passes on the task's answer if that is settled. */
   void load(Consumer<@Nullable Answer> then) {
-    storage.recall(
-        outcomeId(),
-        outcome -> {
-          if (outcome == null) {
+    outcomePlace.recall(
+        found -> {
+          if (found == null) {
             loadStep(then);
-          } else if (answerFrom(outcome).equals(TaskDoubts.STRANDED)) {
+          } else if (answerFrom(found).equals(TaskDoubts.STRANDED)) {
             then.accept(giveUp());
           } else {
-            then.accept(answerFrom(outcome));
+            then.accept(answerFrom(found));
           }
         });
   }
@@ -94,7 +110,7 @@ final class TaskLog {
 
   /** False for a task of disk format 4 or older, in which not every postmark was checked. */
   boolean beganWithHolds() {
-    return beganWithHolds;
+    return vintage != Vintage.NO_HOLDS;
   }
 
   /** The exposure of an update that leaves now. */
@@ -120,7 +136,10 @@ final class TaskLog {
     }
     (fit(step.heard()) ? step : new TaskStep(List.of(), UNREPEATABLE, step.sent()))
         .write(out, shard.site().wallClocks().now());
-    out.writeBoolean(beganWithHolds);
+    out.writeByte(vintage.ordinal());
+    if (!call.id().named()) {
+      out.writeVarLong(floor);
+    }
     // A task that awaits this one may come back at any time, and must find that it has begun.
     Term term = index == 0 && call.id().awaited() ? Term.AWAITED : Term.LASTING;
     if (!keep(stepId(index), new Answer.Confirmed(0, out.toBytes()), term)) {
@@ -163,6 +182,7 @@ final class TaskLog {
   }
 
   void release() {
+    outcomePlace.close();
     storage.release();
   }
 
@@ -181,8 +201,15 @@ final class TaskLog {
   }
 
   /**
-   * Whether the task is numbered by a caller that gives no floor, and so does not answer for its
-   * numbers. Otherwise the updates of one client's tasks share its numbers, and a callee's record.
+   * The floor of the task's numbered updates. Those of one client's tasks share its numbers, and a
+   * callee's record, unless this is 0.
+   */
+  long floor() {
+    return floor;
+  }
+
+  /**
+   * Whether the task's caller numbers it but gives no floor, so does not answer for its numbers.
    */
   boolean hasDoubtfulNumber() {
     return !call.id().named() && call.floor() == 0;
@@ -195,13 +222,14 @@ final class TaskLog {
    */
   CallId childId(int ordinal) {
     CallId id = call.id();
-    if (!id.named() && !hasDoubtfulNumber()) {
+    if (!id.named() && floor != 0) {
       return id.child(call.actor(), ordinal);
     }
     CallId child = id.withClient(id.client() ^ origin.seed()).child(call.actor(), ordinal);
     // A task that began under disk format 3 goes on under the ids that it had there.
     boolean old = !earlier.isEmpty() && earlier.getFirst().sent().generation() == 0;
-    return old || !id.named() ? child : child.asAwaited();
+    int day = vintage == Vintage.HOLDS_AND_DAYS ? CallId.dayAt(origin.wallMs()) : 0;
+    return old || !id.named() ? child : child.asAwaited(day);
   }
 
   private void loadStep(Consumer<@Nullable Answer> then) {
@@ -209,7 +237,7 @@ final class TaskLog {
         stepId(length),
         memory -> {
           if (memory == null) {
-            then.accept(length == 0 ? doubtOfFirstRun() : null);
+            then.accept(length == 0 ? objectionToFirstRun() : null);
             return;
           }
           Answer found = answerFrom(memory);
@@ -225,7 +253,8 @@ final class TaskLog {
             }
             TaskStep step =
                 TaskStep.read(in, shard.clockS(), ageS, shard.site().wallClocks().now());
-            beganWithHolds &= in.remaining() > 0 && in.readBoolean();
+            vintage = in.remaining() > 0 ? in.readEnum(Vintage.ALL) : Vintage.NO_HOLDS;
+            floor = in.remaining() > 0 ? in.readVarLong() : call.floor();
             earlier.add(step);
             amending = step.isAmendment() && step.sent().generation() == storage.generation();
             loadStep(then);
@@ -233,6 +262,13 @@ final class TaskLog {
             then.accept(found);
           }
         });
+  }
+
+  /** Only a task that has not begun may be told that its key is another call's. */
+  private @Nullable Answer objectionToFirstRun() {
+    return outcomePlace.ofAnotherMethod() instanceof Memory other
+        ? answerFrom(other)
+        : doubtOfFirstRun();
   }
 
   /**
@@ -256,7 +292,7 @@ final class TaskLog {
   }
 
   private boolean keepOutcome(Answer outcome, Term term) {
-    return keep(outcomeId(), outcome, call.id().awaited() ? Term.AWAITED : term);
+    return keep(outcomePlace.id(), outcome, outcomePlace.term(term));
   }
 
   private boolean keep(CallId id, Answer value, Term term) {
@@ -278,13 +314,11 @@ final class TaskLog {
     return shard.site().cluster().topology().era();
   }
 
-  private CallId outcomeId() {
-    return call.id().named() ? call.id() : recordId(0, -1);
-  }
-
   /** Later steps hang on the seed, so those of a forgotten task are never taken for this one's. */
   private CallId stepId(int index) {
-    return recordId(index == 0 ? 0 : origin.seed(), index);
+    CallId id = recordId(index == 0 ? 0 : origin.seed(), index);
+    // It is awaited as the outcome is, and so must be forgotten with the same day.
+    return index == 0 && call.id().day() > 0 ? id.asAwaited(call.id().day()) : id;
   }
 
   private CallId recordId(long seed, int index) {

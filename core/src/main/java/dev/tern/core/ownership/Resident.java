@@ -181,6 +181,10 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
                 }));
   }
 
+  boolean hasQueued(CallId call) {
+    return queued.stream().anyMatch(it -> it.call().id().equals(call));
+  }
+
   /** Finishes what has been accepted, because the actor is being handed over. */
   void retire() {
     if (sequencer != null) {
@@ -188,8 +192,9 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
     }
     runQueued();
     refuseQueued();
-    if (affairs != null) {
-      affairs.retire();
+    // An accepted loss may have taken its first letters, whose numbers it must skip all the same.
+    if (affairs != null || shard.acceptedLosses() > 0) {
+      openAffairs().retire();
     }
   }
 
@@ -280,7 +285,7 @@ final class Resident implements Sequencer.Seat, Affairs.Seat {
     return Keys.outcome(id, home.location().era(), call);
   }
 
-  private Affairs openAffairs() {
+  Affairs openAffairs() {
     if (affairs == null) {
       affairs = new Affairs(home.post(), type, id, home, this);
     }

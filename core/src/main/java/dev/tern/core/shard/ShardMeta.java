@@ -49,6 +49,7 @@ public final class ShardMeta {
    * @param backups those for which it holds its letters
    * @param writtenOffS no receipt of this time or earlier leads to a withdrawal
    * @param outageCountsUntilS see {@link #latelyApart}
+   * @param unnotedMarksUntilS see {@link #mayHaveUnnotedMarks}
    */
   record Stored(
       long clockS,
@@ -62,7 +63,9 @@ public final class ShardMeta {
       RestoreWindow restoreWindow,
       List<Long> backups,
       long writtenOffS,
-      long outageCountsUntilS) {
+      long outageCountsUntilS,
+      long unnotedMarksUntilS,
+      ForgottenDays forgottenDays) {
     static final Stored FRESH =
         new Stored(
             1,
@@ -76,7 +79,9 @@ public final class ShardMeta {
             RestoreWindow.UNKNOWN,
             List.of(),
             0,
-            0);
+            0,
+            0,
+            ForgottenDays.NONE);
 
     static Stored read(Input in) {
       long clockS = in.readVarLong();
@@ -94,7 +99,9 @@ public final class ShardMeta {
           in.remaining() > 0 ? in.readList(Input::readLong) : List.of(),
           in.remaining() > 0 ? in.readVarLong() : Math.max(0, clockS - KEPT_BEFORE_SAVE_S),
           // And format 4 here.
-          in.remaining() > 0 ? in.readVarLong() : 0);
+          in.remaining() > 0 ? in.readVarLong() : 0,
+          in.remaining() > 0 ? in.readVarLong() : clockS + CLOCK_SAVE_S + Outcomes.KEPT_S,
+          in.remaining() > 0 ? ForgottenDays.read(in) : ForgottenDays.NONE);
     }
 
     byte[] toBytes() {
@@ -111,6 +118,8 @@ public final class ShardMeta {
           .writeList(backups, (it, to) -> to.writeLong(it))
           .writeVarLong(writtenOffS)
           .writeVarLong(outageCountsUntilS)
+          .writeVarLong(unnotedMarksUntilS)
+          .writeRaw(forgottenDays.toBytes())
           .toBytes();
     }
   }
@@ -121,6 +130,7 @@ public final class ShardMeta {
   private final StoredCopies storedCopies;
   private Stored stored = Stored.FRESH;
   private long writtenOffS;
+  private ForgottenDays forgottenDays = ForgottenDays.NONE;
   private boolean savedInEpoch;
   private boolean copiesHeld;
 
@@ -237,9 +247,26 @@ public final class ShardMeta {
     }
   }
 
+  public ForgottenDays forgottenDays() {
+    return forgottenDays;
+  }
+
+  /** From this batch on, and in every later epoch, these days are forgotten too. */
+  void forget(ForgottenDays days) {
+    if (!forgottenDays.with(days).equals(forgottenDays)) {
+      forgottenDays = forgottenDays.with(days);
+      save(stored.hasMemories(), stored.heir(), stored.topologyVersion());
+    }
+  }
+
   /** Whether a region is out of reach, or was in the last quarter of an hour, under any epoch. */
   public boolean latelyApart() {
     return clock.nowS() < outageCountsUntilS();
+  }
+
+  /** Whether a copy may still have a stream's mark from a disk format that kept no note of it. */
+  public boolean mayHaveUnnotedMarks() {
+    return clock.nowS() <= stored.unnotedMarksUntilS();
   }
 
   private long outageCountsUntilS() {
@@ -259,6 +286,7 @@ public final class ShardMeta {
   void restore(Stored found) {
     stored = found;
     writtenOffS = found.writtenOffS();
+    forgottenDays = found.forgottenDays();
     clock.startAt(found.clockS(), found.receiptCapS());
     found.backups().forEach(letterHolds::lease);
   }
@@ -319,7 +347,9 @@ public final class ShardMeta {
             window,
             letterHolds.backups(),
             writtenOffS,
-            outageCountsUntilS());
+            outageCountsUntilS(),
+            stored.unnotedMarksUntilS(),
+            forgottenDays);
     savedInEpoch = true;
     stored = next;
     shard.put(Keys.META, next.toBytes());

@@ -6,11 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.caller.UpdateStream;
+import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.Memory;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimStore;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +102,38 @@ final class StandInTest {
     ticker.client.caller().call(earlier, socket, answers::add);
     world.runForMs(2000);
     assertThat(answers).last().isInstanceOf(Answer.Rejected.class);
+  }
+
+  @Test
+  void norIsItIfAnEarlierReleaseWroteTheMark() {
+    Request earlier = ticker.tick(true);
+    UpdateStream socket = ticker.client.caller().newStream();
+    socket.reserve(earlier);
+    ticker.client.caller().call(ticker.tick(true), socket, _ -> {});
+    world.runForMs(3000);
+    upgradeFromDiskFormatFour();
+    // The first owner after the upgrade writes, so the next finds the present format.
+    ticker.call(ticker.client, ticker.tick(true));
+    world.runForMs(3000);
+    restartRegion();
+    storeGoesAway();
+
+    ticker.client.caller().call(earlier, socket, _ -> {});
+    world.runForMs(2000);
+    assertThat(TickerCluster.valueOf(read(TickerRef.Requests.late(KEY)))).isZero();
+  }
+
+  @Test
+  void onceSuchMarksHaveExpiredANewOwnerServesClientsAgain() {
+    upgradeFromDiskFormatFour();
+    world.runForMs(21 * 60_000);
+    ticker.call(ticker.client, TickerRef.Requests.headline(KEY));
+    world.runForMs(2000);
+    restartRegion();
+    storeGoesAway();
+
+    assertThat(ticker.call(ticker.near.connect(CallerSettings.defaults()), ticker.tick(true)))
+        .hasExactlyElementsOfTypes(Answer.Tentative.class);
   }
 
   /** Its mark has a note still, but nothing that the shard has taken from it is as new. */
@@ -239,6 +277,19 @@ final class StandInTest {
         .isPositive();
   }
 
+  /** The shard has no list of its copies, and has had no time to read them. */
+  @Test
+  @ExpectedToFail("M11")
+  void andOneWhoseShardHasJustMoved() {
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    assertThat(ticker.cluster.awaitReady(10_000)).isTrue();
+    world.runForMs(1000);
+    storeGoesAway();
+
+    assertThat(read(TickerRef.Requests.headline("new"))).isInstanceOf(Answer.Confirmed.class);
+  }
+
   @Test
   void oneThatOnlyAnotherRegionHasUsedIsServedInACutAndCatchesUpAfterIt() {
     ticker.call(ticker.farClient, TickerRef.Requests.publish("other", 5));
@@ -251,6 +302,34 @@ final class StandInTest {
 
     assertThat(TickerCluster.valueOf(read(TickerRef.Requests.headline("other")))).isEqualTo(5);
     assertThat(TickerCluster.valueOf(read(TickerRef.Requests.ticks("other")))).isOne();
+  }
+
+  /**
+   * That format has no notes of marks, and what a shard stores of itself ends two numbers sooner.
+   */
+  private void upgradeFromDiskFormatFour() {
+    ticker.near.nodes().forEach(SimNode::crash);
+    ActorId actor = ActorId.of(TickerType.INSTANCE.id(), KEY);
+    SimStore store = ticker.near.store();
+    byte[] expired = new Memory(0, 0, new Answer.Confirmed(0, null)).toBytes();
+    for (byte[] key : store.keys(actor.shard(), Keys.memories(actor))) {
+      if (!Keys.callOfMemory(key).named()) {
+        store.poke(actor.shard(), key, expired);
+      }
+    }
+    byte[] metaKey = {'w'};
+    byte[] meta = store.peek(actor.shard(), metaKey).orElseThrow();
+    store.poke(actor.shard(), metaKey, withoutLastNumber(withoutLastNumber(meta)));
+    ticker.near.nodes().forEach(SimNode::start);
+    world.runForMs(15_000);
+  }
+
+  private static byte[] withoutLastNumber(byte[] record) {
+    int length = record.length - 1;
+    while (record[length - 1] < 0) {
+      length--;
+    }
+    return Arrays.copyOf(record, length);
   }
 
   private void restartRegion() {
