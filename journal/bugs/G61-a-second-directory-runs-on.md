@@ -31,3 +31,7 @@ they are then byte for byte those of a cluster of one region that has merely res
 By reading, an old log is also compared by its end alone once its lineage no longer reaches back to the spread, as after 256 more terms.
 
 **Attacked** By reading, each way in which the true directory can come to be in one region. One left another region without claims for good, which a test showed: [S80](S80-a-directory-that-came-home-was-never-trusted.md).
+
+**Attacked on real processes** The founder, of one node, came back cut off on a disk from before two regions had joined. A region that could reach only the old directory confirmed nothing under a name that was new to it. After the healing the old directory was kept aside, and the true one served.
+But names that the old one had granted meanwhile, and that nobody had owned, were then granted again to another region: 20 of 20 actors lived twice, in both runs. That was so only if the founder had confirmed nothing since the copy. Otherwise a witness stopped it.
+Disks from between a join and its replica, a founder of three nodes and an accepted loss were not tried.

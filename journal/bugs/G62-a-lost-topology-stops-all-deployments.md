@@ -16,3 +16,6 @@ A coordinator that finds a region there which it does not know proposes the dire
 **Cost** None.
 
 **Attacked** The first part by reading only. Nothing was found.
+
+**Attacked on real processes** In one run, a group and the directory accepted a loss back to a disk from before a deployment. A region then joined, a further build started, and both regions served the same actors.
+The join did not race the repair of the topology. That case was only read.

@@ -22,3 +22,6 @@ The guard is the place for this, since it hears every member, while the one vote
 
 **Attacked** The fix had brought [a wait that no operator could end](O63-a-power-cut-after-an-accepted-loss.md), which is mended. By reading, a deposed leader's last entries and a lagging lineage are not taken for another history.
 The changes to `aGroupThatRestartsWithSuchADisk…`, `ReturningReplicaTest` and `RaftFuzzTest` only add a case or follow the wire format.
+
+**Attacked on real processes** A group that restarted whole, with a laggard, did not wait for an operator. A directory of one member that had gone on from an old disk did not displace the two true members.
+A disk of a later term in a group of shards, and unknown terms, were only read.

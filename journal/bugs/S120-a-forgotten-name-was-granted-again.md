@@ -14,3 +14,6 @@ Such a claim is a new kind of entry, so that the log of an older release is appl
 
 **Cost** In such a cluster every new actor with a plain name is created in that one region, which must be in reach for it. It can be moved afterwards, and minted keys are not affected.
 That lasts until the cluster is restored into a new one. The new kind of entry is part of disk format 5.
+
+**Attacked on real processes** In four runs the directory lost claims and accepted that. A region then joined, and in two of them the first region left. None of 40 actors was created twice, and unused names of both kinds of actor were served.
+The loss of the first region after an accepted loss was only read. A directory that gives way forgets its claims too, which this fix does not cover: see [G61](G61-a-second-directory-runs-on.md).

@@ -11,3 +11,6 @@
 **Test** `SecondLifeTest.andThoseOfASenderThatAcceptedLossesTookBack` failed before. The tester's script now passes.
 
 **Cost** Up to 8 bytes more in each header of a shard that has accepted a loss, as part of disk format 5, and 4 for each letter's number.
+
+**Attacked on real processes** The first fix was broken. A sender whose surviving copy had never sent a letter skipped nothing when it moved to a region that had joined, and 8 of 40 senders lost all five of their new letters.
+So it was after `?move=here`, after a leave, and for senders that were created anew at the heir. With one letter sent before the lost part, none was dropped. A second accepted loss was only read.

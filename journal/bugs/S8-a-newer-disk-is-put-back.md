@@ -26,3 +26,6 @@ for those of a group's only member, after a leader has lost its list, and for a 
 **Attacked** A cluster of disk format 3, with a laggard, was started on this code, and went through six kills and a move of its group. No disk was kept aside, and all 600 actors were whole.
 By reading, a torn or stale `lineage` only loses evidence. A newer disk that was put back beside two old ones was kept, but [a backup did not read it](O40-a-stopped-backup-dropped-the-newer-disk.md).
 And a disk of a later term [was elected, and had two sound ones kept aside](O42-a-disk-of-a-later-term-takes-the-group-back.md). Both are mended.
+
+**Attacked on real processes** Only for false alarms. Under load, a group of one member was killed and stopped, grew to three, and restarted whole with a laggard. No disk was kept aside, and none of 1,337 confirmed updates was lost.
+A directory of one member on an old disk was kept aside, as it should be. The disks of older releases and damaged lists were only read.

@@ -17,3 +17,6 @@ A region that is leaving has no member either, and was refused likewise once the
 **Test** In `DirectorySpreadTest`, `aRegionWhoseOnlyNodeWasDrainedClaimsNamesOnceThatIsBack`, `alsoIfItMissedTheMoveAndTheOtherRegionHasRestartedSince` and `aRegionThatIsLeavingClaimsNamesThoughTheOtherHasRestarted` failed before, and pass.
 
 **Cost** One more entry in the directory after each election or change of members, in a cluster of several regions. Wire format 5 has an index in each offer, and disk format 5 the new kind of entry.
+
+**Attacked on real processes** In one run under load, the directory spread to a second region, came home as that left while a node was down, had all its nodes restarted, and spread again. After each step that was checked, a new name was granted once and served at every node.
+The drain of a region's only node was only read.

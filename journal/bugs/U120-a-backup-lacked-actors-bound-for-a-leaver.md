@@ -12,3 +12,6 @@ After a restore the others were empty.
 **Test** `BackupGapsTest.anActorOnItsWayToARegionThatHasLeftIsLookedForAtTheHeir` failed before. The tester's script now passes.
 
 **Cost** Such a shard is read once more.
+
+**Attacked on real processes** Twice, with 1,500 actors of which some were on their way as their sender was cut off. In one run the leaver's heir left too, and the cut healed during the backup. In the other the heir was lost, and the restore took up the handovers itself.
+Both backups had all 1,500, and so had the clusters that were restored from them.
