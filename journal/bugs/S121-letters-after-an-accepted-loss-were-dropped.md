@@ -14,4 +14,6 @@ An actor that an heir creates under a leaver's name begins above all that, since
 **Attacked** A second tester found that a sender whose first letters were lost moved away without skipping, and by reading, that an heir would create it so.
 Both are mended, and `evenIfItsNextLetterIsFromARegionThatJoinedLater` failed before. A loss that takes over 268 million letters of one sender is not provided for.
 
+**Attacked on real processes** The first fix was broken. A sender whose surviving copy had never sent a letter skipped nothing when it moved to a region that had joined, and 8 of 40 senders lost all five of their new letters.
+So it was after `?move=here`, after a leave, and for senders that were created anew at the heir. With one letter sent before the lost part, none was dropped. A second accepted loss was only read.
 **Cost** An actor that an heir has created has some 15 bytes more in its header. Up to 8 bytes more in each header of a shard that has accepted a loss, as part of disk format 5, and 4 for each letter's number.
