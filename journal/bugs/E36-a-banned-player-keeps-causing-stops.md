@@ -23,3 +23,6 @@ A region that is cut off does not hear of the stops meanwhile. Under the ban he 
 It counts its own stops, and bans him after three, which are the other three of the marked case.
 
 **Attacked** By reading. Nothing was found.
+
+**Attacked on real processes** On one secured node, a player visited 20 new multi-instance actors whose `@OnCreate` sends a letter that spins. Three visits were confirmed, and 17 were declined and left no trace.
+Another player's 20 visits were confirmed meanwhile, and each of their letters ran once. Several regions were not tried.

@@ -19,3 +19,10 @@ That replaces the marked case, which asked that a comparator which never returns
 If it spins inside the JDK, as a regular expression in a try-with-resources can, it also keeps a core busy: see E5. So does one whose stack is deeper than the JVM reports.
 
 **Limits** Code that reads what other work is changing, with no lock, can see it half changed, whether or not that work is stopped.
+
+**Attacked on real processes** With the real limit of three minutes, work spun 15 s past it in a synchronized method, a synchronized block, a `ReentrantLock`, `ConcurrentHashMap.compute` and a comparator.
+Each next holder saw the whole transfer, the list kept its 200 elements, and each was stopped once it was out. Stops by force were not tried.
+Work that slept under a lock was interrupted at the limit, threw, and left its transfer half made for the next holder. So code that waits in the middle of a change must undo it when it is interrupted.
+
+**Checked** By reading. The replaced case is as strict about the list. It is weaker about the stop: it no longer asks for one, and its comparator returns.
+A stop inside the JDK's sort cannot leave the list whole, so one of the two demands had to go, short of sorting a copy. No test now covers a comparator that never returns, which keeps the list short of elements for good.

@@ -40,3 +40,7 @@ A letter that would erase a value is rejected, and takes its fallback or becomes
 **Attacked again** The case of a task had been given up as impossible, and was mended as above. The rejection also struck newer callers: [U43](U43-a-newer-caller-was-taken-for-an-older.md). An empty string counted as no value, and could be erased to null; it now counts.
 
 **Attacked a third time** With the trials and the letters' fix taken out, 13 cases of `OlderCallTest` fail. The other three guard against rejecting too much. By reading, nothing was found beyond what is left above.
+
+**Checked** With their marks taken off, both marked cases fail at their last assertion, with the runes gone, and the other 16 pass. Only those two call `postOwn`, and its new condition holds whenever the old sword was taken. So the changed case is as strict.
+The old one would have failed under any fix that rejects the old call. One that took the call and rejected the later letter could have passed it.
+On real processes, a letter erased a component that held `false`, 0 or an empty value: see [W100](W100-a-json-caller-erased-an-optional-component.md).

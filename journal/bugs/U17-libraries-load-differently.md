@@ -16,3 +16,7 @@ A thread's context class loader does not see the jars, now locally as in product
 What a library lacks, or is loaded by name, is missed only when it is first needed, as in any Java program.
 
 **Attacked** `WeavingLoaderTest` fails without the fix, and `RunawayCodeIT`, `HeapIT` and `DemoIT` pass with it. Resources had been left out: [U71](U71-a-library-got-the-nodes-resources.md).
+
+**Attacked on real processes** An application's own `JsonFactory` was used in place of the node's. A build that calls a missing class was refused by `tern check` and by `tern upgrade`, and the cluster served on.
+But `tern check` passed builds that name the missing class only in a `catch`, an `instanceof` or a class literal. The first was rolled out, and its update was rejected until the next build. Nothing was lost.
+A build that itself catches the `NoClassDefFoundError` of a library that it can do without is refused.

@@ -18,3 +18,10 @@ Two of its cases expected a look into a collection that is not final to be prove
 It then costs a load, and in a tentative view a save too. Actors must be compiled again to get the new proof.
 
 **Attacked** The second fix left a map that is compared as a key, which was mended then. The third has yet to be attacked.
+
+**Attacked on real processes** After the third fix, a list of the application's own and a nested map in order of access changed no answer. An update that stored a subclass was rejected as unsavable. Tentative views were not tried.
+But a stored final class that is a `Predicate` or a `Consumer` passed the proof in `filter(quota)` and `forEach(sum)`, since `QueryProof` did not count `test` and `accept` among what the JDK calls.
+With 100 KB of state, four equal queries at one version answered 2, 1, 0 and 0. Nothing of it was saved. With 5 and 10 KB it did not show, for a reason that was not found.
+
+**Checked** By reading. The two reversed cases of `QueryProofTest` were wrong: an update can put a class of its own in either field. Each has a counterpart on a final field that must still be proved.
+Making the stored classes final keeps the other cases from being unproved for that reason alone.

@@ -13,3 +13,5 @@
 
 **Attacked** By reading: the JDK's services, Tern's own, and the weaver's look at ancestors. Nothing was found that breaks.
 For a file that is no service, `getResources` still listed the node's before the application's, which has since been mended.
+
+**Attacked on real processes** An application with its own `META-INF/LICENSE` read that one. `getResources` listed it first, and each of the 17 once. Service providers were not tried.

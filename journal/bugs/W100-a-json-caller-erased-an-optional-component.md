@@ -13,3 +13,9 @@ That was confirmed, and the rune was gone, in all 46 such calls of one run. An o
 
 **Cost** Nothing tells an old caller from a current one who leaves the field out on purpose. So his update is rejected too if its actor holds a value of that field, and he must send `null`.
 Such an update also runs up to three times. The field of a class that is left out has its initial value, where it was null.
+
+**Attacked on real processes** The first case passes. Eleven kinds of component were then left out, in records and classes, at single- and multi-instance actors. Every direct call, nested argument and task's call was rejected, and an explicit `null` was taken.
+A letter was not always: it erased a component that held `false`, 0, an empty string, an empty list or a record of zeros, since `StoredValues` counted none of those.
+An update that stores `orElse("none")` of the missing component replaced a value, which is what K11 leaves.
+
+**Checked** By reading. `DescriptionsTest` now expects `note` among the required fields. It still compares the whole list, and the old list invited the call that erased.

@@ -12,3 +12,6 @@ The same client was rejected by an actor whose runes were all null.
 **Test** `OmittedFieldsTest.whatMayBeNullIsUnsetIfItIsNullAndNotIfItIsEmpty` failed before, for a list, a set, a map and an `Optional`. The tester's script now passes.
 
 **Cost** None.
+
+**Attacked on real processes** The first case passes. A JSON caller's `@Nullable` set and map were kept too, through one letter, two letters and a task.
+An empty `@Nullable` list or array was kept from direct calls and from a task's, but a letter erased it to null: see [W100](W100-a-json-caller-erased-an-optional-component.md).

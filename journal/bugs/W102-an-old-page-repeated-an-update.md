@@ -11,3 +11,8 @@
 **Test** "a new socket is told the version that the last one showed", in `scripted.test.ts`, now requires the 0. The tester's script now passes.
 
 **Cost** An old page cannot call that method until it is built again. Pages must take this release's client before a query becomes an update, and a caller with a client of its own must give `minVersion` too.
+
+**Attacked on real processes** The first case passes. Old clients at three nodes then made about 2,300 calls during an upgrade in which their query became an update, a multi-instance update or a task.
+Each was answered as a query, refused or invalid, and none was applied. A watch of each ended as invalid. One region only.
+
+**Checked** By reading. The test asks for exactly 0 where it asked for no `minVersion`, and its other expectations are unchanged. The old one required the very frame that caused the bug.

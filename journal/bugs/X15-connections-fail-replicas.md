@@ -18,3 +18,5 @@ A `NoteFile` or an identity file that cannot be opened still counts as missing.
 **Attacked** The first case was run again with 1,024 files: after 192,600 connections no replica had failed, and no update was missing. `OpenFilesTest` fails with the old fixed rooms, and `SyncMarkTest` without the look at the folder.
 Connections that waited for a stalled loop counted in no room, and a test left over 5,000 of them open. Now they have what the HTTP port's room leaves, and as many more as may wait for their turn. One beyond that is closed unanswered.
 `AcceptQueueTest.thoseThatWaitForItLeaveTheStoreItsFiles` failed before that, with the real rooms; it now uses small ones. In a secured cluster, those extra ones come out of the store's quarter.
+
+**Attacked on real processes** With 2,048 files a node starts with a `network.max_sockets` of 1,024, and refuses 1,025. With 16,384 files the line is at 8,192. The flood of connections was not run again.
