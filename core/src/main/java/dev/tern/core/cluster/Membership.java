@@ -54,6 +54,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
             network,
             self,
             chart,
+            store::mayFailOverToALateCopy,
             this::isolated,
             this::mayBeForgotten,
             this::tellListeners,
@@ -142,7 +143,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
     if (running != null && !running.gate().problem().isEmpty()) {
       return running.gate().problem();
     }
-    if (storeTrust.stopped()) {
+    if (storeTrust.stopped() || storeTrust.problem().equals(StoreTrust.LONE)) {
       return storeTrust.problem();
     }
     String problem =

@@ -19,6 +19,7 @@ final class LocalWitnesses {
     CommitMark holds = CommitMark.NONE;
     CommitMark saved = CommitMark.NONE;
     boolean answered;
+    boolean sufficesAlone;
     boolean toldOfTrust;
     boolean knowsOfTrust;
     long nextNoteMs = Long.MIN_VALUE;
@@ -50,6 +51,8 @@ final class LocalWitnesses {
 
   private CommitMark savingHere = CommitMark.NONE;
   private boolean trusted;
+  private int absences;
+  private boolean doubting;
 
   LocalWitnesses(Shard shard, MarkExchange exchange, CommitHistory history, Runnable savedOwn) {
     this.shard = shard;
@@ -61,6 +64,15 @@ final class LocalWitnesses {
   /** Half of them have run since they were told any mark, or the store is no longer vouched for. */
   boolean mostAnswered() {
     return areFew(current().stream().filter(it -> !it.answered).count());
+  }
+
+  /** Whether this epoch may have had a successor, which the database has since forgotten. */
+  boolean doubting(boolean contradicted) {
+    if (mustSave()) {
+      current();
+      doubting = lackCompany() || (doubting && (contradicted || !mostAnswered()));
+    }
+    return doubting;
   }
 
   /** Where a mark need not have reached all, one that has restarted must not outvote its holder. */
@@ -94,11 +106,22 @@ final class LocalWitnesses {
   }
 
   private boolean isWitness() {
-    return neighbours.size() < shard.site().cluster().storeTrust().witnessCount();
+    return neighbours.size() < count();
   }
 
   private boolean areFew(long rest) {
-    return rest == 0 || 2 * rest < shard.site().cluster().storeTrust().witnessCount();
+    return !lackCompany() && (rest == 0 || 2 * rest < count());
+  }
+
+  /** One that is left alone is not most: those that were dropped may go on without it in turn. */
+  private boolean lackCompany() {
+    return mustSave()
+        && count() == 1
+        && !(current().isEmpty() ? exchange.sufficesAlone() : neighbours.getFirst().sufficesAlone);
+  }
+
+  private int count() {
+    return shard.site().cluster().storeTrust().witnessCount();
   }
 
   /** Has {@link #attend} tell them at once of what is committed by now, and ask them to save it. */
@@ -154,7 +177,11 @@ final class LocalWitnesses {
   void heard(MarkNote answer) {
     for (Neighbour it : neighbours) {
       if (it.question == answer.answers()) {
+        if (withholdsFrom(it)) {
+          it.told = CommitMark.NONE;
+        }
         it.answered = true;
+        it.sufficesAlone = answer.sufficesAlone();
         it.knowsOfTrust |= answer.trusted();
         it.holds = it.holds.orLater(answer.sender().committed());
         it.saved = answer.onDisk() ? it.saved.orLater(answer.sender().committed()) : it.saved;
@@ -164,9 +191,15 @@ final class LocalWitnesses {
 
   private boolean lags(Neighbour it) {
     return !it.answered
+        || lackCompany()
         || trusted != it.knowsOfTrust
         || history.committed().isAfter(it.holds)
         || urgent.isAfter(it.saved);
+  }
+
+  /** A mark from an old database must not replace the one that would show it to be old. */
+  private boolean withholdsFrom(Neighbour it) {
+    return mustSave() && !trusted && !it.answered;
   }
 
   private boolean commitsWait() {
@@ -193,13 +226,17 @@ final class LocalWitnesses {
     it.told = history.committed();
     it.toldOfTrust = trusted;
     it.nextNoteMs = nowMs() + TELL_EVERY_MS;
-    Postmark own = new Postmark(shard.epoch(), it.told);
-    exchange.send(
-        it.host,
-        new MarkNote(shard.number(), own, Postmark.NONE, it.question, 0, trusted, commitsWait()));
+    Postmark own = new Postmark(shard.epoch(), withholdsFrom(it) ? CommitMark.NONE : it.told);
+    exchange.send(it.host, new MarkNote(shard.number(), own, it.question, trusted, commitsWait()));
   }
 
   private List<Neighbour> current() {
+    if (absences != shard.site().cluster().storeTrust().absences()) {
+      absences = shard.site().cluster().storeTrust().absences();
+      doubting = true;
+      hosts = List.of();
+      neighbours = List.of();
+    }
     if (!hosts.equals(exchange.neighbours())) {
       hosts = exchange.neighbours();
       neighbours = hosts.stream().map(this::neighbourAt).toList();

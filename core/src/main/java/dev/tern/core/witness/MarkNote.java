@@ -17,6 +17,7 @@ import dev.tern.core.shard.OwedPushes;
  * @param answers the question that this follows, or 0
  * @param trusted within a region: whether the sender's mark is known to cover every handover
  * @param onDisk within a region: asks for a second answer once the mark is saved, or is that answer
+ * @param sufficesAlone in a local witness's answer: whether it is enough, if it is the only one
  * @param owedPushes for a shard that is opening; see {@link OwedPushes}
  */
 public record MarkNote(
@@ -27,22 +28,25 @@ public record MarkNote(
     long answers,
     boolean trusted,
     boolean onDisk,
+    boolean sufficesAlone,
     long owedPushes) {
-  /** One that says nothing of pushes, as those within a region do. */
-  MarkNote(
-      int shard,
-      Postmark sender,
-      Postmark receiver,
-      long question,
-      long answers,
-      boolean trusted,
-      boolean onDisk) {
-    this(shard, sender, receiver, question, answers, trusted, onDisk, OwedPushes.ANY_ACTOR);
+  /** A question to a local witness. */
+  MarkNote(int shard, Postmark sender, long question, boolean trusted, boolean onDisk) {
+    this(shard, sender, Postmark.NONE, question, 0, trusted, onDisk, false, OwedPushes.ANY_ACTOR);
   }
 
   /** The answer of a local witness, which held this mark before. */
-  MarkNote answer(CommitMark held, boolean saved) {
-    return new MarkNote(shard, sender, new Postmark(0, held), 0, question, trusted, saved);
+  MarkNote answer(CommitMark held, boolean saved, boolean enough) {
+    return new MarkNote(
+        shard,
+        sender,
+        new Postmark(0, held),
+        0,
+        question,
+        trusted,
+        saved,
+        enough,
+        OwedPushes.ANY_ACTOR);
   }
 
   public static MarkNote read(Input in) {
@@ -58,6 +62,7 @@ public record MarkNote(
         in.readLong(),
         in.readBoolean(),
         in.readBoolean(),
+        in.readBoolean(),
         in.readLong());
   }
 
@@ -68,6 +73,7 @@ public record MarkNote(
         .writeLong(answers)
         .writeBoolean(trusted)
         .writeBoolean(onDisk)
+        .writeBoolean(sufficesAlone)
         .writeLong(owedPushes);
   }
 }

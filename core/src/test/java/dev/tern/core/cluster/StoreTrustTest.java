@@ -60,7 +60,9 @@ final class StoreTrustTest {
 
     Host(Member self) {
       loop = new FakeLoop(world, self.address());
-      trust = new StoreTrust(loop, loop, self, chart, () -> false, () -> false, () -> {}, () -> {});
+      trust =
+          new StoreTrust(
+              loop, loop, self, chart, () -> false, () -> false, () -> false, () -> {}, () -> {});
       loop.listen(Protocol.CLUSTER, (_, in) -> trust.heard((Trust) ClusterMessage.read(in)));
     }
 

@@ -35,7 +35,7 @@ record NodeReport(
   private static List<String> problemsOf(List<Recorder.Reading> loops) {
     return loops.stream()
         .map(it -> it.view().problem())
-        .filter(StoreTrust.UNVOUCHED::equals)
+        .filter(it -> StoreTrust.UNVOUCHED.equals(it) || StoreTrust.LONE.equals(it))
         .distinct()
         .toList();
   }

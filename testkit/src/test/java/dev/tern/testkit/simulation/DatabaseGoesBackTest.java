@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.cluster.StoreTrust;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -14,6 +15,7 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.SimStore;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The database of a cluster's only region loses its last update, and hosts die with it. */
 final class DatabaseGoesBackTest {
@@ -136,6 +139,110 @@ final class DatabaseGoesBackTest {
     assertThat(it.world.millis() - startMs).isLessThan(50);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 1", "3, 1", "3, 2"})
+  void aNodeThatIsLeftAloneConfirmsNoUpdateUntilAnotherIsBack(int nodes, int loops) {
+    Only it = new Only(nodes, loops);
+    List<SimNode> others = it.others();
+    others.forEach(SimNode::crash);
+    it.world.runForMs(10_000);
+
+    assertThat(it.append(3)).isNotInstanceOf(Answer.Confirmed.class);
+    assertThat(it.hostOfPurse().status().problem()).isEqualTo(StoreTrust.LONE);
+
+    others.getFirst().start();
+    it.world.runForMs(10_000);
+    it.confirm(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void orUntilAnOperatorHasVouchedWhichOutlastsARestart(int loops) {
+    Only it = new Only(3, loops);
+    SimNode last = it.hostOfPurse();
+    it.others().forEach(SimNode::crash);
+    it.world.runForMs(10_000);
+    last.vouch();
+    it.world.runForMs(1000);
+    it.confirm(3);
+    last.losePower();
+    last.start();
+    it.world.runForMs(10_000);
+
+    it.confirm(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 1", "2, 1", "0, 2", "1, 2", "2, 2"})
+  void aNodeThatWasDownAndStartsFirstWaitsForOneThatHoldsTheMark(int absent, int loops) {
+    Only it = new Only(3, loops);
+    SimNode first = it.region.nodes().get(absent);
+    first.crash();
+    it.world.runForMs(10_000);
+    SimStore.Copy late = it.region.store().copy();
+    it.confirm(3);
+    it.region.nodes().forEach(SimNode::losePower);
+    it.region.store().putBack(late);
+    first.start();
+    it.world.runForMs(10_000);
+
+    assertThat(it.look()).isNotInstanceOf(Answer.Confirmed.class);
+    it.region.nodes().forEach(SimNode::start);
+    it.assertStops();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void twoOfThreeGoOnAfterAPowerCutThoughTheThirdNeverReturns(int gone) {
+    Only it = new Only(3);
+    it.region.nodes().forEach(SimNode::losePower);
+    it.region.nodes().get((gone + 1) % 3).start();
+    it.world.runForMs(10_000);
+    it.region.nodes().get((gone + 2) % 3).start();
+    it.world.runForMs(10_000);
+
+    it.confirm(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aHostThatSleptThroughItsSuccessorsUpdateConfirmsNoOldRead(int loops) {
+    Only it = new Only(3, loops);
+    SimStore.Copy late = it.region.store().copy();
+    List<SimNode> others = it.others();
+    it.cluster.links().loseBehindCuts();
+    var old = it.hostOfPurse().process();
+    Links.Cut cut = (from, to) -> to == old && from.role() == old.role();
+    it.cluster.links().add(cut);
+    old.pause(8000);
+    it.world.runForMs(5000);
+    it.confirm(3);
+    others.forEach(SimNode::crash);
+    it.region.store().putBack(late);
+
+    for (int i = 0; i < 40; i++) {
+      assertThat(it.look()).isNotInstanceOf(Answer.Confirmed.class);
+      it.world.runForMs(300);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("S131")
+  void whatTwoOfFiveConfirmedIsMissedByTheOtherThree() {
+    Only it = new Only(5);
+    List<SimNode> three = it.others().subList(0, 3);
+    three.forEach(SimNode::crash);
+    it.world.runForMs(10_000);
+    SimStore.Copy late = it.region.store().copy();
+    boolean confirmed = it.append(3) instanceof Answer.Confirmed;
+    it.region.nodes().forEach(SimNode::losePower);
+    it.region.store().putBack(late);
+    three.forEach(SimNode::start);
+    it.world.runForMs(10_000);
+
+    assertThat(confirmed && it.look() instanceof Answer.Confirmed).isFalse();
+  }
+
   private static final class Only {
     final World world = new World(1);
     final SimCluster cluster = new SimCluster(world, Simulation.PROBES, Wiring.DIRECT);
@@ -179,9 +286,17 @@ final class DatabaseGoesBackTest {
       return region.nodes().stream().filter(it -> it.name().equals(host)).findAny().orElseThrow();
     }
 
+    List<SimNode> others() {
+      SimNode host = hostOfPurse();
+      return region.nodes().stream().filter(it -> it != host).toList();
+    }
+
+    Answer append(long tag) {
+      return ask(SingleProbeRef.Requests.append("purse", tag, 0));
+    }
+
     void confirm(long tag) {
-      assertThat(ask(SingleProbeRef.Requests.append("purse", tag, 0)))
-          .isInstanceOf(Answer.Confirmed.class);
+      assertThat(append(tag)).isInstanceOf(Answer.Confirmed.class);
     }
 
     Answer look() {
