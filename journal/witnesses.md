@@ -26,6 +26,7 @@ It is in `core.witness`, above the `Store` port, so it serves every kind of stor
    that was paused, out of touch or without the store, until every node of then has answered it, or a host that still vouches.
 7. A witness that has been dropped is told nothing more, so no actor leaves [until it has come to doubt its word](bugs/S71-a-host-dropped-for-a-moment.md). Whenever one is lost, only [those that hold a shard's mark](bugs/S111-new-witnesses-vouched-for-the-old.md) go on vouching for it.
 8. A node with no replica of the shards keeps its marks on its own disk too. With PostgreSQL, a commit [is confirmed only once most of the five have synced them](bugs/K8-postgres-goes-back.md).
+   One that has had neighbours [is never most by itself](bugs/S130-a-lone-node-spoke-for-the-database.md), and a host that was away [asks them again](bugs/S132-a-host-that-slept-read-an-old-database.md).
 9. A region that leaves passes the marks that it holds to its heir.
 
 A group of the store that resumes beside an empty, damaged or absent disk needs no rule of its own. It elects its best log, and rules 3 to 5 judge that.
@@ -49,7 +50,7 @@ write was never made are the same to every process, and whatever serves in the s
 
 - **A cluster of one region,** unless a host that made the write, or was told of it, still runs, or has its mark on a disk that did not go back.
 - **Updates that had not been marked:** those of the last second, or since a partition began, if no host that knew of them runs. Marking each before its answer would make every update wait for another
-  region, and stop at each partition. A handover is never among them. With PostgreSQL they are missed only if the nodes' own disks go back too.
+  region, and stop at each partition. A handover is never among them. With PostgreSQL they are missed only if the nodes' own disks go back too, or [those that saved the mark are all away](bugs/S131-witnesses-that-share-no-node.md).
 
 These could be narrowed:
 

@@ -15,11 +15,11 @@ That left the updates of a host's last 0.3 s, if it died with the primary, and a
 
 PostgreSQL's timeline was not used. It changes at a sound failover too, and not when a dump or a volume is put back.
 
-**What is left** is [K7](K7-disks-that-go-back-together.md): most of those five disks go back, or are lost, together with the database, and no process that knew runs on.
+**What is left** is [K7](K7-disks-that-go-back-together.md): most of those five disks go back, or are lost, together with the database, and no process that knew runs on. Or [those that saved a mark are all away](S131-witnesses-that-share-no-node.md).
 
 **Test** Those of K7, whose simulated store also goes back under running nodes. `StoreContract` holds every store to the failure by which a host knows of a gap.
 The first three cases of `OnlyRegionGoesBackTest` failed without the neighbours' marks. `DatabaseGoesBackTest` has the last two steps, and its first case is the one that was expected to fail, on a store that says it is a database.
-Two in five regions of the `rollbacks` seeds have one, and are excused no confirmed update at all. `OldStoreIT` puts the tables of a real PostgreSQL back under a restart of the only node. No real standby was promoted.
+Two in five regions of the `rollbacks` seeds have one, and are excused no confirmed update at all. `OldStoreIT` puts the tables of a real PostgreSQL back under a restart of the only node.
 
 **Cost** That of K7. Each batch writes one more row. **With PostgreSQL, each commit also waits for a round trip within the region and a sync of the nodes' own disks.** What that costs in speed was not measured.
 No commit is confirmed while half of the five are silent and not yet dropped, or cannot write their disks. In a region of two nodes, that is either one.
@@ -28,3 +28,4 @@ A failover to a standby that lacks commits stops the region, where it used to lo
 **Attacked** With [K7](K7-disks-that-go-back-together.md), and on the simulated store only. That found [S43](S43-the-witness-is-not-heard.md).
 
 **Attacked again** The local marks were tried against `accept-loss` under running hosts, in `EmptyDisksIT`, and against the faults of `OneRegionIT`. They stopped no sound region.
+A tester then promoted a real standby, and found [S130](S130-a-lone-node-spoke-for-the-database.md), which led to [S132](S132-a-host-that-slept-read-an-old-database.md).
