@@ -5,9 +5,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
-import dev.tern.core.Limits;
 import dev.tern.core.SecretRandom;
-import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.shard.Attempt;
@@ -32,12 +30,6 @@ import org.jspecify.annotations.Nullable;
  * nothing. The steps last until the task has ended, so that no retry takes it for new.
  */
 final class TaskLog {
-  /** Larger answers are left out of a step, and a retry cannot get past it. */
-  private static final int MOST_STEP_BYTES = Limits.RESULT_BYTES;
-
-  /** The fingerprint of such a step. No run's calls come to it. */
-  private static final long UNREPEATABLE = 0;
-
   /** Any later, a sweep may have begun on the steps, and the task is given up. */
   private static final long FINISHABLE_FOR_S = Memory.LASTING_S / 2;
 
@@ -118,15 +110,6 @@ final class TaskLog {
     return new Exposure(shard.site().cluster().region(), storage.generation(), shard.clockS());
   }
 
-  /** Whether a step can hold these answers, so that a retry can get past it. */
-  static boolean fit(List<TaskStep.Told> heard) {
-    long bytes = 0;
-    for (TaskStep.Told told : heard) {
-      bytes += Answers.payloadBytes(told.answer());
-    }
-    return bytes <= MOST_STEP_BYTES;
-  }
-
   /** Adds a step to the open batch, or returns false if that cannot be done here and now. */
   boolean append(TaskStep step) {
     int index = amending && step.isAmendment() ? length - 1 : length;
@@ -134,8 +117,7 @@ final class TaskLog {
     if (index == 0) {
       out.writeLong(origin.seed()).writeLong(origin.wallMs()).writeVarLong(origin.birthRegion());
     }
-    (fit(step.heard()) ? step : new TaskStep(List.of(), UNREPEATABLE, step.sent()))
-        .write(out, shard.site().wallClocks().now());
+    step.write(out, shard.site().wallClocks().now());
     out.writeByte(vintage.ordinal());
     if (!call.id().named()) {
       out.writeVarLong(floor);
@@ -251,6 +233,11 @@ final class TaskLog {
               then.accept(giveUp());
               return;
             }
+            if (shard.meta().lostSince(shard.clockS() - ageS)) {
+              keepOutcome(TaskDoubts.END_LOST, Term.LASTING);
+              then.accept(TaskDoubts.END_LOST);
+              return;
+            }
             TaskStep step =
                 TaskStep.read(in, shard.clockS(), ageS, shard.site().wallClocks().now());
             vintage = in.remaining() > 0 ? in.readEnum(Vintage.ALL) : Vintage.NO_HOLDS;
@@ -273,10 +260,11 @@ final class TaskLog {
 
   /**
    * Null if a task that has no log has never run. Otherwise its updates may stand at actors that
-   * survived a restore, and a new run could not be made to send the same ones under the same ids.
+   * survived a loss, and a new run could not be made to send the same ones under the same ids.
    */
   private @Nullable Answer doubtOfFirstRun() {
-    if ((!call.id().named() && !call.repeated()) || !storage.mayLackRecords(0)) {
+    boolean mayBeRepeat = call.id().named() || call.repeated();
+    if (!mayBeRepeat || !(storage.mayLackRecords(0) || shard.meta().lostLately())) {
       return null;
     }
     // Otherwise each failover of an idle shard would start the wait again.
