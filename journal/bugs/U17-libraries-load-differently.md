@@ -20,3 +20,5 @@ What a library lacks, or is loaded by name, is missed only when it is first need
 **Attacked on real processes** An application's own `JsonFactory` was used in place of the node's. A build that calls a missing class was refused by `tern check` and by `tern upgrade`, and the cluster served on.
 But `tern check` passed builds that name the missing class only in a `catch`, an `instanceof` or a class literal. The first was rolled out, and its update was rejected until the next build. Nothing was lost.
 A build that itself catches the `NoClassDefFoundError` of a library that it can do without is refused.
+
+The three forms are now refused: [U123](U123-the-check-missed-a-caught-class.md).

@@ -25,3 +25,5 @@ With 100 KB of state, four equal queries at one version answered 2, 1, 0 and 0. 
 
 **Checked** By reading. The two reversed cases of `QueryProofTest` were wrong: an update can put a class of its own in either field. Each has a counterpart on a final field that must still be proved.
 Making the stored classes final keeps the other cases from being unproved for that reason alone.
+
+The predicate is mended: [U122](U122-a-stored-predicate-passed-the-proof.md).

@@ -19,3 +19,5 @@ A letter was not always: it erased a component that held `false`, 0, an empty st
 An update that stores `orElse("none")` of the missing component replaced a value, which is what K11 leaves.
 
 **Checked** By reading. `DescriptionsTest` now expects `note` among the required fields. It still compares the whole list, and the old list invited the call that erased.
+
+That is mended: [W103](W103-a-letter-erased-a-false.md).

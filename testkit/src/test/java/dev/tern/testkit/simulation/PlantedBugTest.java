@@ -19,7 +19,12 @@ final class PlantedBugTest {
   private static final int SEEDS_AT_ONCE = 12;
 
   @ParameterizedTest
-  @CsvSource({"REPLY_BEFORE_COMMIT, OneOrder", "DOUBTFUL_CLAIM, OneOrder"})
+  @CsvSource({
+    "NO_FENCE, OneOrder",
+    "READ_WITHOUT_CHECK, Linearizable",
+    "REPLY_BEFORE_COMMIT, OneOrder",
+    "DOUBTFUL_CLAIM, OneOrder"
+  })
   void isCaught(PlantedBug bug, String invariant) {
     assertCaught(LongStream.rangeClosed(1, MAX_SEEDS), PlantedBugTest::ordinary, bug, invariant);
   }
@@ -28,7 +33,8 @@ final class PlantedBugTest {
   @CsvSource({
     "NO_ALARM, RemindersFire",
     "NO_MAIL_MARK, GoldIsConserved",
-    "NO_TOMBSTONE, DeletedStaysDeleted"
+    "NO_TOMBSTONE, DeletedStaysDeleted",
+    "REPLY_BEFORE_COMMIT, LettersArriveOnceAndInOrder"
   })
   void isCaughtByTheMarket(PlantedBug bug, String invariant) {
     assertCaught(
@@ -38,7 +44,7 @@ final class PlantedBugTest {
         invariant);
   }
 
-  /** Ordinary seeds catch these so seldom that any change of timing would decide the test. */
+  /** Ordinary seeds catch these seldom, so these runs go straight to the situation. */
   @ParameterizedTest
   @CsvSource({
     "READ_WITHOUT_CHECK, STRANDED_READER, Linearizable",

@@ -1,0 +1,13 @@
+# U123. `tern check` missed a class that is only caught or tested for
+
+**Showed** A build caught an exception of a library that was in none of its jars. It was rolled out, and its update was rejected.
+
+**Found by** A tester who was trying to break a fix, on real processes.
+
+**Cause** [The check](U17-libraries-load-differently.md) looked only at ancestors, and at classes whose members are used.
+
+**Fix** It also reads each method's handlers, type checks, new arrays and class literals.
+
+**Test** Three cases of `BuildCheckTest.aBuildThatLacksALibraryIsNotFit` failed before.
+
+**Cost** Such a build is refused.
