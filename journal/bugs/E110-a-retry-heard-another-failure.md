@@ -18,3 +18,7 @@ the work again would strand a task whose failure has passed by the time of its r
 
 **Cost** The exception that a task's code sees has no stack trace. The node's log has that. If it holds other objects, has a transient field or is over 64 KiB, or if
 disk format 4 logged it, the work is done again. If that then leads to other calls, the task stays in doubt and says why.
+
+**Attacked on real processes** The case that first showed it passes. Blocking work ended in 21 ways, among them causes in a circle, an inherited transient field, a message of 100 KB and lone surrogates.
+After a cut and a kill, each retry through another region was told what a calm run was. One new fault showed, with no failure of any node: a task that compares what it caught with a constant exception, by `==`,
+goes the other way and is confirmed. Under the release of disk format 4 it did not. Text with a lone surrogate that such a release had logged left its task in doubt after the upgrade.

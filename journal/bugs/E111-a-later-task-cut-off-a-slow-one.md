@@ -15,3 +15,6 @@ Holding the floor down was turned down. A callee keeps 32,768 outcomes of a clie
 **Test** `SlowTaskTest` fails without the fix.
 
 **Cost** While a task runs past its deadline, each update of that client's later tasks at that actor leaves a record of its own for 20 minutes. A step of a task with no key is a few bytes longer.
+
+**Attacked on real processes** The case that first showed it passes. Of 360 overlapping tasks with no key, of both kinds of actor and through three regions, which blocked for up to 5 s, each made all its updates once.
+The same harm showed by another way, with no fault: a task that awaits another task for over about 1.5 s stops there, and with no key nothing resumes it. That was so in 22 of 22. No node failed during these.

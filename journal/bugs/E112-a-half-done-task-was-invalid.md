@@ -13,3 +13,6 @@ An attempt that meets another task under its key is refused until the log has be
 **Test** Four cases of `TaskKeyTest` fail without the fix.
 
 **Cost** A task with a key looks for one more record, which the filter of keys mostly answers. An outcome that is kept apart stays for a week.
+
+**Attacked on real processes** The case that first showed it passes. In 6,690 calls, up to two tasks and an update raced under one key, through three regions, with moves, a cut and a kill. Some tasks gave that key to an update of their own.
+No final answer changed on a repeat, no update was applied twice, and no call that was invalid had an effect. Five half-done tasks that the release of disk format 4 had called invalid were finished after the upgrade.

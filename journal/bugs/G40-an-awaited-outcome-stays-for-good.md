@@ -22,3 +22,6 @@ An awaited id has 72 bits of its own, and had 88. Such a shard's record of itsel
 
 **Left** The stubs of tasks that began under disk format 4, or on a clock that showed a year before 2026, stay. Those of a day to come stay until it has passed.
 A client of an open cluster can pick such ids at will, and by reading so can a player who tries 2^40 hashes. A fix for that is left to try: to refuse an awaited id from any caller but a task.
+
+**Attacked on real processes** Only the new ids were tried, since no run lasted a week. The forgetting was only read, in part, which found nothing. 40 tasks with keys, some nested and some with a keyed update,
+were left half done by the release of disk format 4. After the upgrade each was finished, and made its updates once. So did those of [E112](E112-a-half-done-task-was-invalid.md)'s attack, whose ids bore a day.

@@ -30,3 +30,6 @@ A busy loop takes longer over its rounds. Each single-instance call reads the wa
 
 **Attacked** The argument holds for a proxy. It did not for a node that wakes with its wall clock right, since to refuse for a moment is harmless even if the clock was only set. A test showed such a node passing an old update on, and that was mended as far as promise 5 allows.
 A developer then showed, in the simulator, that a slow node outlasted the half second, and that a call already admitted was not checked. Both are mended.
+
+**Attacked on real processes** Under 9,726 keyed updates and tasks, the wall clocks of two regions' nodes were set ahead by minutes, four times, and one node was paused for 63 s. No call that was refused had been applied, and after their repeats all were applied once.
+No call that was sent more than 2 s after the node woke was refused. No machine was really suspended, and no attempt was held until its outcome had been forgotten.

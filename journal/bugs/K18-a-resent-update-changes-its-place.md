@@ -30,3 +30,6 @@ So is `RepeatedKeyTest#anUpdateThatIsLostAndSentAgainDoesNotFollowOneThatWasSent
 After a shard has moved, its first such update waits for a round trip to the farthest region, and at most 250 ms. Notes take up to about 3 MiB on each loop.
 
 **Attacked** Only by reading, which found no wrong answer. The `store` scenario of the check then held R3.c, R3.d and R9 on real nodes, but it had shown this bug only once in seven runs.
+
+**Attacked on real processes** All three nodes of a region lost power, once with their disks stalled and once with them slow, after 106 keyed updates had been answered as tentative. Each key was then repeated through both regions, after a later update.
+82 were rejected as lost and were absent, and 24 were confirmed in their first place. None came after the later update, and both regions gave the same verdict.

@@ -20,3 +20,6 @@ That is now confined mostly to the 20 minutes after its shard has moved; see [M7
 Each such stream and actor costs a record of about 40 bytes, and a write every five minutes (disk format 5). The effect on throughput was not measured. For 20 minutes after the upgrade, such a copy refuses the updates of every Java client and WebSocket while the store is away.
 
 **Attacked** A test showed that the refusal was wider than it need be (M74). By reading, no overtaken update gets past it, also at a stand-in that starts from the empty actor.
+
+**Attacked on real processes** Only in part. A cluster started from real disks of format 4, and with its disks then stalled it kept a WebSocket's updates in order. But those disks had no marks, and nothing was refused, so the copies seem to have been loaded.
+The refusal for 20 minutes after the upgrade was only read, which found nothing.
