@@ -15,3 +15,5 @@ An actor that an heir creates under a leaver's name begins above all that, since
 Both are mended, and `evenIfItsNextLetterIsFromARegionThatJoinedLater` failed before. A loss that takes over 268 million letters of one sender is not provided for.
 
 **Cost** An actor that an heir has created has some 15 bytes more in its header. Up to 8 bytes more in each header of a shard that has accepted a loss, as part of disk format 5, and 4 for each letter's number.
+
+**Attacked on real processes** One run, with every clock run fast through the [15 minutes in which no actor moves](S122-a-task-ran-again-after-an-accepted-loss.md). Of 90 senders, 18 had lost all their letters while their receivers had not: six were then asked to move to a new region, six went there when the old one left, and six had lost their very creation and were created by the heir. Every new letter arrived once. Not tried: multi-instance senders, minted keys and a second loss.

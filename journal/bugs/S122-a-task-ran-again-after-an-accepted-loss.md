@@ -11,3 +11,5 @@
 **Test** The three cases of `AcceptedLossTest` failed before. The tester's script now passes.
 
 **Cost** For those 15 minutes the group's keyed tasks are in doubt, new ones too, and moves and a leave wait. So they do after the upgrade to disk format 5, in a group that has ever accepted a loss. A shard's record has two more numbers.
+
+**Attacked on real processes** The first script passes. With every clock run fast, half of a set of keyed tasks were not confirmed at first, and all were after 15 minutes. **The fix is not whole:** if the loss leaves a task's first step and takes the rest, its repeat runs on with new answers to its queries. In each of two runs 12 of 40 confirmed tasks paid a second winner; with the whole log lost, none did. Also, `tern accept-loss` was granted while the only other region was leaving, and actors that had moved there forked. Not tried: a second loss, a failover within the 15 minutes, and a task that awaits another.
