@@ -102,6 +102,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S120](S120-a-forgotten-name-was-granted-again.md) | After an accepted loss, a region that joined created a second instance of actors that had lost nothing. | fixed | |
 | [S121](S121-letters-after-an-accepted-loss-were-dropped.md) | After an accepted loss, the letters of new confirmed updates were dropped in silence. | fixed | |
 | [S122](S122-a-task-ran-again-after-an-accepted-loss.md) | After an accepted loss, the repeat of a task updated an intact actor twice. One whose log lost only its end can still run on in another region. | **partly fixed** | `AcceptedLossTest` |
+| [S123](S123-a-loss-was-accepted-beside-a-leaver.md) | A loss was accepted while the only other region was leaving, and actors forked. It still is at a node that knows of no topology. | **partly fixed** | `EmptyDisksIT` |
 | [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart on old disks too. | **partly fixed** | `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState`, of which no fix is possible, and `OnlyRegionGoesBackTest` |
 | [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. | fixed | |
 | [S130](S130-a-lone-node-spoke-for-the-database.md) | One node of three counted as most, and a late standby went unnoticed. | fixed | |

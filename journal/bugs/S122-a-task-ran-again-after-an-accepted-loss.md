@@ -20,3 +20,5 @@ A task with a step from before the loss, or from the 30 s after it, is now given
 The time of the loss could travel in the actor's header. That has not been tried.
 
 **Cost** A task that was unfinished at the loss stays so. For those 15 minutes the group's keyed tasks are in doubt, new ones too, and moves and a leave wait. So they do after the upgrade to disk format 5, in a group that has ever accepted a loss. A shard's record has two more numbers.
+
+The leaving region is [S123](S123-a-loss-was-accepted-beside-a-leaver.md), and the log that lost its end is mended as above.

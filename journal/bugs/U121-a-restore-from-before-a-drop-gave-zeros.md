@@ -13,3 +13,5 @@
 **Cost** Any backup from before a drop needs that word, even if every value had moved by then. So take a backup after each drop.
 
 **Attacked on real processes** The first script sees the refusal. **One way round it was found,** in two runs of two: separate backups of two regions, restored into a new cluster on the build that drops the field, are refused only for their letters. The `--accept-data-loss` that this refusal asks for gives up the field too, and nothing names it, so Ana had nothing. On the build that moves the value she had 500. Dropped constants, updates and types were only read.
+
+One refusal now names all that the word would give up. `aRefusalOfSeparateBackupsNamesThatFieldToo` failed before.

@@ -5,6 +5,7 @@ import dev.tern.core.directory.RestoreAttempt;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.SchemaHistory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -106,11 +107,8 @@ public final class Restore {
             newestFirst.stream().map(it -> it.manifest().id()).toList(),
             origin(topology));
     requireCovered(topology);
-    if (topology.awaitsDirectory() && !acceptsLoss) {
-      requireOneMoment();
-    }
     if (!acceptsLoss) {
-      requireNoFieldDropped(withBackedUpSchemas(topology));
+      requireNoLoss(topology);
     }
     return Losses.advance(topology, it -> it.restoredBy(attempt, taker.id()));
   }
@@ -127,17 +125,26 @@ public final class Restore {
     }
   }
 
-  /**
-   * The release that moved such a field's value is gone, so it would stay where none can read it.
-   */
-  private void requireNoFieldDropped(SchemaHistory history) {
+  /** One word accepts them all, so one refusal names them all. */
+  private void requireNoLoss(Topology topology) {
+    List<String> losses = new ArrayList<>();
+    if (topology.awaitsDirectory() && mayLackLetters()) {
+      losses.add(
+          "These backups hold different regions at different times, so a letter that passed between them would be lost. If the old regions can still run, back them all up in one command, and give only that backup.");
+    }
+    SchemaHistory history = withBackedUpSchemas(topology);
     for (Source source : newestFirst) {
       List<String> dropped = history.droppedSince(source.manifest().topology().schemas());
       if (!dropped.isEmpty()) {
-        throw new RecoveryFailed(
-            "%s was written by a build that may no longer serve: \"%s\". Nothing was changed. Give a backup from after the drop, or restore into a new cluster on the build that moves the value. If it had moved before this backup, or you give it up, repeat tern restore with --accept-data-loss."
+        losses.add(
+            "%s was written by a build that may no longer serve: \"%s\". A value that had not moved by then would be lost. Give a backup from after the drop, or restore into a new cluster on the build that moves it."
                 .formatted(source.folder().path(), String.join(". ", dropped)));
       }
+    }
+    if (!losses.isEmpty()) {
+      throw new RecoveryFailed(
+          String.join("\n", losses)
+              + "\nNothing was changed. To give all that up, repeat tern restore with --accept-data-loss.");
     }
   }
 
@@ -145,13 +152,10 @@ public final class Restore {
    * A letter that passed between two backups is in neither, and leaves no trace there. The old
    * cluster's disks may still have it, so this is the last chance to save it.
    */
-  private void requireOneMoment() {
-    if (newestFirst.size() > 1
+  private boolean mayLackLetters() {
+    return newestFirst.size() > 1
         && newestFirst.stream().anyMatch(it -> !it.manifest().isWhole())
-        && newestFirst.stream().anyMatch(Source::anyHasAffairs)) {
-      throw new RecoveryFailed(
-          "These backups hold different regions at different times, so a letter that passed between them would be lost. Nothing was changed. If the old regions can still run, back them all up in one command, and give only that backup. If one is gone for good, repeat tern restore with --accept-data-loss.");
-    }
+        && newestFirst.stream().anyMatch(Source::anyHasAffairs);
   }
 
   /**

@@ -8,7 +8,10 @@ import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.core.Catalog;
 import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.market.Books.Fate;
+import dev.tern.testkit.market.Books.Gift;
 import dev.tern.testkit.market.MultiTraderType;
+import dev.tern.testkit.market.SingleTraderRef;
 import dev.tern.testkit.market.SingleTraderType;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeRef;
@@ -70,6 +73,22 @@ final class RestoredSchemaTest {
 
     next.acceptsLoss = true;
     assertThat(next.restore("east", backup).restored()).isOne();
+  }
+
+  @Test
+  void aRefusalOfSeparateBackupsNamesThatFieldToo(@TempDir Path folder) {
+    Drill old = new Drill(1, "tern", 0, "east", "west");
+    deploy(old, SingleTraderType.INSTANCE);
+    old.call(
+        "west", SingleTraderRef.Requests.give("ana", new Gift(1, "ana", "bo", 1, Fate.WELCOME)));
+    BackupFolder ofEast = old.backUp(folder.resolve("east"), "east");
+    BackupFolder ofWest = old.backUp(folder.resolve("west"), "west");
+    Drill anew = new Drill(2, "tern-2", 2, "east");
+    deploy(anew, withAllFieldsDropped(SingleTraderType.INSTANCE));
+
+    assertThatThrownBy(() -> anew.restore("east", ofEast, ofWest))
+        .hasMessageContaining("a letter that passed between them")
+        .hasMessageContaining("SingleTrader.");
   }
 
   private static ActorType<?> withAllFieldsDropped(ActorType<?> type) {

@@ -7,6 +7,7 @@ import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.cluster.StoreTrust;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.port.Address;
 import dev.tern.server.config.NodeConfig;
@@ -326,7 +327,24 @@ final class NodeOperations implements Operations {
     if (!(parts.store() instanceof StoreNode store)) {
       return wrong("this node keeps no replicas; tell a store node that asks for this");
     }
-    return store.otherRegions().thenCompose(others -> acceptLoss(store, others));
+    Gateway first = parts.gateways().getFirst();
+    return first
+        .endpoint()
+        .submit(() -> otherRegionsIn(first.routes().topology()))
+        .thenCompose(
+            known ->
+                known.isEmpty()
+                    ? store.otherRegions()
+                    : CompletableFuture.completedFuture(Optional.of(known)))
+        .thenCompose(others -> acceptLoss(store, others));
+  }
+
+  /** One that is leaving, or has just joined, has no member of the directory to show for it. */
+  private List<String> otherRegionsIn(Topology topology) {
+    return topology.regions().stream()
+        .filter(it -> !it.standing().gone() && !it.name().equals(config.region()))
+        .map(Topology.Region::name)
+        .toList();
   }
 
   /** Other regions would remember what this one, or the directory, is about to forget. */

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that return with nothing, or with too little, while the others cannot show them more. */
 class EmptyDisksIT {
@@ -130,6 +131,57 @@ class EmptyDisksIT {
     cluster.run("lose virginia --accept-data-loss");
     cluster.run("restore --heir oregon --from " + spare.resolve("backup"));
     assertThat(entries("oregon-1")).containsExactly("backed up");
+  }
+
+  @Test
+  void norWhileThatRegionIsLeavingAndHasNoReplicaOfTheDirectory() {
+    loseTwoDisksAsOregonLeaves();
+    cluster.run("fault start virginia-1 virginia-2");
+    assertServesNothing("virginia-3");
+
+    assertThat(cluster.attempt("accept-loss virginia-3").output()).contains("oregon", "tern lose");
+  }
+
+  @Test
+  @ExpectedToFail("S123")
+  void evenIfEveryNodeHasRestartedSince() {
+    loseTwoDisksAsOregonLeaves();
+    cluster.run("fault kill virginia-3");
+    cluster.run("fault start virginia-1 virginia-2 virginia-3");
+    assertServesNothing("virginia-3");
+
+    assertThat(cluster.attempt("accept-loss virginia-3").output()).contains("oregon", "tern lose");
+  }
+
+  /** The leave cannot end, since its heir is cut off before it can take the actor. */
+  private void loseTwoDisksAsOregonLeaves() {
+    up("--regions 1 --loops 1");
+    cluster.run("region join oregon");
+    append("oregon-1", "in oregon");
+    HttpRequest leave =
+        HttpRequest.newBuilder(
+                cluster.local().node("oregon-1").http().resolve("/v1/admin/region/leave"))
+            .POST(HttpRequest.BodyPublishers.noBody())
+            .build();
+    until(
+        "the leave to begin",
+        () ->
+            HttpEntrance.PLAIN.sendAsync(leave, HttpResponse.BodyHandlers.ofString()).join().body(),
+        it -> it.contains("leaving") || it.contains("handed over"));
+    cluster.run("fault cut oregon virginia");
+    until(
+        "virginia to hear of it",
+        () -> get("virginia-3", "/v1/status").body(),
+        it -> it.contains("LEAVING"));
+    for (String node : List.of("virginia-1", "virginia-2", "virginia-3")) {
+      until(
+          "a replica of the directory on " + node,
+          () -> get(node, "/v1/status").body(),
+          it -> it.matches("(?s).*\"directory\":\\{\"phase\":\"(FOLLOWING|LEADING).*"));
+    }
+    sleepMs(3000);
+    cluster.run("fault wipe virginia-1");
+    cluster.run("fault wipe virginia-2");
   }
 
   @Test
