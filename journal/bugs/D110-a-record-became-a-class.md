@@ -12,3 +12,9 @@ What an earlier release recorded lacks the marks, so make no such change in the 
 **Test** `SchemaHistoryTest#aBuildThatWouldLoseOrStrandData*`. Its two cases of earlier releases let a record stand for an unmarked class. They now use the schemas of both earlier forms. A case that admitted a record's change to a class now keeps the kind.
 
 **Cost** Harmless changes are refused too, such as a deque to a list. Every build has a new fingerprint.
+
+**Attacked on real processes** A cluster of two regions that release `5699c756` had founded, and upgraded once, was upgraded to this one. Its backup was restored into a new cluster too. Its deques, sorted collections, records and classes were intact, and a check of 944 calls, with letters, reminders and tasks, found nothing.
+`tern check` then refused a list that became a deque, and still knew the first build. The compiler refused a final `Set` that became a `TreeSet`. A record that becomes a class was not tried.
+
+**Checked** By reading, by someone who did not change the tests. The admitted case still renames and widens, now for a record and for a class. The two cases of earlier releases are weaker in one point: they make the old schemas with `withOnly`, which is the code under test.
+So they would pass if `Marks.NONE` still marked classes, which they caught before. Asserting that a class with `NONE` equals the like record with `CLASSES` would restore that.

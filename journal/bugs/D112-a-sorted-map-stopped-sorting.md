@@ -11,3 +11,7 @@
 **Test** `StoredAsItIsTest#whatWouldStopSortingItselfIsNotSaved`.
 
 **Cost** Such an update is rejected even if nothing depends on the order. Copy the value into a `LinkedHashSet` or `LinkedHashMap`.
+
+**Attacked on real processes** A `TreeMap`, a wrapped one, a `ConcurrentSkipListMap` and an `EnumSet` were rejected. Two attacks succeeded, each twice.
+A wrapped `EnumSet` or `EnumMap`, and a `LinkedHashMap` in access order, are still saved, and then give results in another order.
+And a record whose constructor copies its `Set` into a `TreeSet` was right before, since it sorts again at each load. After the upgrade from `5699c756`, every update of an actor that holds one was rejected. Its value stayed readable.

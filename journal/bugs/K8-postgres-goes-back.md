@@ -36,3 +36,5 @@ Two runs under load, with kills, pauses, power cuts, crashes of the database, an
 "Most of the five" was counted among the present members, so one disk was enough, and in an only region no roll is called.
 
 The case that is now marked K7 is unchanged but for its mark. Its twin in `DatabaseGoesBackTest` took any answer but a confirmed one. It now demands a refusal, as the older case does, and passes.
+
+**Checked** By reading, by someone who did not make it: that change of `DatabaseGoesBackTest` only narrows what is accepted, and leaves its faults and times alone.

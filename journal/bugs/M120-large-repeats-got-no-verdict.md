@@ -15,3 +15,5 @@ The marked case is `#repeatsThatReturnFarMoreThanTheViewForesawGetTheirResults`.
 Or the copy could ask again, but the key may have expired by then, and would be called lost, as in [L20](L20-an-applied-key-was-called-lost.md).
 
 **Cost** One more batch for each update with a key, or over HTTP, to which the view objects. Its speed was not measured. No format has changed.
+
+**Attacked on real processes** Forty keys with results of 500 KB were repeated together through a region that was cut off, and then both nodes were killed. In the one run, all receipts and all further repeats had the first version and result, and nothing was applied twice. The open case was not tried.

@@ -14,3 +14,5 @@
 The first heir calls it lost. The marked case is `RejoinTest#theSecondNamesakeKnowsThatAnUpdateWasLost`. Handing on each bearer's clock should mend it, and has not been tried.
 
 **Cost** A region that joins for the third time or more may fetch more before it is ready. No format has changed.
+
+**Attacked on real processes** A region left and joined three times, with two heirs by turns, and issued a receipt each time. In the one run, every earlier receipt was confirmed with its version after each join. No node failed meanwhile.

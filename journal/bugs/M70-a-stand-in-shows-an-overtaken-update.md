@@ -20,3 +20,5 @@ That is now confined mostly to the 20 minutes after its shard has moved; see [M7
 Each such stream and actor costs a record of about 40 bytes, and a write every five minutes (disk format 5). The effect on throughput was not measured. For 20 minutes after the upgrade, such a copy refuses the updates of every Java client and WebSocket while the store is away.
 
 **Attacked** A test showed that the refusal was wider than it need be (M74). By reading, no overtaken update gets past it, also at a stand-in that starts from the empty actor.
+
+**Checked** By reading, by someone who did not make the change: `StandInTest` now strips six numbers from a shard's record, not two, to make one of disk format 4. That leaves just the fields that release `5699c756` wrote. No assertion, time or seed changed.
