@@ -32,9 +32,10 @@ record HostLoop(
       Backing backing,
       IdentityAgent identity,
       NodeBuild build,
-      BooleanSupplier caughtUp) {
+      BooleanSupplier caughtUp,
+      SecondDirectory second) {
     return endpoint.submit(
-        () -> wire(endpoint, config, catalog, backing, identity, build, caughtUp));
+        () -> wire(endpoint, config, catalog, backing, identity, build, caughtUp, second));
   }
 
   private static HostLoop wire(
@@ -44,7 +45,8 @@ record HostLoop(
       Backing backing,
       IdentityAgent identity,
       NodeBuild build,
-      BooleanSupplier caughtUp) {
+      BooleanSupplier caughtUp,
+      SecondDirectory second) {
     StoreAdapters stores =
         StoreAdapters.connect(
             loop,
@@ -76,6 +78,7 @@ record HostLoop(
             host.keepMarksOn(backing.marks(loop));
           }
           membership.start(host, build);
+          second.stopOnceFound(loop, membership.storeTrust());
         };
     var _ = identity.known().thenRunAsync(start, loop::execute);
     return new HostLoop(

@@ -92,6 +92,10 @@ record Parts(
     backing.follow(identity);
     AtomicBoolean caughtUp = new AtomicBoolean();
     loop.execute(() -> noteCatchUp(loop, store, caughtUp));
+    SecondDirectory second = new SecondDirectory(store);
+    if (!config.is(Role.HOST)) {
+      loop.execute(() -> second.tellOnceFound(loop, config.seeds()));
+    }
     List<CompletableFuture<HostLoop>> starting =
         IntStream.range(0, config.is(Role.HOST) ? config.host().loops() : 0)
             .mapToObj(
@@ -103,7 +107,8 @@ record Parts(
                         backing,
                         identity,
                         build,
-                        caughtUp::get))
+                        caughtUp::get,
+                        second))
             .toList();
     List<HostLoop> hosts = starting.stream().map(CompletableFuture::join).toList();
     List<Gateway> gateways =

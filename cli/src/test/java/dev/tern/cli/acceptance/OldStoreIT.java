@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.FileTrees;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +73,51 @@ class OldStoreIT {
       copyTables(server, "newest_", "tern_virginia.");
       cluster.run("fault start virginia-1");
       until("a read", () -> at("virginia-1").entries("log"), Reply::served);
+    }
+  }
+
+  @Test
+  void aRegionThatRanASecondDirectoryStopsAndStaysStopped(@TempDir Path spare) throws IOException {
+    cluster.run(
+        "up --regions 1 --nodes 1 --heap-mib 384 --base-port " + ClusterSpec.freeBasePort());
+    Path disk = cluster.local().node("virginia-1").dataDir();
+    cluster.run("fault kill virginia-1");
+    FileTrees.copy(disk, spare.resolve("old"));
+    cluster.run("fault start virginia-1");
+    cluster.run("region join oregon");
+    cluster.run("region join frankfurt");
+    until("a claim", () -> at("oregon-1").append("other", "first"), Reply::served);
+
+    cluster.run("fault cut virginia");
+    cluster.run("fault kill virginia-1");
+    revertInPlace(disk, spare.resolve("old"));
+    cluster.run("fault start virginia-1");
+    until("an append", () -> at("virginia-1").append("log", "apart"), Reply::served);
+    cluster.run("fault heal");
+    untilStatusSays("a second directory");
+    assertThat(at("virginia-1").entries("log")).matches(it -> !it.served(), "not served");
+
+    cluster.run("fault kill virginia-1");
+    FileTrees.delete(disk.resolve("store/directory.kept"));
+    cluster.attempt("fault start virginia-1");
+    untilStatusSays("a second directory");
+    assertThat(at("virginia-1").entries("log")).matches(it -> !it.served(), "not served");
+  }
+
+  /** As a snapshot of a volume goes back. New files would show that they are copies. */
+  private static void revertInPlace(Path disk, Path old) throws IOException {
+    try (Stream<Path> now = Files.walk(disk);
+        Stream<Path> then = Files.walk(old)) {
+      for (Path path : now.toList().reversed()) {
+        if (Files.notExists(old.resolve(disk.relativize(path)))) {
+          Files.delete(path);
+        }
+      }
+      for (Path file : then.filter(Files::isRegularFile).toList()) {
+        Path target = disk.resolve(old.relativize(file));
+        Files.createDirectories(target.getParent());
+        Files.write(target, Files.readAllBytes(file));
+      }
     }
   }
 

@@ -350,6 +350,15 @@ sealed interface ClusterMessage extends Message {
     }
   }
 
+  /** From a node that has no host, to the hosts of its region: see {@link StoreTrust#wentBack}. */
+  record WentBack(Address from, String evidence) implements ClusterMessage {
+    @Override
+    public void write(Output out) {
+      from.write(out.writeByte(7));
+      out.writeString(evidence);
+    }
+  }
+
   @Override
   default Protocol protocol() {
     return Protocol.CLUSTER;
@@ -364,6 +373,7 @@ sealed interface ClusterMessage extends Message {
       case 4 -> Ping.read(in);
       case 5 -> Relay.read(in);
       case 6 -> Trust.read(in);
+      case 7 -> new WentBack(Address.read(in), in.readString());
       default -> throw new Malformed("unknown kind of cluster message");
     };
   }

@@ -9,6 +9,7 @@ import dev.tern.core.cluster.ClusterMessage.Relay;
 import dev.tern.core.cluster.ClusterMessage.Released;
 import dev.tern.core.cluster.ClusterMessage.Report;
 import dev.tern.core.cluster.ClusterMessage.Trust;
+import dev.tern.core.cluster.ClusterMessage.WentBack;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
@@ -308,6 +309,11 @@ public final class Membership extends ChartedRoutes implements Cluster {
       case Trust trust -> {
         if (isNeighbour(trust.from())) {
           storeTrust.heard(trust);
+        }
+      }
+      case WentBack word -> {
+        if (isNeighbour(word.from())) {
+          storeTrust.wentBack(word.evidence());
         }
       }
     }

@@ -147,6 +147,32 @@ final class OldDirectoryTest {
   }
 
   @Test
+  void theRegionLearnsThatItRanASecondDirectoryAndNoRestartForgetsIt() {
+    assertThat(ScriptedStore.failuresOf(10, OldDirectoryTest::assertRemembered)).isEmpty();
+  }
+
+  @Test
+  void alsoIfItHasOneNode() {
+    ScriptedStore.playOnOneNode(OldDirectoryTest::assertRemembered);
+  }
+
+  @Test
+  @ExpectedToFail("G110")
+  void aNameThatTheSecondDirectoryGrantedIsNotGrantedAgainOnceThatHasGivenWay() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          ActorId bo = ActorId.of(1, "bo");
+          StoreMachine own = cluster.machines.getFirst();
+          List<Location> told = new ArrayList<>();
+          StoreMachine asia =
+              goBack(cluster, episodes, () -> {}, () -> told.addAll(claims(cluster, own, bo, 1)));
+          assertOneDirectory(cluster);
+          told.addAll(claims(cluster, asia, bo, ASIA));
+          assertThat(told.stream().distinct()).as("the owners").hasSize(1);
+        });
+  }
+
+  @Test
   void norIsAFounderTrustedThatWasCutOffWhileTheDirectorySpread() {
     ScriptedStore.play(
         (cluster, episodes) -> {
@@ -181,6 +207,31 @@ final class OldDirectoryTest {
 
           assertThat(claims(cluster, asia, ASIA)).doesNotContain(new Location(ASIA, 1));
         });
+  }
+
+  private static void assertRemembered(StoreCluster cluster, StoreEpisodes episodes) {
+    goBack(cluster, episodes, () -> assertThat(ranSecondDirectory(cluster)).isEmpty(), () -> {});
+    cluster.world.runForMs(60_000);
+    List<StoreMachine> found = ranSecondDirectory(cluster);
+    assertThat(found).as(cluster.status()).isNotEmpty().isSubsetOf(cluster.machines);
+
+    cluster.everyone().forEach(it -> it.crash(true, 100));
+    cluster.world.runForMs(10_000);
+    assertThat(ranSecondDirectory(cluster)).isEqualTo(found);
+  }
+
+  private static List<StoreMachine> ranSecondDirectory(StoreCluster cluster) {
+    List<StoreMachine> found = new ArrayList<>();
+    for (StoreMachine machine : cluster.everyone()) {
+      machine.ask(
+          node -> {
+            if (node.ranSecondDirectory()) {
+              found.add(machine);
+            }
+          });
+      cluster.world.runForMs(100);
+    }
+    return found;
   }
 
   private static void overtake(StoreCluster cluster) {
@@ -300,6 +351,11 @@ final class OldDirectoryTest {
 
   /** What a region is told as it claims the name again and again. */
   static List<Location> claims(StoreCluster cluster, StoreMachine machine, int region) {
+    return claims(cluster, machine, ANA, region);
+  }
+
+  private static List<Location> claims(
+      StoreCluster cluster, StoreMachine machine, ActorId actor, int region) {
     List<Location> told = new ArrayList<>();
     for (int i = 0; i < CLAIMS; i++) {
       machine.askAdapters(
@@ -307,7 +363,7 @@ final class OldDirectoryTest {
               adapters
                   .directory()
                   .claim(
-                      ANA,
+                      actor,
                       region,
                       result -> {
                         if (result instanceof Result.Ok<Location>(Location owner)) {

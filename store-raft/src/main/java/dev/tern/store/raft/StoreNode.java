@@ -158,6 +158,14 @@ public final class StoreNode {
     return running instanceof Running now ? now.holdings().warnings() : List.of();
   }
 
+  /**
+   * Whether this disk has ever held a second directory, which gave way to the true one. The region
+   * may then have actors whose names are free for others to claim, so it must not serve.
+   */
+  public boolean ranSecondDirectory() {
+    return running instanceof Running now && now.holdings().ranSecondDirectory();
+  }
+
   /** As of a second ago. */
   public DiskStatus disk() {
     return running instanceof Running now

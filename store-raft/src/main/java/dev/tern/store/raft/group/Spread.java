@@ -26,6 +26,8 @@ final class Spread {
   /** The last run whose disk was found to have gone on from there. */
   private @Nullable Run vouchedFor;
 
+  private boolean heardFromAbroad;
+
   Spread(Wire wire, Run.Owner owner, Supplier<@Nullable Run> current) {
     this.wire = wire;
     this.owner = owner;
@@ -40,6 +42,7 @@ final class Spread {
 
   /** Whether the message has been dealt with, and must reach nothing else. */
   boolean intercepts(Envelope message) {
+    heardFromAbroad |= !message.sender().region().equals(wire.self().region());
     if (wire.settings().isWideArea()) {
       review();
     }
@@ -52,6 +55,14 @@ final class Spread {
       return true;
     }
     return false;
+  }
+
+  /** Whether the group has reached other regions, and the run's disk knows only of its own. */
+  boolean wasMissedBy(Run run) {
+    return (known != null || heardFromAbroad)
+        && run.disk() instanceof Disk disk
+        && disk.roster().isKnown()
+        && isHomebound(wire, disk.roster());
   }
 
   /** Compares what is known with the disk, as that is now. */
