@@ -31,3 +31,4 @@ they are then byte for byte those of a cluster of one region that has merely res
 By reading, an old log is also compared by its end alone once its lineage no longer reaches back to the spread, as after 256 more terms.
 
 **Attacked** By reading, each way in which the true directory can come to be in one region. One left another region without claims for good, which a test showed: [S80](S80-a-directory-that-came-home-was-never-trusted.md).
+On real processes, the names that the old directory had granted were granted again after it gave way: [G110](G110-names-of-a-second-directory-were-granted-again.md).

@@ -53,6 +53,21 @@ final class StoreTrustTest {
     assertThat(idle.trust.vouchedFor(0)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void aNodeWithNoHostStopsItsOwnRegionAndNoOther(String region) {
+    List<Node> nodes = world.serving("a", 3, 1);
+    Address storeNode = World.seeds(region, 4).getLast();
+
+    StoreTrust.tellWentBack(
+        new FakeLoop(world, storeNode), storeNode, World.seeds("a", 1), "a second directory");
+    world.run(2000);
+
+    assertThat(nodes)
+        .extracting(it -> it.first().membership.storeTrust().stopped())
+        .containsOnly(region.equals("a"));
+  }
+
   private final class Host {
     final Chart chart = new Chart(_ -> {});
     final FakeLoop loop;
