@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 291 bugs, 247 are fixed and 40 are partly fixed. The other 4 are open: for 3 a fix was tried, and 1 has not been tried.
+Of 307 bugs, 258 are fixed and 44 are partly fixed. The other 5 are open: for 3 a fix was tried, and 2 have not been tried.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id, and *None* means that no test shows what is left. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -45,6 +45,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W2](W2-one-key-split-between-doors.md) | One idempotency key was two, over HTTP and over a socket. | fixed | |
 | [W100](W100-a-json-caller-erased-an-optional-component.md) | An old JSON caller erased a record's new optional component, and was confirmed. | fixed | |
 | [W101](W101-a-nullable-list-was-erased.md) | An old caller's letter or task erased a new component that was a `@Nullable` collection. | fixed | |
+| [W103](W103-a-letter-erased-a-false.md) | An old caller's letter erased a new component that held `false`, `0` or something empty. | fixed | |
 | [W102](W102-an-old-page-repeated-an-update.md) | Once a query had become an update, an old page applied one call twice, or was told that an applied one was refused. | fixed | |
 | [W3](W3-query-threw-on-an-older-view.md) | A query that threw was answered from a view older than its caller had seen. | fixed | |
 | [W6](W6-key-of-another-method.md) | A key that was used again for another method was sometimes confirmed, and nothing ran. | fixed | |
@@ -103,6 +104,9 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S122](S122-a-task-ran-again-after-an-accepted-loss.md) | After an accepted loss, the repeat of a task updated an intact actor twice. One whose log lost only its end can still run on in another region. | **partly fixed** | `AcceptedLossTest` |
 | [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart on old disks too. | **partly fixed** | `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState`, of which no fix is possible, and `OnlyRegionGoesBackTest` |
 | [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. | fixed | |
+| [S130](S130-a-lone-node-spoke-for-the-database.md) | One node of three counted as most, and a late standby went unnoticed. | fixed | |
+| [S131](S131-witnesses-that-share-no-node.md) | With more than three nodes, or new ones, a late standby goes unnoticed while all that saved a mark are away. | **open, not tried** | `DatabaseGoesBackTest` |
+| [S132](S132-a-host-that-slept-read-an-old-database.md) | A host that had been paused confirmed old reads from a late standby. | fixed | |
 | [S40](S40-an-epoch-granted-again.md) | A running host took an epoch again from a store that had gone back, and served its old state. | fixed | |
 | [S41](S41-one-answer-vouched-for-every-shard.md) | After a restart, one shard's answer vouched for all, and an actor lived twice. | fixed | |
 | [S42](S42-an-old-store-calls-an-update-lost.md) | A region that had restarted on an old store called a confirmed update lost. | fixed | |
@@ -152,6 +156,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | fixed | |
 | [U40](U40-a-collection-that-changes-when-read.md) | A proved query changed a collection that changes when it is read. | fixed | |
+| [U122](U122-a-stored-predicate-passed-the-proof.md) | A proved query changed the state through a stored `Predicate` or `Consumer`. | fixed | |
 | [D6](D6-loading-changed-a-record.md) | A record whose constructor changed its components was changed again by every load. | fixed | |
 | [W10](W10-a-watch-shows-a-lost-value.md) | After an accepted loss, a watch went on showing the lost value. | fixed | |
 | [E14](E14-a-stop-breaks-a-class.md) | A stop in a static initializer had sound calls rejected until a restart. | fixed | |
@@ -170,6 +175,10 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W22](W22-watch-given-a-value-that-was-not-read.md) | A TypeScript watch was given `undefined` for a value that its node could not read. | fixed | |
 | [W23](W23-null-key-shown-as-a-word.md) | A null key of a map was shown as the key `"null"`. | fixed | |
 | [D7](D7-a-class-that-became-a-record-lost-a-value.md) | Turning a class into a record zeroed a field that was added to it earlier. | fixed | |
+| [D110](D110-a-record-became-a-class.md) | A build that made a record a class, or a list a deque, changed or stranded stored values. | fixed | |
+| [D111](D111-an-accessor-changed-what-was-saved.md) | A record whose accessor clamps a component was saved with another value. | fixed | |
+| [D112](D112-a-sorted-map-stopped-sorting.md) | A sorted map or set that was declared as a plain one stopped sorting once it was loaded. | fixed | |
+| [D113](D113-a-new-initial-value-changed-stored-actors.md) | A new initial value of an added field changed the actors that were stored without it. | **partly fixed** | `ChangedByABuildTest` |
 | [D8](D8-a-new-field-took-a-dropped-ones-value.md) | A new field whose id equalled that of a dropped field took over its value. | fixed | |
 
 ## 4. Other security holes, crashes and hangs
@@ -317,6 +326,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M21](M21-staged-pieces-stay-on-disk.md) | The pieces of a staged state stayed on disk after a crash. | fixed | |
 | [U16](U16-the-test-kit-misses-randomness.md) | The test kit missed randomness in hooks and letters. | fixed | |
 | [U17](U17-libraries-load-differently.md) | Libraries loaded in one way locally, and in another in production. | fixed | |
+| [U123](U123-the-check-missed-a-caught-class.md) | `tern check` missed a missing class that only a `catch`, an `instanceof` or a class literal names. | fixed | |
+| [U124](U124-a-stopped-backup-raised-the-format.md) | `tern backup --stopped` marked an older release's folder with the new format, so that release no longer started. | fixed | |
 | [U71](U71-a-library-got-the-nodes-resources.md) | An application's own library was given the node's resources. | fixed | |
 | [S15](S15-marks-and-a-signal.md) | A failed write of the sync mark went unreported, and a flight recording flooded the log. | fixed | |
 | [U18](U18-untrue-statements.md) | Statements in the documents were not true. | fixed | |

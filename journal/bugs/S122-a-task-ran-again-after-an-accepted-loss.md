@@ -15,6 +15,7 @@ Partly fixed. A log that lost only its end can still run on, if its actor first 
 **Attacked** A second tester found that a task whose log had lost only its later steps ran on, read other things, and paid a second actor, in 12 of 40 cases.
 A task with a step from before the loss, or from the 30 s after it, is now given up. `oneWhoseLogLostOnlyItsEndDoesNotRunOn` failed before.
 
+**Attacked on real processes** The first script passes. With every clock run fast, half of a set of keyed tasks were not confirmed at first, and all were after 15 minutes. **The fix is not whole:** if the loss leaves a task's first step and takes the rest, its repeat runs on with new answers to its queries. In each of two runs 12 of 40 confirmed tasks paid a second winner; with the whole log lost, none did. Also, `tern accept-loss` was granted while the only other region was leaving, and actors that had moved there forked. Not tried: a second loss, a failover within the 15 minutes, and a task that awaits another.
 **Left** Only the shard knows when its loss was. If a region joins, the actor moves there, and the key is repeated over 15 minutes after the loss, the task runs on. `norOnceItsActorHasMoved` is expected to fail.
 The time of the loss could travel in the actor's header. That has not been tried.
 

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -35,17 +36,37 @@ final class SchemaComparison {
   private final List<Conflict> conflicts = new ArrayList<>();
   private final Set<List<StructKey>> compared = new HashSet<>();
 
-  private SchemaComparison() {}
+  /** Whether both schemas have all marks, so that the lack of one means something. */
+  private final boolean marked;
 
-  static List<Conflict> between(Schema recorded, Schema build) {
-    SchemaComparison comparison = new SchemaComparison();
+  private final List<String> addedBefore;
+  private final Set<String> addedNow = new TreeSet<>();
+
+  private SchemaComparison(boolean marked, List<String> addedBefore) {
+    this.marked = marked;
+    this.addedBefore = addedBefore;
+  }
+
+  List<Conflict> conflicts() {
+    return conflicts;
+  }
+
+  /** The build's fields that stored values may lack, each as {@code Owner.field}. */
+  Set<String> addedFields() {
+    return addedNow;
+  }
+
+  /** The added fields are those of the recorded schema that stored values may lack. */
+  static SchemaComparison between(Schema recorded, List<String> addedFields, Schema build) {
+    SchemaComparison comparison =
+        new SchemaComparison(recorded.hasAllMarks() && build.hasAllMarks(), addedFields);
     List<StoredType> built = build.types();
     for (StoredType old : recorded.types()) {
       named(built, StoredType::name, old.name())
           .ifPresentOrElse(
               now -> comparison.compareTypes(old, now), () -> comparison.missingType(old));
     }
-    return comparison.conflicts;
+    return comparison;
   }
 
   private void missingType(StoredType old) {
@@ -121,8 +142,14 @@ final class SchemaComparison {
           "%s is stored as a class, and this build makes it a record, in which a field that was added later would be zero and not its initial value"
               .formatted(path),
           "Keep %s a class, or add a field of another name for the record".formatted(now.name()));
+    } else if (marked && !old.isClass() && now.isClass()) {
+      stranded(
+          "%s is stored as a record, and this build makes it a class, in which a field that was added later would have its initial value and not be zero"
+              .formatted(path),
+          "Keep %s a record, or add a field of another name for the class".formatted(now.name()));
     }
     compareNewFields(path, old, now);
+    compareInitialValues(path, old, now);
     boolean carries =
         isActor && now.fields().get().stream().noneMatch(it -> drops(old.dropped(), it.name()));
     for (Field field : old.fields().get()) {
@@ -166,6 +193,24 @@ final class SchemaComparison {
     }
   }
 
+  /** What was stored before a field was added has that field's initial value at every load. */
+  private void compareInitialValues(String path, Shape.Struct old, Shape.Struct now) {
+    for (Field field : now.fields().get()) {
+      Optional<Field> same = named(old.fields().get(), Field::name, field.name());
+      if (same.isPresent() && !addedBefore.contains(old.name() + "." + field.name())) {
+        continue;
+      }
+      addedNow.add(now.name() + "." + field.name());
+      String was = same.map(Field::initial).orElse("");
+      if (!was.isEmpty() && !field.initial().isEmpty() && !was.equals(field.initial())) {
+        stranded(
+            "%s.%s was added later, and this build gives it another initial value, which would change it in all that was stored before"
+                .formatted(path, field.name()),
+            "Keep its initial value, and set the new one in @OnCreate or where the object is made");
+      }
+    }
+  }
+
   private void compareFields(String path, Field old, Field now) {
     if (fits(old.shape(), now.shape(), true)) {
       compareContents(path, old.shape(), now.shape());
@@ -179,11 +224,11 @@ final class SchemaComparison {
   }
 
   /** Whether the outsides agree; what lies within structs and enums is compared afterwards. */
-  private static boolean fits(Shape old, Shape now, boolean widening) {
+  private boolean fits(Shape old, Shape now, boolean widening) {
     if (old instanceof Shape.Primitive from && now instanceof Shape.Primitive to) {
       return widening ? Widening.widens(from, to) : from == to;
     }
-    boolean same = old.sameKind(now);
+    boolean same = old.sameKind(now) && (!marked || old.isRestricted() == now.isRestricted());
     for (int i = 0; same && i < old.arguments().size(); i++) {
       same = fits(old.arguments().get(i), now.arguments().get(i), widening);
     }

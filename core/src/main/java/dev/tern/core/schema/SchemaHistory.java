@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param secret goes into the random numbers of every update. It is drawn with the first build, and
  *     only nodes and backups hold it.
  * @param upToDate the regions all of whose hosts were last known to run the last of the builds
+ * @param addedFields those of the latest schema that stored values may lack
  */
 public record SchemaHistory(
     Schema latest,
@@ -26,9 +27,10 @@ public record SchemaHistory(
     boolean hadEffects,
     List<Build> builds,
     long secret,
-    List<Integer> upToDate) {
+    List<Integer> upToDate,
+    List<String> addedFields) {
   public static final SchemaHistory NONE =
-      new SchemaHistory(Schema.EMPTY, List.of(), false, List.of(), 0, List.of());
+      new SchemaHistory(Schema.EMPTY, List.of(), false, List.of(), 0, List.of(), List.of());
 
   /** One build: the fingerprint of its schema, and the digest of its code. */
   public record Build(long fingerprint, long digest) {}
@@ -41,19 +43,22 @@ public record SchemaHistory(
   /** Disks of format 4 and backups of format 3 have no region that is up to date. */
   private static final int HAS_REGIONS = 4;
 
+  /** Nor do they say which fields were added. */
+  private static final int HAS_ADDED_FIELDS = 8;
+
   /** How many changes of the schema a cluster can go back, and how many builds it remembers. */
   private static final int MOST_REMEMBERED = 256;
 
   /**
-   * Whether a build of this schema has been admitted before, perhaps by a release that did not mark
-   * classes. Such a build counts as new only if it is the latest, so that its marks get recorded.
+   * Whether a build of this schema has been admitted before, perhaps by a release that had fewer
+   * marks. Such a build counts as new only if it is the latest, so that its marks get recorded.
    */
   public boolean includes(Schema build) {
     if (deployed.contains(build.fingerprint())) {
       return true;
     }
-    long unmarked = build.unmarkedFingerprint();
-    return unmarked != latest.fingerprint() && deployed.contains(unmarked);
+    List<Long> known = build.fingerprints();
+    return !known.contains(latest.fingerprint()) && known.stream().anyMatch(deployed::contains);
   }
 
   /** Whether this very build has been admitted before, and not only one that stores the same. */
@@ -113,7 +118,7 @@ public record SchemaHistory(
     Stream<Integer> others = upToDate.stream().filter(it -> it != region);
     List<Integer> next =
         (runsLast ? Stream.concat(others, Stream.of(region)) : others).sorted().toList();
-    return new SchemaHistory(latest, deployed, hadEffects, builds, secret, next);
+    return new SchemaHistory(latest, deployed, hadEffects, builds, secret, next, addedFields);
   }
 
   /** What would lie unused under a build that there is no objection to. */
@@ -133,7 +138,8 @@ public record SchemaHistory(
         hadEffects || build.hasEffects(),
         builds,
         secret,
-        upToDate);
+        upToDate,
+        addedFieldsOf(build));
   }
 
   /** The same, with the build's code on record too, and with a secret if there was none. */
@@ -146,12 +152,13 @@ public record SchemaHistory(
         next.hadEffects,
         all,
         secret == 0 ? random.nextLong() : secret,
-        all.equals(builds) ? upToDate : List.of());
+        all.equals(builds) ? upToDate : List.of(),
+        next.addedFields);
   }
 
   /** What may be shown to a client or an observer. */
   public SchemaHistory withoutSecret() {
-    return new SchemaHistory(latest, deployed, hadEffects, builds, 0, upToDate);
+    return new SchemaHistory(latest, deployed, hadEffects, builds, 0, upToDate, addedFields);
   }
 
   /** Why the last build of this cluster must not serve a backup's data, or nothing. */
@@ -179,13 +186,21 @@ public record SchemaHistory(
     if (deployed.containsAll(backup.deployed) && joined.equals(builds)) {
       return this;
     }
+    Schema last = backup.includes(latest) ? backup.latest : latest;
     return new SchemaHistory(
-        backup.includes(latest) ? backup.latest : latest,
+        last,
         join(backup.deployed, deployed),
         hadEffects || backup.hadEffects,
         joined,
         secret,
-        joined.equals(builds) ? upToDate : List.of());
+        joined.equals(builds) ? upToDate : List.of(),
+        Stream.concat(addedFieldsOf(last).stream(), backup.addedFieldsOf(last).stream())
+            .distinct()
+            .toList());
+  }
+
+  private List<String> addedFieldsOf(Schema build) {
+    return List.copyOf(SchemaComparison.between(latest, addedFields, build).addedFields());
   }
 
   /** Whether the last build of this schema to have been recorded is another. */
@@ -199,12 +214,13 @@ public record SchemaHistory(
   private boolean leavesBehind(Conflict conflict, Schema build) {
     return conflict.outdated()
         && deployed.size() >= 2
-        && !List.of(build.fingerprint(), build.unmarkedFingerprint())
-            .contains(deployed.get(deployed.size() - 2));
+        && !build.fingerprints().contains(deployed.get(deployed.size() - 2));
   }
 
   private Stream<Conflict> conflicts(Schema build) {
-    return latest.equals(build) ? Stream.of() : SchemaComparison.between(latest, build).stream();
+    return latest.equals(build)
+        ? Stream.of()
+        : SchemaComparison.between(latest, addedFields, build).conflicts().stream();
   }
 
   private static <T> List<T> join(List<T> older, List<T> newer) {
@@ -223,7 +239,8 @@ public record SchemaHistory(
         (flags & HAD_EFFECTS) != 0,
         hasBuilds ? in.readList(_ -> new Build(in.readLong(), in.readLong())) : List.of(),
         hasBuilds ? in.readLong() : 0,
-        (flags & HAS_REGIONS) != 0 ? in.readList(Input::readVarInt) : List.of());
+        (flags & HAS_REGIONS) != 0 ? in.readList(Input::readVarInt) : List.of(),
+        (flags & HAS_ADDED_FIELDS) != 0 ? in.readList(Input::readString) : List.of());
   }
 
   public void write(Output out) {
@@ -233,13 +250,17 @@ public record SchemaHistory(
         .writeByte(
             (hadEffects ? HAD_EFFECTS : 0)
                 | (hasBuilds ? HAS_BUILDS : 0)
-                | (upToDate.isEmpty() ? 0 : HAS_REGIONS));
+                | (upToDate.isEmpty() ? 0 : HAS_REGIONS)
+                | (addedFields.isEmpty() ? 0 : HAS_ADDED_FIELDS));
     if (hasBuilds) {
       out.writeList(builds, (it, _) -> out.writeLong(it.fingerprint()).writeLong(it.digest()))
           .writeLong(secret);
     }
     if (!upToDate.isEmpty()) {
       out.writeList(upToDate, (region, _) -> out.writeVarLong(region));
+    }
+    if (!addedFields.isEmpty()) {
+      out.writeList(addedFields, (field, _) -> out.writeString(field));
     }
   }
 }
