@@ -173,6 +173,7 @@ public final class StandIn {
       stuck = true;
       return false;
     }
+    shard.lapses().unsaved().show(copy.id(), next.version());
     view = rebased;
     glimpse = next;
     charge();

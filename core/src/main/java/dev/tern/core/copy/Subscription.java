@@ -59,6 +59,7 @@ final class Subscription {
   private boolean renewing;
 
   private boolean mayHaveGoneBack;
+  private boolean served;
 
   /** From the push that ends a doubt until it is shown, when what is shown was last current. */
   private long shownCurrentAtWallS = NOT_BEHIND;
@@ -122,7 +123,7 @@ final class Subscription {
     if (number == 0) {
       number = shard.nextTicket();
       // An earlier host, or its stand-in, may have shown a state that it never saved.
-      mayHaveGoneBack = shard.epoch() > 1 && !shard.lapses().owed().none(id);
+      mayHaveGoneBack = shard.epoch() > 1 && !shard.lapses().owed().none(id) && mayBeUnsaved();
       glancesAtMs = shard.site().loop().millis() + OWN_SEARCH_MS;
       beginAsking(version);
     }
@@ -160,8 +161,20 @@ final class Subscription {
 
   /** A call had better time out than be shown less than an earlier host showed. */
   void waitAtMostUntil(long untilMs) {
-    if (!mayHaveGoneBack) {
+    if (!mayHaveGoneBack || !mayBeUnsaved()) {
       waitsUntilMs = Math.min(waitsUntilMs, untilMs);
+    }
+  }
+
+  private boolean mayBeUnsaved() {
+    return shard.lapses().unsaved().mayInclude(id);
+  }
+
+  /** Notes that a call is let through, so the region's view is now this copy's. */
+  void served() {
+    if (!served) {
+      served = true;
+      shard.lapses().unsaved().settle(id);
     }
   }
 
@@ -206,7 +219,10 @@ final class Subscription {
 
   void caughtUp() {
     shownCurrentAtWallS = NOT_BEHIND;
-    mayHaveGoneBack &= renewing;
+    if (mayHaveGoneBack && !renewing) {
+      mayHaveGoneBack = false;
+      shard.lapses().unsaved().settle(id);
+    }
   }
 
   /** Whether what has been pushed may have been shown already, by an earlier host. */

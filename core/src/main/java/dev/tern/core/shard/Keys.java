@@ -78,6 +78,11 @@ public final class Keys {
     return new byte[] {'w', 'o'};
   }
 
+  /** The note of {@link UnsavedViews}, which that scan finds too. */
+  static byte[] unsavedViews() {
+    return new byte[] {'w', 'u'};
+  }
+
   /** A page of {@link StoredCopies}, which that scan finds too. */
   static byte[] copyList(int page) {
     return new byte[] {'w', 'l', (byte) page};

@@ -13,16 +13,22 @@ public final class Lapses {
   private final long openedAtMs;
   private final Int2ObjectOpenHashMap<Outage> outages = new Int2ObjectOpenHashMap<>(0);
   private final OwedPushes owed;
+  private final UnsavedViews unsaved;
   private long droppedPush;
 
   Lapses(Shard shard) {
     this.shard = shard;
     this.openedAtMs = shard.site().loop().millis();
     this.owed = new OwedPushes(shard);
+    this.unsaved = new UnsavedViews(shard, owed);
   }
 
   public OwedPushes owed() {
     return owed;
+  }
+
+  public UnsavedViews unsaved() {
+    return unsaved;
   }
 
   /** A ticket above all those of earlier epochs, and of before a region was last out of reach. */

@@ -76,7 +76,7 @@ public final class Outbox {
             if (shard.flags().restore(entry.key()) || shard.meta().storedCopies().restore(entry)) {
               continue;
             }
-            if (shard.witnesses().restore(entry)) {
+            if (shard.witnesses().restore(entry) || shard.lapses().unsaved().restore(entry)) {
               continue;
             }
             Sender sender = new Sender(Keys.roleOf(entry.key()), Keys.actorOf(entry.key()));

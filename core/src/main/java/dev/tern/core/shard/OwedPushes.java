@@ -31,9 +31,7 @@ public final class OwedPushes {
 
   /** The actors of which this shard may owe some copy a push. */
   public long owedFromHere() {
-    return active == null
-        ? ANY_ACTOR
-        : active.stream().mapToLong(OwedPushes::bitOf).reduce(0, (all, bit) -> all | bit);
+    return active == null ? ANY_ACTOR : setOf(active);
   }
 
   /** Takes a region's {@link #owedFromHere}, from its first answer to this epoch. */
@@ -43,11 +41,20 @@ public final class OwedPushes {
 
   /** Whether no region owed this actor's copy anything. A sequencer may have moved to any. */
   public boolean none(ActorId actor) {
-    allHeard = allHeard || shard.witnesses().allAnswered();
-    return allHeard && (owed & bitOf(actor)) == 0;
+    return (actors() & bitOf(actor)) == 0;
   }
 
-  private static long bitOf(ActorId actor) {
+  /** Those whose copies some region may have owed a push. */
+  long actors() {
+    allHeard = allHeard || shard.witnesses().allAnswered();
+    return allHeard ? owed : ANY_ACTOR;
+  }
+
+  static long setOf(Collection<ActorId> actors) {
+    return actors.stream().mapToLong(OwedPushes::bitOf).reduce(0, (all, bit) -> all | bit);
+  }
+
+  static long bitOf(ActorId actor) {
     return 1L << Math.floorMod(actor.hashCode(), Long.SIZE);
   }
 }

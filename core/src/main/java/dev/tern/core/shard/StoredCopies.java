@@ -66,6 +66,10 @@ public final class StoredCopies {
     }
   }
 
+  boolean any() {
+    return !hashes.isEmpty();
+  }
+
   public boolean surelyLacks(ActorId actor) {
     return whole && hashes.size() < MOST_HASHES && !hashes.contains(hash(actor));
   }

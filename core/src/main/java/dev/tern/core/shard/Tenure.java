@@ -62,6 +62,10 @@ public final class Tenure {
     ending = true;
   }
 
+  public boolean ending() {
+    return ending;
+  }
+
   /** Notes that a commit or fence check which began at this time has succeeded. */
   void confirmed(long beganNanos) {
     confirmedNanos = beganNanos;

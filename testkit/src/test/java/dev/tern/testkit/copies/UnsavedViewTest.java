@@ -10,6 +10,7 @@ import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,41 @@ final class UnsavedViewTest {
     assertThat(headlinesShownFor("cold", 25_000)).containsOnly(30L);
   }
 
+  @Test
+  void afterAPlannedMoveAReadIsAnsweredThoughShardAndSequencerAreLate() {
+    assertThat(readAfterALateMove(SimNode::stop)).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+  }
+
+  @Test
+  void evenIfTheLastHostHadTakenOverFromACrashAndServed() {
+    Links.Cut stall = crashWhileAPushIsOwed();
+    assertThat(headlinesShownFor(KEY, 3000)).isNotEmpty();
+    world.runForMs(40_000);
+    ticker.cluster.links().remove(stall);
+    world.runForMs(15_000);
+
+    assertThat(readAfterALateMove(SimNode::stop)).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+  }
+
+  @Test
+  void butOneThatHasNotServedPassesItsDoubtOn() {
+    ticker.cluster.links().remove(crashWhileAPushIsOwed());
+    world.runForMs(15_000);
+
+    assertThat(readAfterALateMove(SimNode::stop)).hasExactlyElementsOfTypes(Answer.Refused.class);
+  }
+
+  @Test
+  void whatAHostSaidAsItLeftDoesNotSpeakForItsSuccessor() {
+    SimNode first = ownerOf(KEY);
+    first.stop();
+    world.runForMs(15_000);
+    first.start();
+    world.runForMs(30_000);
+
+    assertThat(readAfterALateMove(SimNode::crash)).hasExactlyElementsOfTypes(Answer.Refused.class);
+  }
+
   /** The read waits for the copy to load, and then for a sequencer whose own store has stalled. */
   @Test
   @ExpectedToFail("M80")
@@ -99,6 +135,30 @@ final class UnsavedViewTest {
     world.runForMs(2000);
 
     assertThat(answers).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+  }
+
+  /** Returns the cut that keeps the sequencer from its store. */
+  private Links.Cut crashWhileAPushIsOwed() {
+    ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 20));
+    ownerOf(KEY).crash();
+    ticker.farClient.region().nodes().getFirst().process().pause(3000);
+    Links.Cut stall = ticker.cutOff(ticker.farClient.region().store().process());
+    world.runForMs(15_000);
+    return stall;
+  }
+
+  /** The shard waits for the far region, whose sequencer is active and has lost its store. */
+  private List<Answer> readAfterALateMove(Consumer<SimNode> end) {
+    ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
+    SimNode last = ownerOf(KEY);
+    end.accept(last);
+    ticker.cutOff(ticker.farClient.region().store().process());
+    ticker.farClient.region().nodes().getFirst().process().pause(900);
+    assertThat(world.runUntil(() -> ownerOf(KEY) != last, 1000)).isTrue();
+    List<Answer> answers = new ArrayList<>();
+    ticker.client.caller().callOnce(TickerRef.Requests.headline(KEY), false, answers::add);
+    world.runForMs(2000);
+    return answers;
   }
 
   private Links.Cut showUnsaved(String key) {
