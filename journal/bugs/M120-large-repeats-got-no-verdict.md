@@ -6,14 +6,15 @@
 
 **Cause** A copy ends a batch by the results that its view foresees. The view objected to the repeats, so it foresaw none. Past 8 MiB of verdicts in a batch the sequencer answered *in doubt*, and the copy kept that as the key's outcome.
 
-**Fix** A keyed update for which the view has no result ends its batch, so such repeats get their results. And where a batch is still too full, the sequencer says *confirmed*, with the true version, and leaves out only the result.
+**Fix** A batch holds at most 16 keyed updates for which the view has no result, so such repeats get their results, up to 512 KiB each.
+At first each ended its batch. That made their verdicts so late that `AccessTest` failed. And where a batch is still too full, the sequencer says *confirmed*, with the true version, and leaves out only the result.
 
 **Test** `LargeRepeatsTest#repeatsToWhichTheViewObjectsGetTheirResults` and `#repeatsThatReturnFarMoreThanTheViewForesawAreConfirmed`.
 
-**Still open** If the view foresees small results, and the first ones pass 8 MiB in one batch, the last repeats are confirmed without a result in that region. The region that first took the key has it.
+**Still open** If the view foresees small results or none, and the first ones pass 8 MiB in one batch, the last repeats are confirmed without a result in that region. The region that first took the key has it.
 The marked case is `#repeatsThatReturnFarMoreThanTheViewForesawGetTheirResults`. Two fixes were weighed, and neither has been tried. The sequencer could stop within a batch, but both ends resolve and resend only whole ones.
 Or the copy could ask again, but the key may have expired by then, and would be called lost, as in [L20](L20-an-applied-key-was-called-lost.md).
 
-**Cost** One more batch for each update with a key, or over HTTP, to which the view objects. Its speed was not measured. No format has changed.
+**Cost** One more batch for every 16 updates with a key, or over HTTP, to which the view objects. Its speed was not measured. No format has changed.
 
 **Attacked on real processes** Forty keys with results of 500 KB were repeated together through a region that was cut off, and then both nodes were killed. In the one run, all receipts and all further repeats had the first version and result, and nothing was applied twice. The open case was not tried.
