@@ -7,7 +7,7 @@ So it was with a subclass of `Rejected`, and with text that ended in half an emo
 
 **Cause** The first run was told the real exception or text. The log held only a reason, or text with a `?`, and a retry was told that. A fingerprint covers only the calls so far.
 
-**Fix** The log holds an ending exactly or not at all. An exception is serialized with its class, message, fields and causes, and the first run too is told the copy.
+**Fix** The log holds an ending exactly or not at all. An exception is serialized with its class, message, fields and causes. The first run too was told the copy, which brought [E130](E130-a-constant-exception-was-copied.md).
 Only exceptions, enums, text, numbers and arrays of these are read back. For any other exception a retry does the work again, as it does for a result of another type.
 A rejection's reason is now put as it will be stored, since a task hears its own actor directly.
 
@@ -16,5 +16,5 @@ the work again would strand a task whose failure has passed by the time of its r
 
 **Test** `BlockingReplayTest` and `RejectionTest` fail without the fix.
 
-**Cost** The exception that a task's code sees has no stack trace. The node's log has that. If it holds other objects, has a transient field or is over 64 KiB, or if
+**Cost** The exception that a retry sees has no stack trace. The node's log has that. If it holds other objects, has a transient field or is over 64 KiB, or if
 disk format 4 logged it, the work is done again. If that then leads to other calls, the task stays in doubt and says why.

@@ -51,6 +51,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E6](E6-a-long-cut-pays-twice.md) | A task that was retried all through a long cut paid twice, or could not be finished. | fixed | |
 | [E7](E7-a-ban-rejects-a-half-done-task.md) | A ban, or a host that lacked a new type, had a half-done task rejected for good. | fixed | |
 | [E110](E110-a-retry-heard-another-failure.md) | A task's retry was told another exception than its blocking work had thrown, and was confirmed with a wrong result. | fixed | |
+| [E130](E130-a-constant-exception-was-copied.md) | After E110's fix, a task did not know a constant exception of its blocking work, and was confirmed with a wrong result. | fixed | |
 | [E111](E111-a-later-task-cut-off-a-slow-one.md) | A slow task with no key was cut off half-way by its caller's next. | fixed | |
 | [E112](E112-a-half-done-task-was-invalid.md) | A half-done task was answered *invalid* if an update had taken its key. | fixed | |
 | [E120](E120-a-task-that-read-much-stayed-half-done.md) | A task that read over 8 MiB between two updates could not be finished by a retry. | fixed | |
@@ -312,6 +313,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never heard its verdict. That is still so for an update with a key whose host restarts. | **partly fixed** | `AbsentClientTest` |
 | [M71](M71-a-stopped-decoding-bans-a-query.md) | A stopped decoding was held against a query, and its ban ended a watch. | fixed | |
 | [M7](M7-a-watch-falls-silent-after-a-leave.md) | A watch in a region that had left fell silent. | fixed | |
+| [E131](E131-a-slow-task-cut-off-its-caller.md) | A task with no key stopped half-way if a task that it called took over 1.5 s. It still does after 55 s. | **partly fixed** | `SlowTaskTest` |
 | [E19](E19-waiting-letters-close-their-sender.md) | Letters that must wait close their sender to all other receivers. They still do if they are for many receivers, or multiply. | **partly fixed** | `CloggedSenderTest` |
 | [E20](E20-letters-starve-behind-a-cut.md) | A letter to a neighbour did not leave while thousands waited for a cut-off region. | fixed | |
 | [E25](E25-a-fast-clock-fires-reminders.md) | A clock that was ahead for a minute fired reminders days early, and those set meanwhile late. | **partly fixed** | What is left is [E60](E60-a-clock-that-stays-wrong.md). |

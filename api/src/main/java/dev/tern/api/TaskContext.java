@@ -28,8 +28,9 @@ public interface TaskContext extends Tern {
    * completes on the task's thread, so calls may be chained to it. A task that is retried may do
    * the work again, so make that harmless. Once an update rests on its result, a retry is given
    * that result if it is null, a Boolean, an Integer, a Long, a String or a byte array. If the work
-   * throws, the future fails with a copy that has no stack trace, and that a retry is given too. An
-   * exception that holds more than plain values is not copied, and a retry does the work again.
+   * throws, the future fails with that exception, and a retry is given a copy that has no stack
+   * trace. If the work did not make it, as with a constant, or if it holds more than plain values,
+   * a retry does the work again.
    */
   <T> CompletableFuture<T> blocking(Callable<T> work);
 }

@@ -32,7 +32,8 @@ final class QueryProof {
       List.of("equals", "hashCode", "toString", "compareTo", "compare", "iterator");
 
   /** Of these it calls no others. */
-  private static final Set<String> ROOTS = Set.of("java.lang.Object", "java.lang.Record", "java.lang.Enum");
+  private static final Set<String> ROOTS =
+      Set.of("java.lang.Object", "java.lang.Record", "java.lang.Enum");
 
   private final Trees trees;
   private final Elements elements;
@@ -110,11 +111,14 @@ final class QueryProof {
         && (trees.getTree(type) == null || type.getModifiers().contains(Modifier.SEALED));
   }
 
-  /** The JDK may call whatever its own types declare, as a stream does a stored predicate's test. */
+  /**
+   * The JDK may call whatever its own types declare, as a stream does a stored predicate's test.
+   */
   private Stream<String> callbacksOf(TypeElement type) {
     Stream<String> own =
         isOfJdk(type) && !ROOTS.contains(type.getQualifiedName().toString())
-            ? ElementFilter.methodsIn(type.getEnclosedElements()).stream().map(it -> it.getSimpleName().toString())
+            ? ElementFilter.methodsIn(type.getEnclosedElements()).stream()
+                .map(it -> it.getSimpleName().toString())
             : Stream.of();
     return Stream.concat(
         own,

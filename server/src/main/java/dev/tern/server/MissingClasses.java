@@ -7,17 +7,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
-import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeModel;
 import java.lang.classfile.instruction.ConstantInstruction.LoadConstantInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.NewMultiArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
-import java.util.Optional;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.util.ArrayDeque;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -110,7 +110,8 @@ final class MissingClasses {
       case TypeCheckInstruction it -> Optional.of(it.type());
       case NewReferenceArrayInstruction it -> Optional.of(it.componentType());
       case NewMultiArrayInstruction it -> Optional.of(it.arrayType());
-      case LoadConstantInstruction it when it.constantEntry() instanceof ClassEntry named -> Optional.of(named);
+      case LoadConstantInstruction it when it.constantEntry() instanceof ClassEntry named ->
+          Optional.of(named);
       default -> Optional.empty();
     };
   }

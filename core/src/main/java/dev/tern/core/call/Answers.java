@@ -11,7 +11,21 @@ public final class Answers {
   public static final Answer OLD_POSTMARK =
       new Answer.InDoubt("this update of a task came so long ago that its key may be forgotten");
 
+  /** What a caller says of an update when no host has told it more. */
+  public static final Answer UNANSWERED =
+      new Answer.InDoubt(
+          "an attempt may have been applied; a retry with the same idempotency key tells");
+
+  /** What a host says of an attempt that it could not answer by its deadline. */
+  public static final String OUT_OF_TIME = "the store or the actor's region did not answer in time";
+
   private Answers() {}
+
+  /** Whether a call is in doubt only for want of an answer, and so may still be under way. */
+  public static boolean timedOut(Answer answer) {
+    return answer.equals(UNANSWERED)
+        || (answer instanceof Answer.InDoubt it && it.reason().equals(OUT_OF_TIME));
+  }
 
   /** As {@link #write}, with a rejection's basis, which only its caller needs and no disk holds. */
   public static void writeForCaller(Answer answer, Output out) {

@@ -42,9 +42,6 @@ final class Courier {
           Cause.NOT_OWNER, "no host in this region could be reached for the actor; try again");
   private static final Refused TIMED_OUT =
       new Refused(Cause.TIMED_OUT, "the actor's host did not answer in time; try again");
-  private static final Answer IN_DOUBT =
-      new Answer.InDoubt(
-          "an attempt may have been applied; a retry with the same idempotency key tells");
 
   /** The way to one host. */
   static final class Link {
@@ -173,7 +170,7 @@ final class Courier {
     }
     if (exchange.doubtful && exchange.writes() && Answers.turnedAway(answer)) {
       // This attempt was turned away at the door, which says nothing of the one before it.
-      finish(exchange, IN_DOUBT, 0);
+      finish(exchange, Answers.UNANSWERED, 0);
     } else if (exchange instanceof MonotonicQuery query
         && query.passesOver(answer, current, loop.millis() - exchange.openedMs)) {
       if (current) {
@@ -348,7 +345,7 @@ final class Courier {
   private void giveUp(Exchange exchange) {
     land(exchange, null);
     Answer refusal = exchange.refusal == null ? TIMED_OUT : exchange.refusal;
-    Answer doubt = exchange.explainedDoubt() instanceof Answer why ? why : IN_DOUBT;
+    Answer doubt = exchange.explainedDoubt() instanceof Answer why ? why : Answers.UNANSWERED;
     finish(exchange, exchange.writes() && exchange.doubtful ? doubt : refusal, 0);
   }
 

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Utf8;
+import dev.tern.api.spi.WorkOrigin;
 import dev.tern.core.port.Loop;
 import dev.tern.core.state.ActorFailures;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,18 +51,21 @@ final class BlockingCall<T> {
     Runnable errand =
         () -> {
           try {
-            T result = work.call();
+            T result = WorkOrigin.call(work);
             loop.execute(
                 () -> {
                   ending = new Ending(result, null, encode(result));
                   then.accept(new Answer.Confirmed(0, null));
                 });
           } catch (Throwable e) {
-            failed(e, then);
+            failed(e, WorkOrigin::madeInWork, then);
           }
         };
     if (!loop.offload(errand)) {
-      failed(new Refused(Answer.Cause.OVERLOADED, "too much blocking work is under way"), then);
+      failed(
+          new Refused(Answer.Cause.OVERLOADED, "too much blocking work is under way"),
+          _ -> true,
+          then);
     }
   }
 
@@ -98,8 +103,8 @@ final class BlockingCall<T> {
     }
   }
 
-  private void failed(Throwable cause, Consumer<Answer> then) {
-    Ending failure = endingOf(cause);
+  private void failed(Throwable cause, Predicate<Throwable> isNew, Consumer<Answer> then) {
+    Ending failure = new Ending(null, cause, encodeThrown(cause, isNew));
     loop.execute(
         () -> {
           ending = failure;
@@ -107,13 +112,12 @@ final class BlockingCall<T> {
         });
   }
 
-  /** This run too is told the copy that a retry will be. */
-  private Ending endingOf(Throwable cause) {
-    return ExceptionBytes.write(cause) instanceof byte[] bytes
-            && decode(new Output().writeByte(THROWN).writeBytes(bytes).toBytes())
-                instanceof Ending copy
-        ? copy
-        : new Ending(null, cause, null);
+  /** Null unless a retry can be told a copy in its place. */
+  private byte @Nullable [] encodeThrown(Throwable cause, Predicate<Throwable> isNew) {
+    return ExceptionBytes.write(cause, isNew) instanceof byte[] bytes
+            && ExceptionBytes.read(bytes, application) != null
+        ? new Output().writeByte(THROWN).writeBytes(bytes).toBytes()
+        : null;
   }
 
   /** Only a {@link Rejected} is the work's last word. A retry may fare better with the rest. */

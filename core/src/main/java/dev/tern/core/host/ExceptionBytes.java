@@ -3,6 +3,7 @@ package dev.tern.core.host;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.NotSerializableException;
 import java.io.ObjectInputFilter;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +47,13 @@ final class ExceptionBytes {
 
   private ExceptionBytes() {}
 
-  /** Null if the exception is too large, or holds what cannot be written. */
-  static byte @Nullable [] write(Throwable thrown) {
+  /**
+   * Null if the exception is too large, or holds what cannot be written. Null too unless it and all
+   * exceptions within it are new: code may know an older one by its identity.
+   */
+  static byte @Nullable [] write(Throwable thrown, Predicate<Throwable> isNew) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (ObjectOutputStream out = new Writer(bytes)) {
+    try (ObjectOutputStream out = new Writer(bytes, isNew)) {
       out.writeObject(thrown);
     } catch (IOException | RuntimeException | LinkageError | StackOverflowError _) {
       return null;
@@ -91,13 +96,19 @@ final class ExceptionBytes {
   }
 
   private static final class Writer extends ObjectOutputStream {
-    Writer(ByteArrayOutputStream bytes) throws IOException {
+    private final Predicate<Throwable> isNew;
+
+    Writer(ByteArrayOutputStream bytes, Predicate<Throwable> isNew) throws IOException {
       super(bytes);
+      this.isNew = isNew;
       enableReplaceObject(true);
     }
 
     @Override
-    protected Object replaceObject(Object part) {
+    protected Object replaceObject(Object part) throws NotSerializableException {
+      if (part instanceof Throwable it && !isNew.test(it)) {
+        throw new NotSerializableException(it.getClass().getName());
+      }
       return part instanceof StackTraceElement[] ? new StackTraceElement[0] : part;
     }
   }

@@ -23,7 +23,7 @@ import java.util.function.Supplier;
  */
 final class RunningTasks {
   /** A run that has taken longer may be stuck, and a retry starts another. */
-  private static final long PATIENCE_MS = 60_000;
+  static final long PATIENCE_MS = 60_000;
 
   private static final long SWEEP_EVERY_MS = 10_000;
 

@@ -143,16 +143,18 @@ final class TaskCalls implements TaskContext {
     }
     boolean multi = request.method().type().instances() == Instances.MULTI;
     boolean toCopy = multi && request.method().kind() == ActorMethod.Kind.UPDATE;
+    boolean toTask = request.method().kind() == ActorMethod.Kind.TASK;
     CallId id =
         request.idempotencyKey() != null
             ? CallId.named(request.idempotencyKey())
-            : childId(callee, toCopy || request.method().kind() == ActorMethod.Kind.TASK);
+            : childId(callee, toCopy || toTask);
     TaskCall update =
         number(
             toCopy ? Kind.REGIONAL_UPDATE : Kind.UPDATE,
             content,
             (it, then) -> caller.call(request, id, it.floorNow(), then),
             watched);
+    update.callsTask = toTask;
     update.floor = floorFor(id);
     if (id.awaited()) {
       update.awaited = new TaskCall.Awaited(callee, List.of(id));

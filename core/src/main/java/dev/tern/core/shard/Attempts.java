@@ -1,6 +1,7 @@
 package dev.tern.core.shard;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.call.Answers;
 import dev.tern.core.port.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -93,8 +94,7 @@ public final class Attempts {
     checkScheduled = false;
     long nowMs = loop.millis();
     while (oldest != null && oldest.deadlineMs <= nowMs) {
-      oldest.refuse(
-          Answer.Cause.TIMED_OUT, "the store or the actor's region did not answer in time");
+      oldest.refuse(Answer.Cause.TIMED_OUT, Answers.OUT_OF_TIME);
     }
     scheduleCheck();
   }

@@ -14,9 +14,11 @@ import dev.tern.testkit.treasury.Bank;
 import dev.tern.testkit.treasury.TreasuryRef;
 import dev.tern.testkit.treasury.TreasuryType;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,10 @@ final class BlockingReplayTest {
     }
   }
 
+  private static final class LoadedLate {
+    static final IOException CLOSED = new IOException("closed");
+  }
+
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private Bank bank = () -> "paid";
 
@@ -65,23 +71,23 @@ final class BlockingReplayTest {
     scenario.call(scenario.inEast, TreasuryRef.Requests.change("far", 0));
   }
 
-  static Stream<Exception> failures() {
+  static Stream<Supplier<Exception>> failures() {
     return Stream.of(
-        new IOException("the bank is down"),
-        new SQLException("deadlock", "40P01", new IllegalStateException("two locks")),
-        new Bank.Declined(51),
-        new Rejected("no ".repeat(1000)));
+        () -> new IOException("the bank is down"),
+        () -> new SQLException("deadlock", "40P01", new IllegalStateException("two locks")),
+        () -> new Bank.Declined(51),
+        () -> new Rejected("no ".repeat(1000)));
   }
 
   @ParameterizedTest
   @MethodSource("failures")
-  void aRetryIsToldTheExceptionThatTheFirstRunCaught(Exception thrown) {
+  void aRetryIsToldTheExceptionThatTheFirstRunCaught(Supplier<Exception> failure) {
     bank =
         () -> {
-          throw thrown;
+          throw failure.get();
         };
 
-    assertThat(heardByRetry(() -> "paid")).isEqualTo(Bank.describe(thrown));
+    assertThat(heardByRetry(() -> "paid")).isEqualTo(Bank.describe(failure.get()));
   }
 
   @Test
@@ -91,20 +97,47 @@ final class BlockingReplayTest {
     assertThat(heardByRetry(() -> "paid")).isEqualTo("ends in d83d");
   }
 
-  static Stream<Exception> failuresThatNoLogCanHold() {
-    return Stream.of(new Unreachable(), new BadResponse(402));
+  static Stream<Supplier<Exception>> failuresThatNoLogCanHold() {
+    return Stream.of(
+        Unreachable::new,
+        () -> new BadResponse(402),
+        () -> Bank.CLOSED,
+        () -> Bank.FROZEN,
+        () -> new UncheckedIOException(Bank.CLOSED));
   }
 
   @ParameterizedTest
   @MethodSource("failuresThatNoLogCanHold")
-  void workWhoseExceptionNoLogCanHoldIsDoneAgain(Exception thrown) {
+  void workWhoseExceptionNoLogCanHoldIsDoneAgain(Supplier<Exception> failure) {
     bank =
         () -> {
-          throw thrown;
+          throw failure.get();
         };
 
-    assertThat(heardByRetry(bank)).isEqualTo(Bank.describe(thrown));
+    assertThat(heardByRetry(bank)).isEqualTo(Bank.describe(failure.get()));
     assertThat(scenario.cluster.count(Stats.Event.TASK_WORK_REDONE)).isPositive();
+  }
+
+  @Test
+  void soIsWorkThatThrowsAConstantOfAClassThatItLoaded() {
+    bank =
+        () -> {
+          throw LoadedLate.CLOSED;
+        };
+
+    assertThat(heardByRetry(bank)).contains("closed");
+    assertThat(scenario.cluster.count(Stats.Event.TASK_WORK_REDONE)).isPositive();
+  }
+
+  @Test
+  void aFirstRunIsToldTheVeryExceptionThatItsWorkThrew() {
+    bank =
+        () -> {
+          throw Bank.CLOSED;
+        };
+
+    assertThat(scenario.confirmed(scenario.inWest, TreasuryRef.Requests.askBank("crown", "far")))
+        .isEqualTo(Bank.describe(Bank.CLOSED));
   }
 
   /** Stops the task after its work, and returns what the run that ends it says of that work. */

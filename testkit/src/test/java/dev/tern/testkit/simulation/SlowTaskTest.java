@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
+import dev.tern.core.shard.Stats;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.treasury.TreasuryRef;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task with no key outlasts its caller's deadline, and that caller goes on to other tasks. */
 final class SlowTaskTest {
@@ -57,6 +59,29 @@ final class SlowTaskTest {
     scenario.world.runForMs(120_000);
 
     assertThat(List.of(balance("crown"), balance("far"))).containsExactly(-2L, 2L);
+  }
+
+  @Test
+  void itWaitsForASlowTaskThatItCalls() {
+    assertThat(balancesAfterTaskOf(SLOW)).containsExactly(-1L, 1L);
+  }
+
+  @Test
+  @ExpectedToFail("E131")
+  void andForOneThatTakesOverAMinute() {
+    assertThat(balancesAfterTaskOf(4 * SLOW)).containsExactly(-1L, 1L);
+  }
+
+  @Test
+  void whichItDoesNotMakeStartOver() {
+    assertThat(balancesAfterTaskOf(4 * SLOW).getLast()).isNotNegative();
+    assertThat(scenario.cluster.count(Stats.Event.TASK_RESUMED)).isZero();
+  }
+
+  private List<Long> balancesAfterTaskOf(int pieces) {
+    scenario.call(scenario.inWest, TreasuryRef.Requests.payAfterTask("crown", "far", pieces));
+    scenario.world.runForMs(200_000);
+    return List.of(balance("crown"), balance("far"));
   }
 
   private Answer pay(int pieces, long number, long floor) {

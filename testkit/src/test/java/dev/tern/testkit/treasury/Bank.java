@@ -1,6 +1,8 @@
 package dev.tern.testkit.treasury;
 
 import dev.tern.api.Rejected;
+import java.io.IOException;
+import java.util.stream.Stream;
 
 /** An outside service that a task asks in its blocking work. */
 public interface Bank {
@@ -21,10 +23,16 @@ public interface Bank {
     }
   }
 
+  IOException CLOSED = new IOException("closed");
+  Rejected FROZEN = new Rejected("frozen");
+
   String ask() throws Exception;
 
   /** All that a task could tell of a failure. */
   static String describe(Throwable failure) {
-    return failure + ", caused by " + failure.getCause();
+    boolean constant =
+        Stream.of(failure, failure.getCause())
+            .anyMatch(it -> CLOSED.equals(it) || FROZEN.equals(it));
+    return failure + ", caused by " + failure.getCause() + (constant ? ", a constant" : "");
   }
 }

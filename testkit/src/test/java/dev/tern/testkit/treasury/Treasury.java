@@ -166,6 +166,15 @@ public class Treasury {
     return gold.thenCompose(TreasuryRef.of(context, to)::change);
   }
 
+  /** Takes out 1, waits for a slow task that moves nothing, and then pays it. */
+  @Task
+  public static CompletableFuture<Long> payAfterTask(TaskContext context, String to, int pieces) {
+    TreasuryRef other = TreasuryRef.of(context, to);
+    return TreasuryRef.of(context, context.key())
+        .change(-1)
+        .thenCompose(gold -> other.paySlowly(to, pieces).thenCompose(_ -> other.change(gold)));
+  }
+
   /** Pays 1, and takes it out under a key of its caller's choice. */
   @Task
   public static CompletableFuture<Long> payOrder(TaskContext context, String to, String order) {

@@ -1,0 +1,18 @@
+# E130. A task did not know a constant exception of its blocking work
+
+**Showed** With no fault, blocking work threw a constant, and the task looked for it with `==` in order to refund. It was confirmed as paid, with a debit and no refund.
+
+**Found by** a tester, on real processes.
+
+**Cause** [E110](E110-a-retry-heard-another-failure.md)'s fix told every run a copy of the exception, even the first.
+
+**Fix** A run that does the work is told the exception itself. The log holds a copy only if the work made that exception and all within it, which their stack traces show.
+One that was made while a class was being initialized does not count. For any other a retry does the work again, and so meets the same constant.
+A `Rejected` now has a stack trace if it is made in blocking work, so that a new one is still copied.
+
+Work that makes an exception and keeps it in a field cannot be told from work that only throws it. A retry that skips the work lacks all that it left in memory, and the guide says so.
+
+**Test** The cases of `BlockingReplayTest` with a constant fail without the fix. Its other cases now make their exceptions within the work.
+
+**Cost** The work is also done again if the exception or a cause has no stack trace, or was made on another thread, as an asynchronous client's is.
+If that leads to other calls, the task stays in doubt and says why.
