@@ -8,8 +8,9 @@
 
 **Fix** A call of a task that has only timed out is sent again. It has the same id, so it waits for the inner run. A task that says that its run has ended is not called again.
 
-**What is left** The repeats end after 55 s. A repeat that finds a run over a minute old takes it to be stuck, and starts another. With no limit, blocking work of over a minute
-would be done again and again, and an inner task that now ends by itself never would. To wait longer takes a call that only waits, which the protocol lacks. That has not been built.
+**What is left** The repeats end after 55 s. A repeat that finds a run over a minute old takes it to be stuck, and starts another. Repeats with no limit were tried. They finished a task of many short pieces of work,
+but made it start over. One piece of over a minute would then be done again and again, and a task that now ends by itself never would.
+To wait longer takes a call that only waits, which the protocol lacks. That has not been built.
 
 **Test** `SlowTaskTest.itWaitsForASlowTaskThatItCalls` fails without the fix. `andForOneThatTakesOverAMinute` is expected to fail.
 

@@ -56,6 +56,7 @@ final class BlockingReplayTest {
   }
 
   private static final class LoadedLate {
+    @SuppressWarnings("StaticAssignmentOfThrowable") // Applications do keep such constants.
     static final IOException CLOSED = new IOException("closed");
   }
 
