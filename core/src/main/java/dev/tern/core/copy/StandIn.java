@@ -124,7 +124,7 @@ public final class StandIn {
     }
     calledAtMs = loop.millis();
     waiting.add(attempt);
-    if (firstGlanceAtMs != NOT_YET || shard.storeTrouble() != null) {
+    if (foundStoreAway()) {
       glanceIfDue();
       serveWaiting();
     }
@@ -192,7 +192,7 @@ public final class StandIn {
     if (copy.loaded()) {
       return;
     }
-    if (firstGlanceAtMs != NOT_YET || loop.millis() - STORE_AWAY_MS >= probedAtMs) {
+    if (foundStoreAway() || loop.millis() - STORE_AWAY_MS >= probedAtMs) {
       glanceIfDue();
     } else if (probedAtMs == NOT_YET) {
       probedAtMs = loop.millis();
@@ -202,6 +202,10 @@ public final class StandIn {
     if (!waiting.isEmpty() || (view != null && loop.millis() - calledAtMs < GLANCES_FOR_MS)) {
       lookSoon();
     }
+  }
+
+  private boolean foundStoreAway() {
+    return firstGlanceAtMs != NOT_YET || shard.storeTrouble() != null;
   }
 
   private void glanceIfDue() {

@@ -7,6 +7,7 @@ import dev.tern.core.link.Retry;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Subscribe;
 import dev.tern.core.port.Peer;
+import dev.tern.core.shard.Lane;
 import dev.tern.core.shard.Shard;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +124,6 @@ final class Subscription {
       number = shard.nextTicket();
       // An earlier host, or its stand-in, may have shown a state that it never saved.
       mayHaveGoneBack = shard.epoch() > 1 && !shard.lapses().owed().none(id);
-      glancesAtMs = shard.site().loop().millis() + OWN_SEARCH_MS;
       beginAsking(version);
     }
   }
@@ -281,7 +281,7 @@ final class Subscription {
   }
 
   void pursue(long nowMs, long version) {
-    if (sought() && nowMs >= glancesAtMs) {
+    if (nowMs >= glancesAtMs && (sought() || searchHeldUp())) {
       glancesAtMs = NEVER;
       Glances.sendToAll(shard, id, version);
     }
@@ -290,6 +290,13 @@ final class Subscription {
     } else if (awaited() && (retry.fire(nowMs) || !Objects.equals(askedHost, host()))) {
       ask(version);
     }
+  }
+
+  /** The region's own shard says where the sequencer is only once its store has answered. */
+  private boolean searchHeldUp() {
+    return awaited()
+        && sequencer.region() == 0
+        && (shard.lane().lagMs() > Lane.SLOW_MS || shard.storeTrouble() != null);
   }
 
   void reportGap(long version) {
@@ -302,6 +309,7 @@ final class Subscription {
 
   void ask(long version) {
     askedHost = host();
+    glancesAtMs = shard.site().loop().millis() + OWN_SEARCH_MS;
     askedUnder = Math.max(askedUnder, number);
     if (askedUnder < lastLapse()) {
       askedUnder = shard.nextTicket();
