@@ -23,5 +23,5 @@ A stand-in gets no state from a sequencer in its own region that it did not foll
 The time-out of M80 can now strike a cold copy too, if its sequencer was active as the shard moved.
 
 **Attacked on real processes** A proxy held one region's requests to PostgreSQL, and stand-ins showed 90 actors that it had never stored. A node was killed, and the store came back with each request 0, 0.3 or 0.7 s late.
-In about 24,000 answered reads no view went back, and a later update showed within 3 s. The build without the fix was not run. Stalled disks under Raft took nothing back either, but seemed to bring no stand-in into play. There, some cold copies showed the empty actor for as long as the stall lasted.
-Another fault showed: a read that has waited 0.8 to 0.9 s as the store is found to be stalled is refused, by reading before its stand-in has asked the sequencer. That struck 11 of 160 reads, and breaks promise 5.
+In about 24,000 answered reads no view went back, and a later update showed within 3 s. The build without the fix was not run. Stalled disks under Raft took nothing back either, but seemed to bring no stand-in into play. There, some cold copies showed the empty actor for as long as the stall lasted ([M141](M141-a-cold-copy-stays-empty-while-syncs-stall.md), older, and mended).
+Another fault showed: a read that had waited 0.8 to 0.9 s as the store was found to be stalled was refused before its stand-in had asked the sequencer ([M140](M140-a-stand-in-refuses-before-it-asks.md), older, and mended).

@@ -287,6 +287,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [P-12](P-12-large-copies-keep-a-small-one-out.md) | In a cut-off region, a few large copies had a small one's updates refused. | fixed | |
 | [P-14](P-14-a-read-is-refused-as-a-store-stalls.md) | As a region's store stalled, a tentative read of a seldom used actor was refused. | fixed | |
 | [M80](M80-a-late-shard-and-a-late-sequencer.md) | A tentative read timed out in a healthy region, after two waits in a row. It still can at a copy whose earlier host may have shown more. | **partly fixed** | `UnsavedViewTest` |
+| [M140](M140-a-stand-in-refuses-before-it-asks.md) | As a store stalled, a stand-in refused reads before it had asked the sequencer. | fixed | |
+| [M141](M141-a-cold-copy-stays-empty-while-syncs-stall.md) | While a region's disks could not sync, a cold copy showed the empty actor though its sequencer was well. | fixed | |
 | [M81](M81-a-late-answer-dates-an-update-too-early.md) | A lost update got no verdict, because its answer had come after a later one's. | fixed | |
 | [M35](M35-held-calls-wait-for-the-chores.md) | In a cut-off region with thousands of cold copies, calls ran out of time. | fixed | |
 | [M33](M33-mended-view-still-refuses.md) | A view that could be saved again went on refusing updates. | fixed | |

@@ -4,6 +4,7 @@ import static dev.tern.testkit.copies.TickerCluster.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 /** A region's store stalls, and it reads actors that only the far region has used. */
 final class ColdCopyTest {
   private static final int ACTORS = 100;
+  private static final int STALL_MS = 25_000;
 
   private final TickerCluster ticker = new TickerCluster(1, 1);
   private final World world = ticker.world;
@@ -46,6 +48,24 @@ final class ColdCopyTest {
   }
 
   @Test
+  void aSuccessorOnASlowStoreDoesNotTakeThatBack() {
+    syncsStall();
+    assertThat(headlineOf("cold0")).isEqualTo(7);
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.store().slowDown(600 - STALL_MS);
+    ticker.near.nodes().forEach(SimNode::start);
+
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 900; i++, world.runForMs(50)) {
+      ticker.client.caller().callOnce(TickerRef.Requests.headline("cold0"), false, answers::add);
+    }
+    assertThat(answers)
+        .filteredOn(Answer.Confirmed.class::isInstance)
+        .extracting(TickerCluster::valueOf)
+        .containsOnly(7L);
+  }
+
+  @Test
   void oneThatWasCutOffTooCatchesUpOnceTheLinkIsBack() {
     syncsStall();
     Links.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
@@ -59,7 +79,7 @@ final class ColdCopyTest {
   }
 
   private void syncsStall() {
-    ticker.near.store().slowDown(60_000);
+    ticker.near.store().slowDown(STALL_MS);
     ticker.submit(TickerRef.Requests.publish(KEY, 1));
   }
 
