@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 307 bugs, 258 are fixed and 44 are partly fixed. The other 5 are open: for 3 a fix was tried, and 2 have not been tried.
+Of 313 bugs, 261 are fixed and 47 are partly fixed. The other 5 are open: for 3 a fix was tried, and 2 have not been tried.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id, and *None* means that no test shows what is left. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -290,6 +290,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [P-12](P-12-large-copies-keep-a-small-one-out.md) | In a cut-off region, a few large copies had a small one's updates refused. | fixed | |
 | [P-14](P-14-a-read-is-refused-as-a-store-stalls.md) | As a region's store stalled, a tentative read of a seldom used actor was refused. | fixed | |
 | [M80](M80-a-late-shard-and-a-late-sequencer.md) | A tentative read timed out in a healthy region, after two waits in a row. It still can at a copy whose earlier host crashed, or left with a state unsaved. | **partly fixed** | `UnsavedViewTest` |
+| [M140](M140-a-stand-in-refuses-before-it-asks.md) | As a store stalled, a stand-in refused reads before it had asked the sequencer. | fixed | |
+| [M141](M141-a-cold-copy-stays-empty-while-syncs-stall.md) | While a region's disks could not sync, a cold copy showed the empty actor though its sequencer was well. | fixed | |
 | [M81](M81-a-late-answer-dates-an-update-too-early.md) | A lost update got no verdict, because its answer had come after a later one's. | fixed | |
 | [M35](M35-held-calls-wait-for-the-chores.md) | In a cut-off region with thousands of cold copies, calls ran out of time. | fixed | |
 | [M33](M33-mended-view-still-refuses.md) | A view that could be saved again went on refusing updates. | fixed | |
@@ -391,9 +393,11 @@ P-1 to P-16 are the findings of [the check of the promises](../../audit/promises
 
 [P-6](P-6-a-replaced-host-says-tentative.md) looks like M19, but has a cause of its own. [G10](G10-outcomes-of-a-moving-actor-never-expire.md) has the cause of [O4](O4-a-move-makes-an-update-look-young.md).
 
-## Seen once, and not explained
+## Seen once
 
 - A region whose coordinator's loop had died got no new coordinator. Such a node now halts ([G2](G2-moves-overflow-the-stack.md)).
 - `tern up --postgres` was not ready in 3 of 10 starts on a busy machine.
 - In one run of `HeapIT`, a node's port stayed closed for 90 s ([T2](T2-tests-of-runaway-code-failed-on-busy-cores.md)).
 - A drain of large results ran at 0.35 MB/s, where it had run at 1.2 MB/s before some of these fixes.
+- Seed 913192 of `calls` broke `VisibleInTime` on `96b58818`. The simulator's stalls add up on one connection, and still held a link between two regions 21 s after the faults had ended. The view said that it was stale.
+  The history records such a stall only within a region, so the judge took the link to be healthy. That is a fault of the judge, and it has not been changed.
