@@ -15,3 +15,5 @@ after it. The script on real nodes now finds nothing lost.
 **Cost** One more row is read by each statement; that was not measured. The first failure of a connection is logged as a division by zero, and the next says why.
 
 **Attacked** The cases of reading and of `fsync` were seen to fail with their parts of the condition taken out. Reading the five statements found no way round it.
+
+**Found by** The reviewers of `675720e5`.

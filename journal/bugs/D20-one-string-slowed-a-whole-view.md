@@ -17,3 +17,5 @@ Until some update is rejected nothing looks, so the view still holds the string,
 Now the update stays in the view if more than four would fail, and [M34](M34-unsavable-update-keeps-others-out.md) is what follows.
 By reading, the sequencer may yet confirm an update that was left out, if a later one mends the state and the sequencer has no rejection in between. It then counts as one that failed on the view.
 A call that is not journaled had an update left out too, which is [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md).
+
+**Found by** A reviewer who was trying to break a neighbouring fix.

@@ -20,3 +20,5 @@ A restore into a new cluster did not take over the backup's list of builds, so i
 `SchemaHistoryTest.aRestoredClusterKnowsWhichBuildMovedAValue` failed before that.
 A new cluster that had already run every build of the backup, in another order, kept its own. It then took the release from before the move for the last, and let it serve beside the drop.
 The backup's order now holds. `SchemaHistoryTest.theBackupsOrderOfBuildsHolds…` failed before that.
+
+**Found by** A developer, while mending a neighbouring bug.

@@ -14,3 +14,5 @@ It came to light with the fix of [U1](U1-rejected-update-kept-its-change.md), wh
 **Cost** One connection can have 1,024 calls under way, where it had about 130. Rejections at a large actor are still slow, so more of such a flood is refused.
 
 **Attacked** By reading only. A connection has one timer at most, is not read on while its loop is behind or it is ending, and is still refused past 1,024 requests.
+
+**Found by** A developer, while mending a neighbouring bug.

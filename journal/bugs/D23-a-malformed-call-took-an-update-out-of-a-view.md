@@ -13,3 +13,5 @@ But an invalid or refused call is not journaled, so the sequencer never makes th
 **Cost** While a view cannot be saved, each invalid call repeats the updates since its checkpoint, as before D20's fix. That is up to half a second of them.
 
 **Attacked** Someone who did not write the fix read its change, and found nothing. No test was written against it.
+
+**Found by** A reviewer who was trying to break the fix of [D20](D20-one-string-slowed-a-whole-view.md).

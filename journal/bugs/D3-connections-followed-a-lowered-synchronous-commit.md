@@ -11,3 +11,5 @@
 **Cost** None.
 
 **Attacked** By reading only. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -14,3 +14,5 @@ A pass that must start again runs nothing more, or a state that cannot be saved 
 **Cost** A query that follows an update within one commit costs an encoding of the state. A rejected update that follows a good one runs twice.
 
 **Attacked** By reading: second rejections, first updates, deletions, letters and the sequencer's second ordering. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -12,3 +12,5 @@ and a subclass of an expiring class that has no `@Expires` of its own: to guess 
 **Cost** Those three no longer compile.
 
 **Attacked** By reading: overrides, and superclasses in a jar, whose annotations the compiler does see. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

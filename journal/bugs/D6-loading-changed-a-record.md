@@ -11,3 +11,5 @@
 **Cost** One more encoding for each save of an actor that is read back. An actor that already holds such a record rejects updates until its constructor is mended.
 
 **Attacked** By reading: defensive copies, unordered sets and carried fields all encode to the same bytes again. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -15,3 +15,5 @@ A schema that an earlier release recorded has no marks, so do not make that chan
 Now a schema is also known by its fingerprint without the marks. `SchemaHistoryTest#aBuildFromBeforeClassesWereMarked*` failed before that. A real cluster that 675720e5 had written, and taken a build forward and back, then served both sources compiled again.
 
 **Attacked again** That mend was read, and nothing was found.
+
+**Found by** The reviewers of `675720e5`.

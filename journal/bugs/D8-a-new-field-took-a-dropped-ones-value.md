@@ -11,3 +11,5 @@
 **Cost** One pair of names in 16 million is refused.
 
 **Attacked** By reading. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

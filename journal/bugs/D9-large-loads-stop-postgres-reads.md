@@ -14,3 +14,5 @@ The first case, rerun: 16 of 20 new players were served in the 20 s after the bu
 **Cost** Each statement of reads also sums their lengths, and a burst of large loads takes more round trips. We measured neither.
 
 **Attacked** By reading only. A read that is put off is made again whole, and checks its epoch and sequence in the statement that brings its value, so it cannot be stale.
+
+**Found by** The reviewers of `675720e5`.

@@ -12,3 +12,5 @@ the rest wait for a later turn. A single run cannot be cut short, so after a lon
 **Cost** A slow receiver is sent its remaining letters again after each slice. Letters of over 40 ms each get as little as half of a loop, and delay its other letters. The throughput of cheap letters was not measured.
 
 **Attacked** By reading: the first of each pass always runs, and letters keep their order when the rest are refused. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -12,3 +12,5 @@ two nodes of three.
 **Cost** If the game is the first to log a full heap, the node ends up to three seconds later. A thread of the game's own that dies of such an error still ends its node.
 
 **Attacked** By reading. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

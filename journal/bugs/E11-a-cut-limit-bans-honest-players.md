@@ -21,3 +21,5 @@ The seeds now deal such stops to sequencers. The first case, on a real node, pas
 Each poisoned update that a copy has accepted takes the full limit, so a loop drains about two a second, where it drained twenty. The updates behind them wait.
 
 **Attacked** By reading. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -17,3 +17,5 @@ After a run that cost its node, the letters behind one of that method, and a reg
 
 **Attacked** The audit found [E34](E34-a-leak-costs-a-second-node.md), and simulated cases [E35](E35-many-poisoned-backlogs-fill-a-loop.md) and [E36](E36-a-banned-player-keeps-causing-stops.md).
 The six changed cases no longer bounded a player's stops, which was E36. A condemned method had a whole queue searched for each batch, and now holds it up only from its own batch on.
+
+**Found by** The reviewers of `675720e5`.

@@ -13,3 +13,5 @@ Stops for memory still closed the method at first. They now [count as any other]
 A method is closed to all, for ten minutes, only once its leaks have ended nodes for 16 players within ten minutes. That is [E24](E24-a-static-leak-names-nobody.md).
 
 **Attacked** By reading. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -12,3 +12,5 @@ It is stopped only if it fills the heap, or takes 25 times the run limit, which 
 **Cost** A slow initializer holds its loop until it ends, once on each node, and that loop may lose its shards. One that never ends holds it for 10 s, not 1.6. Each class is woven in two passes.
 
 **Attacked** By reading: an initializer that throws, or begins after a stop. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

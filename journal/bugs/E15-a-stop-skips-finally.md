@@ -12,3 +12,5 @@ waited for the pool, and was rejected.
 **Cost** Code that catches everything goes on for up to 30 ms longer. A run that is stopped for memory still gets no time to clean up.
 
 **Attacked** By reading, and with recursion: its check in handlers had a part in [E50](E50-a-check-in-a-handler-overflows-for-ever.md).
+
+**Found by** The reviewers of `675720e5`.

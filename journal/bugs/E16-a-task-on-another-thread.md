@@ -12,3 +12,5 @@ failed and were loaded again. No update was applied twice.
 **Cost** Such a task used to work most of the time. It now fails as for any other bug of its code.
 
 **Attacked** By reading. The context is used on its loop in every way that the documents allow.
+
+**Found by** The reviewers of `675720e5`.

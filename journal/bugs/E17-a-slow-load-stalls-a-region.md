@@ -21,3 +21,5 @@ It would have to run beside the loop, which was not tried: every caller of `Live
 
 **Attacked** By reading. The limit counts only the thread's own time and its waits, so busy cores do not use it up. A slower processor may: a small state that one node loads just in time is refused on another.
 The slack for reading was attacked by reading too, which found nothing.
+
+**Found by** The reviewers of `675720e5`.

@@ -13,3 +13,5 @@ Two players with one burst each closed a single-instance hub. That lasted until 
 Letters that die of a bug in their receiver still share one room for each method, as [the guide](../../docs/effects.md#dead-letters) says.
 
 **Attacked** By reading, and nothing was found. `DeadLetterTest#aFullListHoldsBackOnlyLettersOfTheMethodThatFilledIt` fills the list with letters that throw, since misaddressed ones no longer can, and asserts all as before.
+
+**Found by** The reviewers of `675720e5`.

@@ -23,3 +23,5 @@ They could only be set aside as dead letters, which would then have to take no r
 
 **Attacked** By reading, and nothing new was found. The callers' room never passes the 2 MiB, even if a receiver stops being stalled while another thread orders updates.
 Each change to a channel brings the count of stalled bytes up to date, and no letter is dropped or moved.
+
+**Found by** The reviewers of `675720e5`.

@@ -11,3 +11,5 @@
 **Cost** None.
 
 **Attacked** By reading: no channel moves while they are being walked, or after it was removed. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

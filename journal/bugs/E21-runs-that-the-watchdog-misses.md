@@ -11,3 +11,5 @@
 **Cost** Nothing can end a wait for a file, so one that lasts [costs a node](T1-a-blocked-letter-ends-every-node.md). It used to hold its loop in silence.
 
 **Attacked** A wait for another thread's initializer found [E51](E51-a-wait-for-an-initializer-was-stopped.md). By reading, a slow disk ends a node only if the game's own run waits ten seconds for it.
+
+**Found by** The reviewers of `675720e5`.

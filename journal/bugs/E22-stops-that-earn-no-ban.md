@@ -11,3 +11,5 @@
 **Cost** Such a ban holds on one loop for ten minutes, so a player has three stops on each. It is logged, but not listed, and an operator cannot release it.
 
 **Attacked** By reading both doors. A stop is known by the words of its rejection, so a query that rejects with those very words bans its own watcher, and nobody else.
+
+**Found by** The reviewers of `675720e5`.

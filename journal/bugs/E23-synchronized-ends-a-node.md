@@ -18,3 +18,5 @@ That would take a second thread for every run, which was [measured](../runaway-c
 A monitor inside the JDK or a library that is not woven still [costs one node](T1-a-blocked-letter-ends-every-node.md). So does one that a later thread takes just before the run, and keeps.
 
 **Attacked** Recursion within monitors found [E50](E50-a-check-in-a-handler-overflows-for-ever.md). By reading, exclusion and `wait` are as they were.
+
+**Found by** The reviewers of `675720e5`.

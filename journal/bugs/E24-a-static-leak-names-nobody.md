@@ -14,3 +14,5 @@ So the only way to live on is to run none of the game's code, which is what endi
 **Cost** The game's static collections are read from another thread meanwhile. Only woven classes with a static initializer are looked at, and no object of a library is opened.
 
 **Attacked** By reading. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -20,3 +20,5 @@ as its shard has no host, as `deleteAfter` is. It takes 9 bytes more, in a form 
 
 **Attacked** A step was at first believed after two minutes. By reading, that would have failed `EffectsIT`, which gives a reminder 90 s after a step, so it is now 70 s. Three cases set their reminder in the moment for which
 [K16](K16-a-held-attempt-is-applied-again.md) refuses updates, and failed. They now call again. The cases in which a step must delete nothing early ended before it was believed. `AlarmsTest` now also waits for that, and `EffectsIT` does not.
+
+**Found by** The reviewers of `675720e5`.

@@ -13,3 +13,5 @@ The third lost one node, and was cut off before its verdict. A fourth failed, as
 
 **Attacked** Someone who did not write the change ran it once, on overloaded cores. It **failed** `heap-costs-one-node`, which was [E34](E34-a-leak-costs-a-second-node.md), and had no other violation.
 By reading, no check was loosened, and more poisons run. The releases do hide how bans of different kinds of poison add up, which the later steps still meet.
+
+**Found by** The reviewers of `675720e5`.

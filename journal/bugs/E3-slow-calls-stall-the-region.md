@@ -12,3 +12,5 @@ A pause of the process looks like a slow run, so such calls wait, and are refuse
 **Cost** After a run of over 40 ms its actor waits half as long, up to 200 ms. So an actor whose runs are all that slow serves up to a third fewer calls. A pause of over 100 ms in the middle of a run has its remaining calls refused.
 
 **Attacked** By reading, for a waiting call that is run twice, out of order or after a move: none was found. 1,500 fresh seeds passed. The audit's `bad-code` saw no wrong answer; on overloaded cores 19 of its 39,672 calls took over 2 s, and those looked at came during a collection of 1.3 s.
+
+**Found by** The reviewers of `675720e5`.

@@ -26,3 +26,5 @@ While a task has not heard, its key is remembered for up to a week, for every ca
 
 **Attacked again** Holds were read against sweeps, moves, leaves, restores and late attempts. Two ways to pay twice were found, and mended: [U70](U70-a-late-attempt-follows-a-release.md) and [U72](U72-a-closed-copy-took-a-tasks-update.md).
 The four changed cases are as strict, but one had come to accept any reason for a stranded task, and asks for the exact one again.
+
+**Found by** A developer, while mending a neighbouring bug.

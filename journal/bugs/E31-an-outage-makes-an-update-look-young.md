@@ -24,3 +24,5 @@ Since then the postmark also [holds the outcome](E30-an-unheard-update-strands-i
 A postmark costs its receiver two small writes and a message, and travels in a call's floor, in wire format 4. An update that was first sent under disk format 3 has none until it is repeated.
 
 **Attacked** The case that was left was mended with the postmark. Reading that found [E70](E70-a-query-has-postmarks-kept.md). By reading, a postmark that is about to be cancelled when its copy's region leaves is young again at the heir, but so is its outcome unless that was swept first.
+
+**Found by** A developer, while mending a neighbouring bug.

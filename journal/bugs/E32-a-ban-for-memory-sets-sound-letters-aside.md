@@ -15,3 +15,5 @@ A letter that disk format 4 had kept as `held` is read as a dead letter, for an 
 **Attacked** On real processes, a burst of leaking letters ended every node: [E90](E90-a-burst-of-leaking-letters-ends-every-node.md). The audit's `bad-code` passed in full, on overloaded cores, and lost no node.
 `DeadLettersTest` now covers a `held` letter of disk format 4. Two that a real node of `5699c756` had held were listed whole after the upgrade. Their retry was not run.
 By reading, letters that wait behind a banned player's take up their sender's room, so a busy hub is in the end refused its other letters too.
+
+**Found by** A developer, while mending a neighbouring bug.

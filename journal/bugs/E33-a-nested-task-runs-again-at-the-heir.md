@@ -13,3 +13,5 @@ The first fix was to leave such a task part done; that special case is gone.
 **Cost** A nested task of a multi-instance actor needs its sequencer's region within reach, and reads that region's views.
 
 **Attacked** By reading. A task with no key that called such a task under disk format 3 is in doubt when it is retried after the upgrade, since its call has another kind now. It repeats nothing.
+
+**Found by** A reviewer who was trying to break the fix of [O2](O2-a-leave-strands-tasks.md).

@@ -12,3 +12,5 @@ Since [E12](E12-a-ban-throws-away-accepted-work.md)'s fix, only stops for memory
 **Cost** A node that has ever stopped a run for memory takes 300 ms longer to end. If something else filled the heap, a caller is banned for one stop, with [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md).
 
 **Attacked** Only by reading the change, which found nothing.
+
+**Found by** A reviewer who was trying to break a neighbouring fix.

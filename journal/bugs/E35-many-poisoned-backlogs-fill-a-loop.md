@@ -11,3 +11,5 @@
 **Cost** A loop drains at most twenty poisoned updates a second, and [now fewer](E11-a-cut-limit-bans-honest-players.md), however many actors have them, and the updates behind them wait.
 
 **Attacked** Only by reading the change, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [E12](E12-a-ban-throws-away-accepted-work.md).

@@ -26,3 +26,5 @@ It counts its own stops, and bans him after three, which are the other three of 
 
 **Attacked on real processes** On one secured node, a player visited 20 new multi-instance actors whose `@OnCreate` sends a letter that spins. Three visits were confirmed, and 17 were declined and left no trace.
 Another player's 20 visits were confirmed meanwhile, and each of their letters ran once. Several regions were not tried.
+
+**Found by** A reviewer who was trying to break the fix of [E12](E12-a-ban-throws-away-accepted-work.md).

@@ -11,3 +11,5 @@
 **Cost** That retry must come within [three and a half days](E30-an-unheard-update-strands-its-task.md).
 
 **Attacked** Only by reading the change, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [E6](E6-a-long-cut-pays-twice.md).

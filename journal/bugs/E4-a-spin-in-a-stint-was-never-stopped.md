@@ -14,3 +14,5 @@ So blocking work that spins no longer holds up a sequencer either, which was hal
 **Cost** A thread for each loop, while it is in use. The hot actors of one loop now share one thread, where they could use a core each.
 
 **Attacked** Tests showed that the shared thread let one slow actor starve the others, [L22](L22-a-slow-stint-starved-the-others.md). A loop now has up to four.
+
+**Found by** The reviewers of `675720e5`.

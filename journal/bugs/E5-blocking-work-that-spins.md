@@ -21,3 +21,5 @@ While any blocking work computes, each woven check on the node may cost a lookup
 Force was tried on work in the JDK's locks, queues, maps and sorts. It broke a sort, which is [E92](E92-force-breaks-a-shared-list.md). Work that keeps yielding was not stopped within 3 s, but keeps no carrier.
 Its case had come to wait 30 s for the stop. It again demands one within a second, in one of up to 30 tries.
 Someone else checked that case. Each try must end in the stop, which the first form did not ask. But on timing it is less strict than that form, which had one try: 29 slow stops in 30 would pass.
+
+**Found by** The reviewers of `675720e5`.

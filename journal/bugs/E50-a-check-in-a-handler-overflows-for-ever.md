@@ -13,3 +13,5 @@ The handler that `MonitorWeaver` adds no longer covers a return, where force cou
 **Cost** One more local variable for each such check.
 
 **Attacked** By reading only, which found nothing.
+
+**Found by** A reviewer who was trying to break a neighbouring fix.

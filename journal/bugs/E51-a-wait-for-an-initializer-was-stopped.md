@@ -12,3 +12,5 @@ The fix of [E21](E21-runs-that-the-watchdog-misses.md) brought it, and no releas
 **Cost** None. The initializer has its own limit if a run began it. One that the game's own thread began has none, and holds up the runs that wait for it.
 
 **Attacked** By reading only, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [E21](E21-runs-that-the-watchdog-misses.md).

@@ -11,3 +11,5 @@
 **Cost** While carriers are short, work that computes may pause for a quarter of a second at each turn.
 
 **Attacked** By reading only, which found nothing.
+
+**Found by** A developer, from a failed run of the tests.

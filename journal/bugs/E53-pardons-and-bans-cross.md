@@ -11,3 +11,5 @@
 **Cost** None. A pardon could still be [lost](E54-a-lost-pardon-leaves-a-ban.md).
 
 **Attacked** By reading only, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [T1](T1-a-blocked-letter-ends-every-node.md).

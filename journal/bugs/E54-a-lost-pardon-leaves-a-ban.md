@@ -12,3 +12,5 @@ A pardon lifts only a suspicion, so it no longer [lifts the ban](E53-pardons-and
 **Cost** A lost pardon leaves the method banned for 15 s. If a node is killed while it only suspects a run that is really stuck, the next owner meets that run 15 s later.
 
 **Attacked** By reading. A run that stays stuck earns the lasting ban 400 ms after its stop, long before its node exits. Only a node that dies sooner, as in a native call that crashes it, leaves the next to meet the run.
+
+**Found by** A reviewer who was trying to break the fix of [T1](T1-a-blocked-letter-ends-every-node.md).

@@ -22,3 +22,5 @@ a branch that was answered, crashes between retries, and twelve days of retries.
 **Attacked** By reading, and with a stop in the middle of a run, which found [E37](E37-a-stop-strands-a-task.md). One task's log is bounded, but nothing bounds how many a player leaves unfinished for a week, except his rate of calls.
 A task that has ended is still forgotten after 20 minutes, and a tentative update is renewed only by a retry; the documents claimed more, and now say so.
 `OldRecordsTest` and `TaskStepTest` read bytes that a build of disk format 3 wrote. No whole old folder or backup was opened.
+
+**Found by** The reviewers of `675720e5`.

@@ -14,3 +14,5 @@ No wait serves both. The two cases are the same, step for step, until one demand
 one that held back a step would set reminders early after a suspend.
 
 **Test** `SteppedClockTest#aClockThatStaysAheadForMinutes*` is expected to fail.
+
+**Found by** A developer, while mending a neighbouring bug.

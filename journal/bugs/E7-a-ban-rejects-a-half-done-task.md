@@ -11,3 +11,5 @@
 **Cost** A task that calls a type which no build has, or asks after an expired receipt and does not catch that, is in doubt where it was rejected.
 
 **Attacked** By reading: a call that is turned away after a doubtful attempt stays in doubt, so its exposure is kept. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

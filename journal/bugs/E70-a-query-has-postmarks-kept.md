@@ -11,3 +11,5 @@
 **Cost** None.
 
 **Attacked** By reading only, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [E31](E31-an-outage-makes-an-update-look-young.md).

@@ -11,3 +11,5 @@
 **Cost** Each try saves the actor's header. A timer that waits is lost with its host, as any timer is.
 
 **Attacked** By reading: cancelling, replacing, and the alarm of a reminder that waits. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

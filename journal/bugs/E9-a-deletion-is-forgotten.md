@@ -11,3 +11,5 @@
 **Cost** An `@OnDelete` that always fails is run once an hour, for each such actor, until a build mends it.
 
 **Attacked** By reading: a deletion that is refused, stopped or set aside is put back. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

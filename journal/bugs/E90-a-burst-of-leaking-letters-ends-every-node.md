@@ -15,3 +15,5 @@ Stopped calls do not count for it, and it never widens to other players, so [E13
 What waits there takes up its sender's room for letters. A leak goes on after each lapse, until a node ends or a new build comes.
 
 **Attacked** By reading: the ban names one player and one method, reaches other regions as his others do, and holds letters without setting them aside. Nothing was found beyond its cost, which is real: one player can keep a shared channel shut for as long as he likes, if he can have its letters stopped for memory.
+
+**Found by** A reviewer who was trying to break the fix of [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md).

@@ -10,3 +10,5 @@ Open.
 To run only one of a player's letters at a time in a whole region was not tried.
 
 **Test** `BannedLettersTest#norOnSeveralAtOnce` is expected to fail.
+
+**Found by** A reviewer who was trying to break a neighbouring fix.

@@ -11,3 +11,5 @@
 **Cost** O4's.
 
 **Attacked** By reading, with O4. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -15,3 +15,5 @@ The first case, rerun: 2,500 moves, no overflow, and 40 of 40 others confirmed.
 The region that once got no new coordinator after that loop had died is not explained, but such a node no longer lingers.
 
 **Attacked.** By reading: the search ends at the same term as before. The lines to PostgreSQL catch what a query can throw, and end quietly when closed, so a stop gives no code 5. Nothing found.
+
+**Found by** The reviewers of `675720e5`.

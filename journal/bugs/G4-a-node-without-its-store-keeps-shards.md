@@ -12,3 +12,5 @@ that node dead, none fails.
 **Cost** A node so starved that it takes 2.5 s to fence may be benched for a while. A shard whose first reads fail needs nothing new, since it then waits for a commit.
 
 **Attacked** In the simulator, the node was given shards again whenever its bench ended: [L42](L42-a-node-without-its-store-is-given-shards-again.md). By reading, no shard is left without a host, since benched hosts count when there is no other.
+
+**Found by** The reviewers of `675720e5`.

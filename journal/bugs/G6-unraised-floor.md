@@ -13,3 +13,5 @@ The first case, rerun: 32,965 of his 400,000 calls are confirmed, and the median
 
 **Attacked.** A player got past the 511 through the tasks of a multi-instance actor: [X22](X22-tasks-carry-an-unraised-floor.md).
 [L31](L31-a-tentative-update-stops-its-clients-tasks.md) came of this fix: while a client has a tentative update open on a multi-instance actor, its tasks there keep that low floor. A `service` whose tasks update one single-instance actor 32,768 times in one partition then had further such updates refused.
+
+**Found by** The reviewers of `675720e5`.

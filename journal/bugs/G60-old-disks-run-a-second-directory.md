@@ -18,3 +18,5 @@ The line in `HostLoop` that tells the adapter the count has no case, and none of
 
 **Attacked** Two ways to a name granted twice were left, and since [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md) the true directory mostly stopped beside the old one. All three are mended as G61.
 The case again asserts that the true directory serves, and now lets no timing fail. Whether it still needs the count of regions or the planner's fix was not tried.
+
+**Found by** A reviewer who had not written the code, in [a second look](../second-look.md).

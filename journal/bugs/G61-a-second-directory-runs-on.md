@@ -35,3 +35,5 @@ By reading, an old log is also compared by its end alone once its lineage no lon
 **Attacked on real processes** The founder, of one node, came back cut off on a disk from before two regions had joined. A region that could reach only the old directory confirmed nothing under a name that was new to it. After the healing the old directory was kept aside, and the true one served.
 But names that the old one had granted meanwhile, and that nobody had owned, were then granted again to another region: 20 of 20 actors lived twice, in both runs. That was so only if the founder had confirmed nothing since the copy. Otherwise a witness stopped it. It is [G110](G110-names-of-a-second-directory-were-granted-again.md).
 Disks from between a join and its replica, a founder of three nodes and an accepted loss were not tried.
+
+**Found by** A reviewer who had not written the code, in [a second look](../second-look.md).

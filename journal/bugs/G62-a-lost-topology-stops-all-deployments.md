@@ -19,3 +19,5 @@ A coordinator that finds a region there which it does not know proposes the dire
 
 **Attacked on real processes** In one run, a group and the directory accepted a loss back to a disk from before a deployment. A region then joined, a further build started, and both regions served the same actors.
 The join did not race the repair of the topology. That case was only read.
+
+**Found by** A reviewer who had not written the code, in [a second look](../second-look.md).

@@ -12,3 +12,5 @@ still holds 256 MiB for them, outside any budget.
 **Cost** Those calls are also refused while too many writes await the store, where they might have got through.
 
 **Attacked** By reading only. A call that may have run elsewhere is answered in doubt, and not refused. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

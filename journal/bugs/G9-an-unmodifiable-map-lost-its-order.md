@@ -11,3 +11,5 @@
 **Cost** None.
 
 **Attacked** By reading. The JDK's hashed sets and maps claim no order, so they are still sorted. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -35,3 +35,5 @@ which would have destroyed the one copy. It now says to save them first.
 [restarts while cut off](K7-disks-that-go-back-together.md) does confirm nothing, but a restart is an event that it can see, and there is none in B.
 
 **Attacked again** By reading. The three runs hold, and 1 and 2 alone make the proof. It shows that promises conflict, and not that the fork cannot be prevented: asking the directory at each call would do that, at the price of 1.
+
+**Found by** The reviewers of `675720e5`, among the limits that its documents admitted.

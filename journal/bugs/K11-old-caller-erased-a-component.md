@@ -44,3 +44,5 @@ A letter that would erase a value is rejected, and takes its fallback or becomes
 **Checked** With their marks taken off, both marked cases fail at their last assertion, with the runes gone, and the other 16 pass. Only those two call `postOwn`, and its new condition holds whenever the old sword was taken. So the changed case is as strict.
 The old one would have failed under any fix that rejects the old call. One that took the call and rejected the later letter could have passed it.
 On real processes, a letter erased a component that held `false`, 0 or an empty value: see [W100](W100-a-json-caller-erased-an-optional-component.md).
+
+**Found by** The reviewers of `675720e5`, among the limits that its documents admitted.

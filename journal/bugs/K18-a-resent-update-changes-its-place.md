@@ -33,3 +33,5 @@ After a shard has moved, its first such update waits for a round trip to the far
 
 **Attacked on real processes** All three nodes of a region lost power, once with their disks stalled and once with them slow, after 106 keyed updates had been answered as tentative. Each key was then repeated through both regions, after a later update.
 82 were rejected as lost and were absent, and 24 were confirmed in their first place. None came after the later update, and both regions gave the same verdict.
+
+**Found by** The reviewers of `675720e5`, among the limits that its documents admitted.

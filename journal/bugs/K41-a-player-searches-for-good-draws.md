@@ -14,3 +14,5 @@ It is left out of the topology that clients are sent, and out of `/v1/status`.
 
 **Attacked** Three regions on disks of format 3 were upgraded, and a fourth joined. They drew a secret at the upgrade and kept it through a restart and the join. It was not in the status, the metrics or any log.
 Backups from before and after were restored. By reading, all that a client is sent passes the one place that takes the secret out.
+
+**Found by** The reviewers of `675720e5`, among the limits that its documents admitted.

@@ -12,3 +12,5 @@
 
 **Attacked** 3,000 requests, 50 at a time, to a node of a store with four groups were all answered `ready`. By reading, a host has one round under way at most, however many ask, and in PostgreSQL the
 commit locks a row, which must reach the disk too. It was not tried under overload, where commits of over 1.2 s would make all of a region's nodes unready at once.
+
+**Found by** The reviewers of `675720e5`, among the limits that its documents admitted.

@@ -31,3 +31,5 @@ The longer wait that the fix had given a case of `MissedAssignmentsTest` let its
 
 **The proofs, read again** They show that Tern cannot notice such a loss by itself. They do not rule out asking for `tern vouch` after every restart of an only region, or marking each update abroad before its answer.
 The first would end a region's return from a power cut without an operator, and the second its serving while cut off. So what is left is a choice between promises.
+
+**Found by** The reviewers of `675720e5`, among the limits that its documents admitted.

@@ -12,3 +12,5 @@ The log fits this: a message from another founder had the store's loop open the 
 **Cost** None.
 
 **Attacked** By reading: a disk that has its store at the start does not take this path, and the one other dependent of that future moves to its own loop. Nothing was found. That this caused the hang is still only an inference.
+
+**Found by** A developer, from a failed run of the tests.

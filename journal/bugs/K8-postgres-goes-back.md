@@ -38,3 +38,5 @@ Two runs under load, with kills, pauses, power cuts, crashes of the database, an
 The case that is now marked K7 is unchanged but for its mark. Its twin in `DatabaseGoesBackTest` took any answer but a confirmed one. It now demands a refusal, as the older case does, and passes.
 
 **Checked** By reading, by someone who did not make it: that change of `DatabaseGoesBackTest` only narrows what is accepted, and leaves its faults and times alone.
+
+**Found by** The reviewers of `675720e5`, among the limits that its documents admitted.

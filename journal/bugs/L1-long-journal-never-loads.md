@@ -18,3 +18,5 @@ With real processes, all 150,138 updates were now confirmed within 10 s and no o
 
 **Attacked** By reading, and with successors that cannot load the prefix or run the journal, which found [M32](M32-view-skips-what-its-host-cannot-run.md).
 By reading, the calls that waited for a load still run in one turn if the view is whole at once. It would take a slow store and a nearly saturated actor to show that, and no case was written.
+
+**Found by** The reviewers of `675720e5`.

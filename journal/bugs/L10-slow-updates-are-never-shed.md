@@ -12,3 +12,5 @@
 **Cost** Slow calls get about two thirds of a loop. Once two actors or players have made a method slow, its quick calls queue with the slow ones, and may be refused with them; that includes tentative updates. Each run reads the clock twice more, which was not measured.
 
 **Attacked** By reading, and with the runs of [E3](E3-slow-calls-stall-the-region.md). A copy keeps its calls in order while they wait. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

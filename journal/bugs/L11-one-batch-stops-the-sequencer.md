@@ -14,3 +14,5 @@ that is too large, the unsaved batches go back to their inboxes, as after a stop
 **Cost** A reading of the clock for each update. What was unsaved when a handover cut a stint short is ordered again by the next owner. A batch is still saved whole, so `latest` reads of that actor wait for a long one, and may be refused.
 
 **Attacked** By reading only: a stop, an unknown method, a state that is too large and a handover in the middle of a stint. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -18,3 +18,5 @@ With real processes, the 5,676 updates were now all rejected within 32 s. No oth
 A short queue that takes over a second is now served from its old view, with `staleMs`. A backlog that is rejected after it has changed a large state still drains slowly.
 
 **Attacked** By reading, for calls that are held for ever or served out of order. None was found. The mend of [D20](D20-one-string-slowed-a-whole-view.md) had brought a long turn back.
+
+**Found by** The reviewers of `675720e5`.

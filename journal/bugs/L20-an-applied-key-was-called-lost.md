@@ -16,3 +16,5 @@ or while it is fetching an estate. (Since [L23](L23-keys-pile-up-while-a-region-
 
 **Attacked** In the simulator, a key was still forgotten beside an idle region (after 51 minutes), after a leave (31), after a restart of its own region (67), and while another restarted every 25 minutes (91).
 With a restart every 15 it was still kept after four hours, which is the cost above. By reading, no way to a wrong answer was found.
+
+**Found by** A reviewer who was trying to break a neighbouring fix.

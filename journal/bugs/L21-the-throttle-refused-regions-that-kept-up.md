@@ -18,3 +18,5 @@ All failed before, and pass, as do those of L4. It was not run with real process
 
 **Attacked** In the simulator, two minutes of overload left the backlog bounded or shrinking: with updates of 6 to 1,200 ms, with bursts every 2 to 10 s, and with a slow store. Links that fail often were not tried.
 With updates of 2 s, five times the default run limit, one was confirmed in all that time, and the backlog grew unchecked. That is [L24](L24-an-update-of-seconds-is-never-decided.md).
+
+**Found by** A reviewer who was trying to break the fix of [L4](L4-backlogs-grew-on-healthy-links.md).

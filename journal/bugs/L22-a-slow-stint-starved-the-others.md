@@ -14,3 +14,5 @@ So the hot one had at most 50 batches ordered in a second.
 **Cost** Up to four busy threads beside each loop. With four or more slow actors on one loop, the other stints still wait for their turns.
 
 **Attacked** By reading: an actor's steps never overlap, a lent state has its own scratch, and the watchdog takes up each thread at its first run. Each has its own burst limits, so a loop's stints may pay the full limit four times. No bug was found.
+
+**Found by** A reviewer who was trying to break the fix of [E4](E4-a-spin-in-a-stint-was-never-stopped.md).

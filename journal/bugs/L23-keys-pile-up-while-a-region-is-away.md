@@ -24,3 +24,5 @@ What is left to try is no bound, but a gentler end: to refuse keyed updates as t
 **Cost** Two numbers more in a message of wire format 4.
 
 **Attacked** By reading, with restarts between two answers and changes of topology. Nothing was found.
+
+**Found by** A reviewer who was trying to break the fix of [M9](M9-outcomes-expire-in-a-partition.md).

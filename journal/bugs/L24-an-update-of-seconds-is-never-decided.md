@@ -11,3 +11,5 @@
 **Cost** Under such a limit each batch goes to another thread and back. A run of seconds at a copy, or of a single-instance actor, still costs its loop its shards.
 
 **Attacked** By reading. Its test is as strict as before for the only limit that allows such an update. The simulator still delays what follows from work beside a loop.
+
+**Found by** A reviewer who was trying to break the fix of [L21](L21-the-throttle-refused-regions-that-kept-up.md).

@@ -14,3 +14,5 @@ With real processes no node died now: 1 GB of updates was accepted and confirmed
 **Cost** While the view is too large, even an update that would shrink it is refused. A successor whose journal passes 24 MiB on its prefix has no tentative view until verdicts come.
 
 **Attacked** With views that cannot be encoded. That found [M33](M33-mended-view-still-refuses.md) and [M34](M34-unsavable-update-keeps-others-out.md).
+
+**Found by** The reviewers of `675720e5`.

@@ -11,3 +11,5 @@
 **Cost** In a full budget, an honest large watch may be ended for a small one. Values of about one size still go by who came first.
 
 **Attacked** By reading only, and nothing was found.
+
+**Found by** A reviewer who was trying to break the fix of [X6](X6-large-watches-fill-the-heap.md).

@@ -12,3 +12,5 @@ each of which updated one single-instance actor of its own region, the rest ende
 **Cost** None. A service on an older Java client still has the bug.
 
 **Attacked** By reading only. The floor never passes an open task, which is all that a task's calls are numbered by. Nothing was found.
+
+**Found by** A reviewer who was trying to break the fix of [G6](G6-unraised-floor.md).

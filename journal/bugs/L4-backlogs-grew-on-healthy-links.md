@@ -17,3 +17,5 @@ Both runs had an age of 3 s for 2.5. An overloaded backlog settles at that age, 
 **Cost** A region that outruns its sequencer has updates refused as overloaded, also while it drains after a partition. If it is cut off just then, the refusals go on for up to 1.5 s, or for 3 s if it is the sequencer's store that stops.
 
 **Attacked** Tests showed refusals in regions that had kept up, [L21](L21-the-throttle-refused-regions-that-kept-up.md). The refusals after a cut are now only those of a region that was being slowed already. They cannot be ended at once, since until a sequencer has been silent for a while, a cut looks like a long stint.
+
+**Found by** The reviewers of `675720e5`.

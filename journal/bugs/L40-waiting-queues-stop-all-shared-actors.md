@@ -17,3 +17,5 @@ Beside such queues, another actor's backlog drains slowly: about that much for e
 
 **Attacked** A first batch may be large, and 100 waiting sequencers held 95 MiB against a budget of 32. Past twice the budget, a batch of over 128 KiB is now dropped, and they hold 64.
 `HostMemoryTest.norDoTheyTakeMuchMoreThanTwiceTheirBudget…` failed before that. Such a batch, which only a large update fills, then waits until some of those queues move. Smaller ones are still bounded only by the number of sequencers.
+
+**Found by** A reviewer who was trying to break the fix of [L6](L6-a-stopped-store-fills-the-heaps.md).

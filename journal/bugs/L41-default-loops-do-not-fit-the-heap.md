@@ -12,3 +12,5 @@ So did a node with no `host.loops`, on eight cores or more.
 **Cost** None. A number that somebody has set is still refused if it does not fit.
 
 **Attacked** By reading only, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [X4](X4-large-updates-end-nodes.md).

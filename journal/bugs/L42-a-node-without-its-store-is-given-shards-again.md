@@ -12,3 +12,5 @@ A node that lost its store while it ran caused no such failures.
 **Cost** Such a host sends up to five empty commits a second.
 
 **Attacked** By reading only. The empty commit is the one with which `StallJudge` already probes the stores.
+
+**Found by** A reviewer who was trying to break the fix of [G4](G4-a-node-without-its-store-keeps-shards.md).

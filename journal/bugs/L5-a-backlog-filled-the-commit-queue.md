@@ -11,3 +11,5 @@
 **Cost** One actor's verdicts are limited to about 1 MiB for each round trip to the store. The bound is for each sequencer, so many that drain at once on one loop are bounded only by the host's budget, as before.
 
 **Attacked** By reading only. The window always opens again, and brings the next slice.
+
+**Found by** The reviewers of `675720e5`.

@@ -17,3 +17,5 @@ The first case, rerun: no node died in 70 s of a full disk. Virginia held 38 MiB
 
 **Attacked** Queues that wait for something other than the store could fill the whole budget, and stop all other sequencers: [L40](L40-waiting-queues-stop-all-shared-actors.md).
 Before that was mended, 300 fresh seeds passed with the budget for inboxes cut to 600 bytes and that for copies to none, so that batches were dropped and spilled at every chance.
+
+**Found by** The reviewers of `675720e5`.

@@ -15,3 +15,5 @@ At that scale, [rule 8 held in three runs of three](../../docs/results.md#speed)
 **Cost** A push has one more field. A region that outruns a sequencer with a slow store builds a backlog of up to 18.5 s before it is slowed.
 
 **Attacked** By reading only. The excuse is capped and runs out, so a backlog stays bounded. The refusals at 0.5 are [L63](L63-the-hot-lobby-refuses-millions.md).
+
+**Found by** A developer, in runs of the lobby workload.

@@ -19,3 +19,5 @@ While the store is well, an answer still waits for one commit: the lobby's media
 **Attacked** `ExceptionsAtCopiesTest#anUpdateThatWasAnsweredAheadOfASlowDiskGetsAVerdictThoughItsHostDies` loses such updates, with keys and without. Each was rejected as lost, and none was applied.
 With a commit interval of 400 ms and a store that was well, four crashes lost nothing. By reading, an early answer leaves its key's note for [K18](K18-a-resent-update-changes-its-place.md).
 Promise 5 allows such a loss, but `./tern promises` excuses one only while the store is stalled or most of it is down. So a single slow commit just before a kill can now break its line R5.d.
+
+**Found by** A developer, in runs of the lobby workload.

@@ -18,3 +18,5 @@ The three fixes were run together, so the lobby does not show which of them mend
 
 **Attacked** An answer that a cut had held up made stale copies look current, which is [L64](L64-a-held-answer-vouches-for-an-outage.md) and is mended. By reading, a sequencer that owes a push is active even if its
 build lacks the type, a push that comes while the shard opens is kept for it, and a restore puts every older copy in doubt. An answer from a host that its own region has replaced, and has yet to learn so, was not tried.
+
+**Found by** A developer, in runs of the lobby workload.

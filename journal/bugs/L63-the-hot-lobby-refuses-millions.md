@@ -23,3 +23,5 @@ If an actor shares part of its state with a static field, and a query's helper c
 
 **Attacked** By reading: arrays that hold parts of the state, variables that are assigned again or bound by a loop or a pattern, method references, and names that hide the helper. A query could change a view only through a static field, as the cost says.
 The plainest such case is a helper that hands out one cached array, which the state holds too and the query copies into. The proof does not read the helper, so there it trusts and does not prove.
+
+**Found by** A developer, in runs of the lobby workload.

@@ -14,3 +14,5 @@ showed the old state with no `staleMs`. That was so in 18 seeds of 60.
 **Cost** Where a shard has opened during an outage, the first call to each of its copies after that waits for a round trip to the sequencer.
 
 **Attacked** By reading the change alone: it only widens what a copy doubts. Nothing was found.
+
+**Found by** A reviewer who was trying to break the fix of [L62](L62-each-copy-waits-after-a-move.md).

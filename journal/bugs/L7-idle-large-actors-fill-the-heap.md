@@ -12,3 +12,5 @@ The first case, rerun: the node stored all 200 actors, and lived.
 **Cost** Fewer large actors stay in memory. The size of a region is that of the recommended JVM options.
 
 **Attacked** By reading only, and nothing was found. The older test is as strict as before up to 240 KiB. Above that, six sizes are checked where every size was.
+
+**Found by** The reviewers of `675720e5`.

@@ -14,3 +14,5 @@ The first case, rerun: the node lived through eight bursts.
 **Cost** A burst of updates of many large actors is partly refused as overloaded. A load whose callers have gone is still carried out: on a very busy machine, the bursts of the next 15 s were refused whole.
 
 **Attacked** By reading only. No way was found to keep a charge after its actor has gone, or to refuse a call that has run.
+
+**Found by** The reviewers of `675720e5`.

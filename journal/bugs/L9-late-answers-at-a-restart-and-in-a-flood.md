@@ -34,3 +34,5 @@ and `./tern audit --quick` passed. By reading, each new refusal is given before 
 
 The loops for HTTP were attacked by reading, and with the quiet restarts above. They stay, since without them a call to a stuck host loop gets no answer. The watchdog guards whichever thread runs an actor's code,
 and responses have one budget for the node. But a stall of such a loop was not logged, and now is. That has no test of its own.
+
+**Found by** The reviewers of `675720e5`.

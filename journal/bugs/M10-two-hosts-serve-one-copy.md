@@ -25,3 +25,5 @@ its copies until half are back or replaced under their names. A coordinator that
 [M53](M53-a-restarted-node-backs-a-replaced-coordinator.md) are mended, and so is [M52](M52-a-node-returns-to-a-replaced-coordinator.md). Reading found no way through a pause.
 By reasoning, the refusal after most nodes are lost is needed: the store fences commits, and a majority that is cut off from it answers without any.
 `DeputyTest`'s old demand is missed by up to 20 ms, by hosts that are still members. It now also demands that all doubt themselves within one lease of the cut.
+
+**Found by** The reviewers of `675720e5`.

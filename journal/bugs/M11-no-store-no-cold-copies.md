@@ -31,3 +31,5 @@ So does one with 16,384 copies, which is 16 million in a region, and a region th
 By reading, a call that waits for a load is refused as if the store were away whenever the shard's batch is full.
 The list was attacked by reading only, which found no stored copy that it lacks. A hash goes in the batch of its copy's first save, a scanned list is written in one batch, a full one denies nothing,
 and backups and bequests carry no copies. A state that only a stand-in has shown is on no list; see [M83](M83-a-stand-ins-view-goes-back.md).
+
+**Found by** The reviewers of `675720e5`.

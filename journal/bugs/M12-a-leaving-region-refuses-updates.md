@@ -28,3 +28,5 @@ The `regions` scenario of the check had broken R37 in every run, and then held i
 **Attacked** By reading only, which found nothing. The changed case of `KeyAppliedTwiceTest` no longer had a key that only the heir takes, so that is a case again.
 The withheld answers let a bequeathed verdict move ([M84](M84-last-updates-move-a-bequeathed-verdict.md), mended). Reading found no update applied twice, at the heir or by a late batch.
 `LastUpdatesTest` fails if a closed copy refuses, and if it issues receipts.
+
+**Found by** The reviewers of `675720e5`.

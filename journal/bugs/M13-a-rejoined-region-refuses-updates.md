@@ -11,3 +11,5 @@
 **Cost** Until its verdict, the view may show a repeated key twice, as in any second region. Such a region still reports that it is not ready.
 
 **Attacked** By reading only. The two cases of `RejoinTest` still demand that the key is applied once, and that the region is not ready.
+
+**Found by** The reviewers of `675720e5`.

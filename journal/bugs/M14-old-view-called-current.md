@@ -23,3 +23,5 @@ After an outage nothing waits, but the first answers carry a `staleMs`, which fo
 **Attacked** By reading, and with `StoreAwayTest#aFailoverInside*` for (c), which passed. It was not run without the fix. Another run of `./tern promises store links` held both lines again.
 The two runs above each had one update that lost its place. Their records show K18: it was lost with its host, and the load repeated its key, on a timer of its own, before the successor was asked about its receipt.
 No repeat fell in that gap in the recorded run before the fix, or in this one. The fix holds back calls and not such questions, so by reading it does not widen the gap.
+
+**Found by** The reviewers of `675720e5`.

@@ -14,3 +14,5 @@ and is charged for its result. So a burst takes little room, and the exception f
 A host on which about 100,000 answers wait, or 32 MiB of results, refuses further calls as overloaded. The first fix also brought [L61](L61-a-tentative-answer-waits-for-a-slow-disk.md).
 
 **Attacked** By reading: an answer that is kept without its call still has the id, position and caller that its receipt and its key's note need, and is given back at the weight that it was charged. See also L61.
+
+**Found by** The reviewers of `675720e5`.

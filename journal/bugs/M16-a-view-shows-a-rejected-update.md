@@ -12,3 +12,5 @@
 **Cost** At a busy copy a verdict comes one rebase later: from 50 ms to about a second, and longer while a long backlog drains. We did not measure that under load.
 
 **Attacked** By reading only, together with [M19](M19-a-receipt-goes-back-to-tentative.md). No verdict is held for ever. But if no rebase can finish an open update, earlier verdicts wait until that one has its own, which may be after a partition.
+
+**Found by** The reviewers of `675720e5`.

@@ -12,3 +12,5 @@ yet have confirmed it before 2 (promise 3).
 **Cost** An update that always spins is refused as `OVERLOADED`, and not rejected. Its caller's retries run it again, until the quarantine bans it.
 
 **Attacked** By reading, which found nothing. Two changed tests had become weaker. `HeapIT` again has a greedy update journaled and rejected, and `StoppedRunTest` again checks the cut-off view beside journaled poison.
+
+**Found by** The reviewers of `675720e5`.

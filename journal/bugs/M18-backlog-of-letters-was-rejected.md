@@ -17,3 +17,5 @@ The script now has all 150 confirmed.
 The sequencer would have to save part of a batch, which was not tried.
 
 **Attacked** One letter that had been failing during the cut brought the bug back: [M36](M36-one-failing-letter-had-a-backlog-rejected.md), and [M37](M37-a-backlog-outruns-the-next-delivery.md). Both are fixed.
+
+**Found by** The reviewers of `675720e5`.

@@ -13,3 +13,5 @@
 
 **Attacked** The cost could be less, since only the kind and version of a verdict must be saved first, but that would bring back a second path. It is bounded: a result is archived once, or if over 8 KiB stays in the header, which sheds.
 `ManyVerdictsTest#largeResultsThatComeAllAtOnce*` sends 100 MB of results to a slow store, and none is lost. It also passed with 240 MB.
+
+**Found by** The reviewers of `675720e5`.

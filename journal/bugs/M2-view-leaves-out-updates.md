@@ -15,3 +15,5 @@ So no rebase keeps resolved batches in memory any longer.
 **Cost** A view that is rebased more slowly than its backlog is confirmed stays on its old prefix until the backlog is short. It says so in `staleMs`.
 
 **Attacked** By reading: pushes, restores, spills and open batches at each point of a rebase. No position is skipped or repeated. But an update that the host cannot run was passed over, as it had been before: [M32](M32-view-skips-what-its-host-cannot-run.md).
+
+**Found by** The reviewers of `675720e5`.

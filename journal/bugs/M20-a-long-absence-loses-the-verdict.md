@@ -23,3 +23,5 @@ So do the last keyed verdicts of each connection that ends. Those that are held 
 
 **Attacked** The first case, with its 25 minutes, is run again beside the longer one, and passes. By reading, no way to a wrong verdict was found for updates without a key. A client ends in doubt if its account closes into a full batch, or twice within one span.
 The part for keys was only read. Receipts name their key, so if an expired key is used again, the old receipt follows the new use. If that verdict goes unheard, it now does so for the week.
+
+**Found by** The reviewers of `675720e5`.

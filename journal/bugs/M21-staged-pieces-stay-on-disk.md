@@ -11,3 +11,5 @@
 **Cost** One small write and one deletion for each staging. Pieces that an earlier release left have no flag, and stay until their shard stages again.
 
 **Attacked** By reading only, which found nothing.
+
+**Found by** The reviewers of `675720e5`.

@@ -13,3 +13,5 @@ Several acknowledgements could still meet in one commit, so one that finds the b
 
 **Attacked** By reading only. One save or acknowledgement is bounded by 24 MiB, on top of a batch of 12, where 58 fit. The deletions for a region that is gone, and after a handover, do not look whether the batch is full,
 but it would take three such backlogs of one shard in one commit. No case was written for that.
+
+**Found by** The reviewers of `675720e5`.

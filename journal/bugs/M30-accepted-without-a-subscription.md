@@ -14,3 +14,5 @@ A copy without a subscription ignores pushes, and only another call began one.
 **Cost** None but the requests that were missing.
 
 **Attacked** Only by reading the change, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [M4](M4-many-copies-fill-the-heap.md).

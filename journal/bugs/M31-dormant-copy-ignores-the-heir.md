@@ -13,3 +13,5 @@ The fix of [M4](M4-many-copies-fill-the-heap.md) brought this.
 **Cost** None.
 
 **Attacked** Only by reading the change, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [M4](M4-many-copies-fill-the-heap.md).

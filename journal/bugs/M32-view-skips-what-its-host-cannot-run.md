@@ -16,3 +16,5 @@ A load can also fail within an undo, or in the search for an update that cannot 
 They are also refused for as long as a load keeps failing within an undo, with the reason that is given for a stopped run. The log has the true one.
 
 **Attacked** Both parts, only by reading, which found nothing.
+
+**Found by** A reviewer who was trying to break a neighbouring fix.

@@ -13,3 +13,5 @@ The fix of [L3](L3-view-fills-the-heap.md) brought this.
 **Cost** One more encoding before such a refusal.
 
 **Attacked** Only by reading the change, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [L3](L3-view-fills-the-heap.md).

@@ -23,3 +23,5 @@ Two older cases there use one too, since half an emoji no longer takes them down
 They now use that try up first, and fail without the retry.
 
 **Checked** Someone who did not write them read the changes to two cases of `UnfitViewTest`. They now fail to save for a comparator, since half a character no longer does, and first send 100 more updates. The count that is expected rose by just those, and no assertion was dropped.
+
+**Found by** A reviewer who was trying to break a neighbouring fix.

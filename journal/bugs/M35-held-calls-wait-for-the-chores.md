@@ -12,3 +12,5 @@ The fix of [M4](M4-many-copies-fill-the-heap.md) made it worse, since a dormant 
 **Cost** Those timers. In that case, with 128 MiB for the host, about as many updates were accepted as before, 8,400. The rest were now refused for lack of memory, since such copies take several rounds to fall dormant.
 
 **Attacked** Only by reading the change, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [M4](M4-many-copies-fill-the-heap.md).

@@ -11,3 +11,5 @@
 **Cost** An update that lacks room while failing receivers have less than half of it waits for the other letters before it is rejected, and the actor's other updates with it.
 
 **Attacked** Someone who did not write the fix read its change, and found nothing. No test was written against it.
+
+**Found by** A reviewer who was trying to break the fix of [M18](M18-backlog-of-letters-was-rejected.md).

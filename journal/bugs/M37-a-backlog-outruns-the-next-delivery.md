@@ -15,3 +15,5 @@ That a backlog can outrun the heartbeat is by reading: with that part taken out,
 
 **Attacked** By reading, and nothing was found. A fresh start changes only when a channel is due, never its letters, their numbers or the rule of one delivery at a time.
 Failures are forgotten only before a wait begins, so each wait still ends after six more of them.
+
+**Found by** A reviewer who was trying to break the fix of [M18](M18-backlog-of-letters-was-rejected.md).

@@ -13,3 +13,5 @@ the fix of [M14](M14-old-view-called-current.md) made a successor ask its sequen
 **Cost** In a region that is cut off from all others, the first read of a new actor says that it is stale, even if the directory's majority is there.
 
 **Attacked** Its change to `Subscription` was read, which found nothing.
+
+**Found by** A developer, from a failed run of the tests.

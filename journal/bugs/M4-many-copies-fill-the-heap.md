@@ -21,3 +21,5 @@ beyond that, updates that would have to wait are refused. After a failover, jour
 **Attacked** By reading each way into and out of dormancy, and with two cases. Both stranded a journal: [M30](M30-accepted-without-a-subscription.md) and [M31](M31-dormant-copy-ignores-the-heir.md).
 With those mended, 1,000 fresh seeds passed, in 325 of which a copy fell dormant.
 With 20,000 updates whose client kept asking for the verdicts, and a restart, every accepted update was confirmed within 20 s of healing. That also showed [M35](M35-held-calls-wait-for-the-chores.md).
+
+**Found by** The reviewers of `675720e5`.

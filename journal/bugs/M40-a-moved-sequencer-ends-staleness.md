@@ -13,3 +13,5 @@ It came to light with the fix of [M12](M12-a-leaving-region-refuses-updates.md),
 **Cost** None.
 
 **Attacked** By reading, which found nothing here, and a sibling in [M51](M51-a-late-state-is-called-current.md).
+
+**Found by** The tester who ran the check of the promises.

@@ -12,3 +12,5 @@ by calls, tracks, inquiries and sockets together.
 **Cost.** A player's 257th Java client or WebSocket in 20 minutes is refused its updates of multi-instance actors. Some 400 subjects together can still fill a lobby, and fewer through the sockets of many loops.
 
 **Attacked.** By reading: HTTP requests, tasks and keys use named ids and open no account, so a player's receipts do not use up his 256 numbers. A client that keeps tracking keeps its number. Nothing found.
+
+**Found by** The reviewers of `675720e5`.

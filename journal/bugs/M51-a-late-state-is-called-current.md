@@ -11,3 +11,5 @@
 **Cost** About nine bytes in each of the two messages (wire 4). Over a round trip of more than 0.4 s, such views say at times that they are a second old.
 
 **Attacked** By reading only, which found nothing.
+
+**Found by** A reviewer who was trying to break a neighbouring fix.

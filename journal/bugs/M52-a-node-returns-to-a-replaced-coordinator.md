@@ -17,3 +17,5 @@ So `Voters` now keeps the nodes of every assignment that has not been cleared, a
 If the coordinator dies within the round, the copy waits for a successor that has the store. A report has one more byte (wire 5). The charter has format 3 (disk 5), and 1 and 2 are read.
 
 **Attacked** By reading only, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [M10](M10-two-hosts-serve-one-copy.md).

@@ -12,3 +12,5 @@
 and so may the nodes of a region that is slow to restart.
 
 **Attacked** By reading only, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [M10](M10-two-hosts-serve-one-copy.md).

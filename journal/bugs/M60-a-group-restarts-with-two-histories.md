@@ -10,3 +10,5 @@ The two sound replicas said that they waited for members which were running, and
 **Test** `NewerDiskPutBackTest.aGroupThatRestartsWithSuchADiskSaysWhyItWaits` failed without the fix. It also takes that way out, and loses nothing of the group's own history.
 
 **Cost** None. The group still needs an operator.
+
+**Found by** A developer, while mending a neighbouring bug.

@@ -11,3 +11,5 @@
 **Cost** Such a watch no longer goes on by itself if the region joins again.
 
 **Attacked** By reading only, which found nothing. The seeds excuse a watch's end only once its region has left, and the watcher must still catch up elsewhere.
+
+**Found by** The reviewers of `675720e5`.

@@ -24,3 +24,5 @@ Each such stream and actor costs a record of about 40 bytes, and a write every f
 **Checked** By reading, by someone who did not make the change: `StandInTest` now strips six numbers from a shard's record, not two, to make one of disk format 4. That leaves just the fields that release `5699c756` wrote. No assertion, time or seed changed.
 **Attacked on real processes** Only in part. A cluster started from real disks of format 4, and with its disks then stalled it kept a WebSocket's updates in order. But those disks had no marks, and nothing was refused, so the copies seem to have been loaded.
 The refusal for 20 minutes after the upgrade was only read, which found nothing.
+
+**Found by** The simulator's seeds, run by a developer.

@@ -12,3 +12,5 @@ Seed 1058618904564 broke the same rule on another build, after a stopped decodin
 **Cost** None. A ban that a query has earned still ends its watches.
 
 **Attacked** Only by reading, which found nothing.
+
+**Found by** The simulator's seeds, run by a developer.

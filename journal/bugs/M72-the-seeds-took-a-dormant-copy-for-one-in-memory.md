@@ -20,3 +20,5 @@ Reading also showed that a copy fell dormant even if its store was known to be a
 **Checked** Someone who wrote neither change compared the checker with that of `5699c756`. It differs by one condition: while its region's store is in trouble, a call whose own copy is only in that store is not judged.
 `docs/promises.md` excepted a copy whose journal is only in the store at `5699c756` too, so the old checker asked for more than was promised. No limit, timing, workload or seed was changed. With the condition taken out, 300 fresh seeds of `calls` all passed, so it is seldom needed.
 It takes the host's word that a copy is dormant, and does not ask whether it should have been.
+
+**Found by** The simulator's seeds, run by a developer.

@@ -11,3 +11,5 @@
 **Cost** Meanwhile idle copies keep their memory, so a full host refuses the updates of busy ones sooner. A copy that fell dormant before the stall was known, which takes 2.5 s from a request, is refused as before.
 
 **Attacked** By reading: each visit asks anew, so copies fall dormant again once the store is back, and none is woken meanwhile that would need the room. Nothing was found. The seeds cannot catch this bug if it returns, since they excuse any dormant copy; only its test does.
+
+**Found by** A reviewer who was trying to break the fix of [M72](M72-the-seeds-took-a-dormant-copy-for-one-in-memory.md).

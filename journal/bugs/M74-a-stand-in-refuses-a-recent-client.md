@@ -16,3 +16,5 @@ This could be mended by storing each stream's height in every commit, or by aski
 **Cost** A look-up in a small table for each update of a Java client, and up to about 6 KiB for each shard.
 
 **Attacked** By reading: every stored mark is raised where its ceiling is, also for what a stand-in hands over. Streams that share a slot, and a serial that is made up, can only raise a ceiling, which refuses as before. The loaded copy judges each update again. Nothing was found.
+
+**Found by** A reviewer who was trying to break the fix of [M70](M70-a-stand-in-shows-an-overtaken-update.md).

@@ -32,3 +32,5 @@ No test yet shows that the note must name an unsaved state. In each script tried
 The new write changes the path of seed 221. With the note passed in memory instead, the seed kept its path, and the update was answered after 1.2 s.
 
 **Cost** At a planned move, each shard that has a stored copy makes a small write where it only checked its fence. The key is new in disk format 5.
+
+**Found by** The simulator's seeds, run by a developer.

@@ -12,3 +12,5 @@ So 9 was dated with the old ones, and the copy took its outcome for forgotten.
 **Cost** None.
 
 **Attacked** By reading, which found nothing. `IssueTimesTest` fails with the old rule.
+
+**Found by** The simulator's seeds, run by a developer.

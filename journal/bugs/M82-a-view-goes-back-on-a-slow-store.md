@@ -13,3 +13,5 @@ And with commits of a second, the answer came in time but was still being saved 
 **Cost** At such a copy, a call that has already waited long for its shard times out, as it did before M80.
 
 **Attacked** By reading: the wait still ends after 0.9 s, or once the sequencer is out of reach, and its flag is cleared when the copy gives up. Nothing was found. Updates wait with the views, so they too can time out there.
+
+**Found by** A reviewer who was trying to break the fix of [M80](M80-a-late-shard-and-a-late-sequencer.md).

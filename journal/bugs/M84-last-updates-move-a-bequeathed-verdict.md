@@ -14,3 +14,5 @@ The heir called an earlier update lost that the sequencer had rejected. By readi
 **Cost** None.
 
 **Attacked** By reading: a verdict with a receipt could miss the pin if it came later, but a shard bequeaths only once its journals have drained. A second owner pins all that it loads, before it adds anything. Nothing was found.
+
+**Found by** A reviewer who was trying to break the fix of [M12](M12-a-leaving-region-refuses-updates.md).

@@ -24,3 +24,5 @@ The end of the 15 minutes is part of disk format 5 and backup format 4.
 **Attacked** A test showed that an applied key could still be called lost after an outage, [L20](L20-an-applied-key-was-called-lost.md). The wait for dormant copies is sound, and now has `KeyHorizonTest#aKeyIsKeptWhileItsRepeatWaitsInADormantCopy`, which fails without it. Keys that pile up are [L23](L23-keys-pile-up-while-a-region-is-away.md).
 Case (c) was attacked only by reading: no outcome is swept before its receipt is durably written off.
 So was the saved end of the 15 minutes, which found nothing.
+
+**Found by** The reviewers of `675720e5`.

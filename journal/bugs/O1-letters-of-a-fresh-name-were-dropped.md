@@ -12,3 +12,5 @@ backup](U7-letter-between-two-reads-of-a-backup.md) it no longer needs it, so `s
 **Cost** After any restore, each letter's number takes about 7 bytes more.
 
 **Attacked** By reading only. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -14,3 +14,5 @@ The seeds' `TasksFinish` no longer excuses tasks that call a multi-instance acto
 **Cost** Two new messages between shards, so wire format 4. A retry after a move needs the earlier region within reach, and is in doubt until it is.
 
 **Attacked** A simulated leave that one shard holds up found [E33](E33-a-nested-task-runs-again-at-the-heir.md). By reading, a relay that lay in a paused host is refused, as a call is.
+
+**Found by** The reviewers of `675720e5`.

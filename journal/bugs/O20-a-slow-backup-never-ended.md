@@ -12,3 +12,5 @@ Large shards would do the same. It came with [the hold on letters](U7-letter-bet
 **Cost** None. A command that gets no tick in for some 24 s still begins again. That takes files of 0.75 s each, of which a backup has 1,024.
 
 **Attacked** Only by reading the change, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [U7](U7-letter-between-two-reads-of-a-backup.md).

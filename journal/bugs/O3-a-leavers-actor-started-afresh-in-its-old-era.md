@@ -12,3 +12,5 @@ where a repeat is not doubted.
 **Cost** For 15 minutes after a restore, keyed tasks of such an actor are in doubt even if it is truly new.
 
 **Attacked** By reading only. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

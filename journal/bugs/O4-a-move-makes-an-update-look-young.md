@@ -11,3 +11,5 @@
 **Cost** Disk format 4: a memory that has moved has two more fields.
 
 **Attacked** By reading: a page that is sent again, and the horizon of a sequencer's keys. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -26,3 +26,5 @@ A node that is stopped saves its tables, so they then have every entry that it h
 But real tables reached the disk only when their memory filled or a snapshot was taken, and not yet at a stop. With the damaged entry among the last few megabytes, no disk had it, and the backup ended before it and said so.
 
 **Attacked on real processes** Nodes were stopped under load and started again, and no confirmed update was lost. A backup of three stopped disks was then called sound, but was not restored. Damaged logs, and a stop on a full disk, were not tried.
+
+**Found by** A reviewer who was trying to break a neighbouring fix.

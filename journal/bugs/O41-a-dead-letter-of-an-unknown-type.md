@@ -12,3 +12,5 @@ and a leave never ended. A leave to an heir that lacked the type never ended eit
 **Cost** None.
 
 **Attacked** By reading only, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [K47](K47-an-unknown-type-blocks-a-leave.md).

@@ -25,3 +25,5 @@ The changes to `aGroupThatRestartsWithSuchADisk…`, `ReturningReplicaTest` and 
 
 **Attacked on real processes** A group that restarted whole, with a laggard, did not wait for an operator. A directory of one member that had gone on from an old disk did not displace the two true members.
 A disk of a later term in a group of shards, and unknown terms, were only read.
+
+**Found by** A reviewer who was trying to break a neighbouring fix.

@@ -14,3 +14,5 @@ Two earlier tries failed. To go by an outcome's age did not mend the case, and t
 **Cost** A byte or so in each outcome that has moved, in disk format 4. A bequest of outcomes loads the homes of their actors at the heir.
 
 **Attacked** By reading, with a handover that goes back to its sender, a sealed region that installs it, and a restore. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

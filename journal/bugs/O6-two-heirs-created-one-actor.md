@@ -11,3 +11,5 @@
 **Cost** The first call of such an actor may take one more round trip.
 
 **Attacked** By reading only. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -12,3 +12,5 @@ Every member then said that the survivor "is of another history than" itself, an
 **Cost** None.
 
 **Attacked** By reading: the note is overlooked only across an accepted loss, and the lineages are still compared there. So two histories since the same loss are told apart as before, except where a lineage is unknown and the note is under a second behind. Nothing was mended.
+
+**Found by** A reviewer who was trying to break the fix of [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md).

@@ -15,3 +15,5 @@ In a loop on busy cores it failed 24 of 27 runs before the fix, and none of 32 a
 
 **Attacked** By reading, for a real fork that it might now hide, and none was found. Mended entries are in the log, and are compared there.
 Where a snapshot has replaced the entry, what that replica has applied still contradicts the other's commit.
+
+**Found by** A developer, from a failed run of the tests.

@@ -11,3 +11,5 @@
 **Cost** One look at the topology for each such message.
 
 **Attacked** By reading only. A lost region's pull or batch that waits for a search is not judged again afterwards, but neither can create or move an actor on that region's word.
+
+**Found by** The reviewers of `675720e5`.

@@ -11,3 +11,5 @@
 **Cost** None. A shard that an earlier build has already left with such a page beside a pointer is not healed.
 
 **Attacked** By reading only. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -31,3 +31,5 @@ To hold new tasks back while a move waits was tried, and gained next to nothing.
 
 **Attacked again** Both new cases fail without the second fix, and reading found no harm in it. But what is left needs no fault: `ContestedMoveTest#andIfTheyOverlap` is expected to fail.
 In [P-13](P-13-a-task-is-in-doubt-as-a-node-stops.md)'s rerun of the check, two tasks were cut short in the upgrade, with that test's reason.
+
+**Found by** The tester who ran the check of the promises.

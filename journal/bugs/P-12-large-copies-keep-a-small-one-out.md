@@ -22,3 +22,5 @@ A second run, on a machine that was out of memory and stalled the recorder for 8
 and calls that would read a dormant copy, which all are that a failover has left with a journal.
 
 **Attacked** The reserve, by reading only, which found nothing.
+
+**Found by** The tester who ran the check of the promises.

@@ -13,3 +13,5 @@ An attempt has 1.4 s. We inferred this from the record's times. A simulated case
 **Cost** Such an update is answered before it is journaled, as it would have been half a second later.
 
 **Attacked** By reading only, which found nothing. An answer that is given early still needs the lease, and its key is still told to the neighbours.
+
+**Found by** The tester who ran the check of the promises.

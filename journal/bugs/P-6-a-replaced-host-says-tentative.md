@@ -12,3 +12,5 @@ of 5,010 inquiries, in one of [two runs](../../audit/promises/RESULTS.md).
 **Cost** Such a host refuses inquiries after updates that are still tentative.
 
 **Attacked** `./tern promises pauses`, the first case, was run once more, and R24 held in all of 5,184 inquiries. One run proves little, since the fault was rare. By reading, nothing was found.
+
+**Found by** The tester who ran the check of the promises.

@@ -11,3 +11,5 @@
 **Cost** Such an address now counts as a node that does not answer, and the log says why. A group most of which has restarted waits for it, until it is taken off the list or declared gone. The welcome uses a text that was empty, so nodes with and without the fix still talk; one that names no region is not checked.
 
 **Attacked** By reading: no dial of a node uses a made-up region, an older node ignores the welcome's text, and a client is told none. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

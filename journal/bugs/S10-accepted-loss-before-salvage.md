@@ -12,3 +12,5 @@ That was at first judged by time, so one slow step looked like the end. Now a me
 **Cost** Beside a damaged disk, an accepted loss waits for the salvage, however long that takes. A member whose search hangs, or whose damaged disk cannot be opened, must be stopped and declared gone. Wire format 5.
 
 **Attacked** By reading: late and repeated replies, a member that restarts or closes in mid-salvage, and members whose verdicts differ. Nothing was found. A search that fails to read counts as one that found nothing.
+
+**Found by** The reviewers of `675720e5`.

@@ -11,3 +11,5 @@
 **Cost** While the disk hangs, the reads of 5 s in each 65 still go to it first, and fail. After one slow read, a host reads from a neighbour for a minute.
 
 **Attacked** By reading: all replicas marked at once, and a region that is cut off while its own replica of the directory is marked, which still ranks before silent ones. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -11,3 +11,5 @@
 **Cost** None.
 
 **Attacked** By reading: a run that fails before it has opened, and a node that restarts. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

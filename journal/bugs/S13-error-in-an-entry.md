@@ -11,3 +11,5 @@
 **Cost** None.
 
 **Attacked** By reading: nothing clears the note, and both a fold and a snapshot check it. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -11,3 +11,5 @@
 **Cost** At each opening, one more read of the last segment, and at most one write of it: 8 MiB and its last batch.
 
 **Attacked** By reading: a batch never spans two segments, and a crash while the same bytes are written again changes none. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -11,3 +11,5 @@
 **Cost** JRaft's own dumps can no longer be asked for. Tern uses `sun.misc.Signal`, as JRaft does.
 
 **Attacked** The marks, and the order in which the signal is taken and given back, by reading only. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -11,3 +11,5 @@
 **Cost** None.
 
 **Attacked** By reading: a leader that inherits either step of a move, and the members that its barriers use once it serves. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

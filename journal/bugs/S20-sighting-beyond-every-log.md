@@ -11,3 +11,5 @@
 **Cost** None: the wait comes only where a confirmed entry is in no log.
 
 **Attacked** By reading: sightings beside a leader, a leaver, a member that is gone, and an accepted loss. Nothing was found.
+
+**Found by** A reviewer who was trying to break a neighbouring fix.

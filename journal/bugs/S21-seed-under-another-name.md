@@ -11,3 +11,5 @@
 **Cost** The answer has one more field at its end, which older nodes overlook. A seed that names an older node under another name is still waited for, until that node is upgraded or the list is corrected.
 
 **Attacked** By reading: a name for the node itself, a name whose answer has lapsed, and older nodes. Nothing was found.
+
+**Found by** A reviewer who was trying to break the fix of [S5](S5-old-disks-and-a-move.md).

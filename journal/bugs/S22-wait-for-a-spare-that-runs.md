@@ -13,3 +13,5 @@ The new messages moved the timings of `StoreRegressionTest.aLoneMemberThatRestar
 **Cost** A node with such a replica asks its neighbours once a second.
 
 **Attacked** The fix by reading, and nothing was found. The changed test is as strict: with `store-leaver-applies-its-removal` planted, it fails in the same seed and at the same assertion as it did on 675720e5.
+
+**Found by** A reviewer who was trying to break the fix of [S5](S5-old-disks-and-a-move.md).

@@ -11,3 +11,5 @@
 **Cost** One look at the log's index for each append. Not measured.
 
 **Attacked** By reading: a mark that outlives an accepted loss, or a note in a batch that was cut off, is announced only if the log holds that very entry. Nothing was found. The control that was deleted passed with and without the bug.
+
+**Found by** The reviewers of `675720e5`.

@@ -22,3 +22,5 @@ The network is a stub. The seeds run both rules, but never two nodes at one addr
 **Attacked** By reading: restarts of both others in each order, a closed replica's answers, newcomers, and groups of four in mid-move. No fork was found, and no way for a plain restart to make members reopen each other in turn.
 A former member that has not heard of its removal can reopen once when another returns, and then logs that an address was taken, though none was.
 The new test watched the side that must not confirm for 10 s, where the old one watched for 60, and the guard's wait for old votes alone takes 15. It watches for 60 again, and passes.
+
+**Found by** The reviewers of `675720e5`.

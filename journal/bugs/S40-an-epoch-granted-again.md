@@ -11,3 +11,5 @@
 **Cost** 8 kB for each loop.
 
 **Attacked** By reading only, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [K7](K7-disks-that-go-back-together.md).

@@ -13,3 +13,5 @@ With two regions, a restart on an old store can thus no longer make a second act
 **Cost** After a restart, a shard confirms nothing until that same shard is open in some other region. One message of wire format 4 carries 128 bytes in place of one.
 
 **Attacked** By reading only, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [K7](K7-disks-that-go-back-together.md).

@@ -11,3 +11,5 @@
 **Cost** After a restart in a partition, an update that really was lost is called so only once another region is heard, or `tern vouch` is given.
 
 **Attacked** By reading only, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [K7](K7-disks-that-go-back-together.md).

@@ -25,3 +25,5 @@ A case of `SecondLifeTest` now gives `tern vouch`, and one of `MissedAssignments
 **Attacked** Tests found two more forks: [S72](S72-two-sleepers-vouched-for-each-other.md) and [S71](S71-a-host-dropped-for-a-moment.md). Both are mended, as are [S110](S110-most-hosts-without-the-store.md) and [S111](S111-new-witnesses-vouched-for-the-old.md). The wait also began without any restart ([S73](S73-a-short-outage-counted-as-a-restart.md), mended).
 [S74](S74-a-restart-waits-for-every-region.md) lists what begins it, and has the middle way that nobody has tried: a handover waits for W other regions, and a restart for all but W-1. A case of `EmptyDisksIT` failed on the wait, and now gives `tern vouch` too.
 With its old timing, the case of `MissedAssignmentsTest` fails in two seeds of three, on its premise that a shard comes back, and on no promise. With the new, it catches its planted bug in all three.
+
+**Found by** A reviewer who was trying to break a neighbouring fix.

@@ -21,3 +21,5 @@ A, B and C are then just as they were after a power cut before N was added, bit 
 
 `MoveCheck` had brought [a dead member that was not replaced](S65-an-unlisted-node-held-up-a-repair.md), which is mended. `tern up` lists every node, and the Kubernetes manifests have only founders. The argument about whole machines holds, by reading.
 The simulator had also begun to list newcomers at a restart in clusters of several regions, which need no such list; it leaves them out again, which showed [S66](S66-one-loss-was-counted-twice.md). The spares that `RegionStoreIT` and `DiskFaultsIT` now list are what the fix demands, and their assertions are unchanged.
+
+**Found by** The reviewers of `675720e5`.

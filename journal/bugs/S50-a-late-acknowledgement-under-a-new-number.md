@@ -13,3 +13,5 @@ The first failure left no log, so it is inferred that it had this cause.
 **Cost** None.
 
 **Attacked** By reading every sender. Only a salvage that was under way can still be answered under the new number, and that counts towards no majority.
+
+**Found by** A developer, from a failed run of the tests.

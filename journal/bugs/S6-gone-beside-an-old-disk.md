@@ -13,3 +13,5 @@ their handovers. Virginia lacks one, and stops. Since [S43](S43-the-witness-is-n
 **Cost** That of S7 and [K7](K7-disks-that-go-back-together.md).
 
 **Attacked** By reading, and with [S20](S20-sighting-beyond-every-log.md), in which `gone` went past an entry that was known to be committed. That was before the marks.
+
+**Found by** The reviewers of `675720e5`.

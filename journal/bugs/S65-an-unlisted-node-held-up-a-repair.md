@@ -11,3 +11,5 @@
 **Cost** A listed spare is taken even if an unlisted one is in a better zone. The planner goes by its own node's list, so keep the lists alike.
 
 **Attacked** By reading: a plan onto an unlisted node is dropped each round, but still counts as a move within it, so tidying and the spreading of leaders can wait until that node is listed. Repairs do not. Clusters of several regions plan as before.
+
+**Found by** A reviewer who was trying to break a neighbouring fix.

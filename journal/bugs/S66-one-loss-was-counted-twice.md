@@ -17,3 +17,5 @@ No safe fix is possible. Its half-filled disk could be an old copy, made at that
 The guard hears the same answers in both cases, and in the second only a new loss keeps that term from being used twice.
 
 **Attacked** By reading: a later loss still reopens the replica if the group has no leader, or once any log is past it. An overlooked verdict does renew the list of those who admitted the replica, which a dropped answer would not. No harm was found in that.
+
+**Found by** A reviewer who was trying to break a neighbouring fix.

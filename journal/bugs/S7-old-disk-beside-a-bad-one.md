@@ -30,3 +30,5 @@ In a cluster of one region, move data to other disks one node at a time: if most
 `CopyCheck` was attacked by reading. A crash, a power cut, a rename, a change of owner and a disk of an older format do not pass for a copy. Where no time of creation is kept, the time of the last write stands for it, so to touch the files of most members makes a group wait.
 So does a move of them all to other file systems, or overlayfs copying them up; `aGroupThatStartsOnFreshCopies…` shows that it says so, and that nothing is then lost. No such file system was tried.
 The two runs above cannot be told apart, so that argument holds. It shows that a fix must make one lost disk and a power cut wait for an operator, and not that there is none.
+
+**Found by** The reviewers of `675720e5`.

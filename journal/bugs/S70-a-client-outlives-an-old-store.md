@@ -11,3 +11,5 @@
 **Cost** While a shard has no host, each client that calls it is sent one more assignment every five seconds.
 
 **Attacked** By reading, and nothing was found. A client that takes an older assignment from a host that is behind takes the newer one again when it next hears of it.
+
+**Found by** The simulator's seeds, run by a developer.

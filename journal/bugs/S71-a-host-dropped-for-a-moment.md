@@ -21,3 +21,5 @@ Two more cases hold what must not wait.
 
 **Attacked on real processes** Once, with PostgreSQL. One node of three was paused, and a move east took 3.1 s, against 0.2 s in a region with no node away. The other two were killed, the tables put back and the east cut off. The sleeper woke, and one of the two restarted.
 The region confirmed nothing, and stopped. The restarted node's `marks` could tell it that much, so this run does not single out the wait.
+
+**Found by** A reviewer who was trying to break a neighbouring fix.

@@ -11,3 +11,5 @@
 **Cost** If all the hosts that are left were paused or out of touch, and any node has died meanwhile, the region counts as restarted. `Trust` has two more fields.
 
 **Attacked** By reading: old answers, a second lapse during a roll call, and each order of messages and timers on waking. The last found [S81](S81-a-sleeper-called-the-wrong-roll.md), which is mended.
+
+**Found by** A reviewer who was trying to break the fix of [S43](S43-the-witness-is-not-heard.md).

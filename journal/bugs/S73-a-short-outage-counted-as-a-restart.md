@@ -11,3 +11,5 @@ The five witnesses are also taken from each zone in turn. They were drawn at ran
 `LocalWitnessTest` checks the zones. The loss of a zone was found by reading: 48 simulated ones did not show it, presumably because hosts are dropped one at a time.
 
 **Cost** While a host's roll call is open, it sends up to three more messages every 200 ms.
+
+**Found by** A reviewer who was trying to break the fix of [S43](S43-the-witness-is-not-heard.md).

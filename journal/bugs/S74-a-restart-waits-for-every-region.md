@@ -27,3 +27,5 @@ With three, moves and leaves would stop while one is down, which may well be the
 **Checked** Someone who did not write it checked the change to `EmptyDisksIT`, by reading. Its limits, faults and old assertions are unchanged, and it now also demands the refusal and its reason. The actor is single-instance, so promise 2 allows that refusal.
 It is not as strict in one thing: the region no longer has to answer unaided. Nor was the old demand wrong in itself. It cannot be met together with moves that go on while a third region is down, as the two simulated cases show, but a Tern that stopped such moves could meet it.
 So the test follows a choice between two costs, and this bug stays open for it. Its run also differs from the simulated one, in that the restarted region was in touch with the third until it died. Only a rule that trusts clocks could use that.
+
+**Found by** A reviewer who was trying to break the fix of [S43](S43-the-witness-is-not-heard.md).

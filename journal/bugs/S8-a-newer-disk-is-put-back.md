@@ -29,3 +29,5 @@ And a disk of a later term [was elected, and had two sound ones kept aside](O42-
 
 **Attacked on real processes** Only for false alarms. Under load, a group of one member was killed and stopped, grew to three, and restarted whole with a laggard. No disk was kept aside, and none of 1,337 confirmed updates was lost.
 A directory of one member on an old disk was kept aside, as it should be. The disks of older releases and damaged lists were only read.
+
+**Found by** The reviewers of `675720e5`.

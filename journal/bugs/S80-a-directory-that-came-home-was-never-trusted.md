@@ -20,3 +20,5 @@ A region that is leaving has no member either, and was refused likewise once the
 
 **Attacked on real processes** In one run under load, the directory spread to a second region, came home as that left while a node was down, had all its nodes restarted, and spread again. After each step that was checked, a new name was granted once and served at every node.
 The drain of a region's only node was only read.
+
+**Found by** A reviewer who was trying to break the fix of [G61](G61-a-second-directory-runs-on.md).

@@ -17,3 +17,5 @@ Had that node handed an actor over and the store gone back, the actor would have
 A second case of `StoreTrustTest` showed such a host vouching after a pause of 10 s. Now a host looks for pauses and cuts from the moment that it vouches for anything. No fork was run.
 
 **Attacked on real processes** The order of the timer and the assignment was only read, and no gap was found. The sleepers in the runs of [S71](S71-a-host-dropped-for-a-moment.md) and [S110](S110-most-hosts-without-the-store.md) confirmed no old state, but nothing forced that order on them.
+
+**Found by** A reviewer who was trying to break the fix of [S72](S72-two-sleepers-vouched-for-each-other.md).

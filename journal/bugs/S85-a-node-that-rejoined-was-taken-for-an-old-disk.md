@@ -14,3 +14,5 @@ A node that rejoins now counts as one that joins for the first time, so what is 
 
 **Attacked** By reading, and nothing was found. Tried were a crash between the note and its renaming, a torn note, a newcomer's disk that goes back, and an old disk from its first membership.
 An entry that needs the newcomer's word lies after the place where it joined, so a sighting of that is still held against it.
+
+**Found by** The simulator's seeds, run by a developer.

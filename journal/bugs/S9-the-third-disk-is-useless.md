@@ -20,3 +20,5 @@ The disks of several machines must be brought to one. Nothing of gigabytes was t
 **Attacked** It [dropped a newer disk for old ones of a later term](O40-a-stopped-backup-dropped-the-newer-disk.md), and gave up at damage that another log could mend. Both are mended. Real clusters
 then lost nothing with 200 MB on a replica that had moved to a new node, with 50 actors that had left for another region, or with four groups read from two of four disks.
 By reading, if every log that is left is damaged at one entry, the backup ended before it, even if a replica's tables had gone further. Since [O40](O40-a-stopped-backup-dropped-the-newer-disk.md) it goes on from those.
+
+**Found by** The reviewers of `675720e5`.

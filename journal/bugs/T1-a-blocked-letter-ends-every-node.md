@@ -16,3 +16,5 @@ No wait at the heir mends it: to the heir, that owner is just like one that was 
 **Cost** A wait of over 300 ms that then ends has that method of that actor banned for a moment. It is still a race, which a machine that stalls for 300 ms more can lose. Native code that computes is still told only 400 ms after its stop.
 
 **Attacked** Pardons were tried under pauses and cuts in the simulator, which found [E53](E53-pardons-and-bans-cross.md) and [E54](E54-a-lost-pardon-leaves-a-ban.md). By reading, a pause of the process counts for at most 50 ms of the 300.
+
+**Found by** The reviewers of `675720e5`.

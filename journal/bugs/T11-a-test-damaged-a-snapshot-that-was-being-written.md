@@ -14,3 +14,5 @@ The module's other walks are of stopped nodes, or of what has been set aside.
 **Cost** None to the system. A node that stalls for the whole 3 s just before it begins a snapshot would still be taken to be at rest.
 
 **Attacked** By reading, the test is as strict. It waits at least the 3 s that it did, and its writes, faults and assertions are unchanged.
+
+**Found by** A developer, from a failed run of the tests.

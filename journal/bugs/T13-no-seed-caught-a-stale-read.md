@@ -27,3 +27,5 @@ The ambushes are as strict about the invariants, but not about ordinary seeds. O
 The two other cases were removed while they passed. Put back for one run on `fe7a832a`, all three pass: seed 348 catches `READ_WITHOUT_CHECK`, seed 36 `NO_FENCE`, and seed 199 the market's `REPLY_BEFORE_COMMIT`.
 
 So the three cases are back, beside the ambushes. A change of timing can fail the first again, and the seeds must then be taught that situation.
+
+**Found by** A developer, from a failed run of the tests.

@@ -17,3 +17,5 @@ Now the first answer stands unless it leaves the outcome open. Both classes then
 
 **Attacked again** With no bound on the answer, nothing noticed a late stop. `WatchdogTest#aSpinIsOverInTimeForItsCallToBeAnswered` has the old 1.5 s, by the time of the thread, and fails if the watchdog waits five times its limit.
 `#aWaitIsOverBeforeItsShardsMove` and `#aWaitThatNeedsForceIsOverBeforeItsShardsMove` allow 600 ms of ticks, which they give the watchdog themselves. The second fails if force comes five times later.
+
+**Found by** The reviewers of `675720e5`.

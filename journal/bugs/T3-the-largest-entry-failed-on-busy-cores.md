@@ -13,3 +13,5 @@ This is the store's half of [T3](T3-seeds-missed-a-branch-by-chance.md).
 **Test** Those three classes. The state must still be read back whole, and the larger entry must now be refused as "too large", where any refusal would do.
 
 **Cost** They no longer demand that the largest entry gets through at its first attempt.
+
+**Found by** The reviewers of `675720e5`.

@@ -30,3 +30,5 @@ Later fixes can hide a patch from its test, as they did these, and only 21 of th
 `thePiecesOfASequencerThatCrashedDoNotJoinTheNextSave` may not test what it says: in the runs of that class that were traced, only copies staged their states.
 
 **Test** Each patch that was given a test here was applied, and that test was seen to fail.
+
+**Found by** The reviewers of `675720e5`.

@@ -17,3 +17,5 @@ from outside, the audit cannot see which node owned a shard. A late answer fails
 No whole audit has been run under the new rules.
 
 **Cost** A whole audit will fail more often while L9 is open.
+
+**Found by** The reviewers of `675720e5`.

@@ -12,3 +12,5 @@ Overload is an excuse only in seeds that stop runs of code, and for an actor tha
 
 **Left out** The seeds hold the answers of a [stand-in](M11-no-store-no-cold-copies.md) to promise 3, but do not demand them, since the history does not say where a sequencer was.
 They still skip actors of which the region has no confirmed update.
+
+**Found by** The reviewers of `675720e5`.

@@ -24,3 +24,5 @@ Six more runs of the first kind timed out before the disks were all full, while 
 
 **Attacked** By reading, by someone who did not make the change. It is as strict: the wait and the assertion are the same, and the first leader's flag is no longer emptied for a moment when it is written again.
 The shim bears the explanation out, for it sleeps 0.3 to 3 s on an empty flag. That the failure had this cause is still an inference, and a process that died is not ruled out.
+
+**Found by** A developer, from a failed run of the tests.

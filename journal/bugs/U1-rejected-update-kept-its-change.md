@@ -14,3 +14,5 @@ That is microseconds for a lobby and milliseconds for a megabyte. Generated code
 
 **Attacked** `RejectionProofTest` tested only the proof that is gone. On a real node, with every second update rejected, an actor kept the right count and made progress. With 100 entries in its map it ran at half its former rate.
 With 40,000 it decided 280 calls a second where it had decided 32,000, and refused the rest. At a shared actor that breaks promise 2: [D22](D22-rejections-of-a-large-actor-are-late.md). See also [D20](D20-one-string-slowed-a-whole-view.md).
+
+**Found by** The reviewers of `675720e5`.

@@ -12,3 +12,5 @@ JVM's cache of names runs out.
 **Cost** A thread is started for each dial of a name.
 
 **Attacked** `NameLookupsTest` hangs, and so fails, if the name is looked up on the loop. By reading, nothing else was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -15,3 +15,5 @@ showed it passes.
 **Cost.** None.
 
 **Attacked.** By reading. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -13,3 +13,5 @@ and passes.
 
 **Attacked.** Its case in `cluster.test.ts` was run on the old client, and failed. By reading, nothing of a call is encoded
 later but its id and its least version.
+
+**Found by** The reviewers of `675720e5`.

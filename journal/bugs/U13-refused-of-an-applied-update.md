@@ -16,3 +16,5 @@ that it was sent before, so its refusal speaks only of its own call.
 
 **Attacked.** A repeat that overlapped its first call was still refused: [W25](W25-overlapping-repeat-refused.md). The
 scripted case of a verdict is stricter than the first one, for it asks for `InDoubt`, and not just for no refusal.
+
+**Found by** The reviewers of `675720e5`.

@@ -14,3 +14,5 @@ subject.
 **Cost.** An old client cannot call that method until it is rebuilt.
 
 **Attacked.** By reading, also for an update that has become a query. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -15,3 +15,5 @@ on top of its schema, which was never promised: it must be declared lost and res
 
 **Attacked** Its test was seen to fail with a used schema of the same cluster let through again. By reading, the local drop comes only after a node has said that the
 region has left and that its disks may go, so it deletes no last copy. A region that is lost or destroyed keeps its schema.
+
+**Found by** The reviewers of `675720e5`.

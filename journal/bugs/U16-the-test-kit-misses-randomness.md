@@ -11,3 +11,5 @@
 **Cost** None outside the test kit.
 
 **Attacked** Both cases fail without the fix. By reading, nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -22,3 +22,5 @@ But `tern check` passed builds that name the missing class only in a `catch`, an
 A build that itself catches the `NoClassDefFoundError` of a library that it can do without is refused.
 
 The three forms are now refused: [U123](U123-the-check-missed-a-caught-class.md).
+
+**Found by** The reviewers of `675720e5`.

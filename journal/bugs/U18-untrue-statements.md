@@ -26,3 +26,5 @@
 **Test** Those of the bugs that are named. No test reads these sentences.
 
 **Cost** None.
+
+**Found by** The reviewers of `675720e5`.

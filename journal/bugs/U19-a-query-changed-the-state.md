@@ -19,3 +19,5 @@ For a megabyte that is milliseconds of a loop. That broke the hot lobby, whose `
 
 **Attacked** A `get` in a map in order of access did change an answer, and is now mended: [U40](U40-a-collection-that-changes-when-read.md). By reading, no other code that changes state passes the proof, short of a class that takes a JDK name, and no query's change can be saved.
 Also by reading, the decoding of an unproved query counts as its time, so a burst of them is paced as slow calls are. The changed cases are as strict.
+
+**Found by** The reviewers of `675720e5`.

@@ -17,3 +17,5 @@ A sibling: a backup during which a restore ended looked whole, and lacked the ac
 
 **Attacked** By reading: the refusal comes before anything is proposed, and chains of leaves and losses, former clusters and repeated restores can each still finish.
 The older tests that now give regions up assert what they did before.
+
+**Found by** The reviewers of `675720e5`.

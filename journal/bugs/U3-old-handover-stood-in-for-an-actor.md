@@ -11,3 +11,5 @@
 **Cost** Such a shard is read once more.
 
 **Attacked** By reading only, with moves under the hold on letters. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -26,3 +26,5 @@ Disk format 5 and backup format 4 hold the list of those regions, and a heartbea
 
 **Attacked a third time** The first case still lost updates if the node came back while its region was cut off: [U60](U60-an-old-build-in-an-up-to-date-region.md), which is mended.
 By reading, the rewritten case is as strict about the earning as the marked one. It no longer asks the east to serve after skipping a release, but to refuse and say why.
+
+**Found by** The reviewers of `675720e5`.

@@ -14,3 +14,5 @@ The mechanism that this page describes has been removed: see its last paragraph.
 **Cost** A sound letter that is overtaken is set aside, as before E32's fix. To hold the channel in its place would let one player close it.
 
 **Since** No letter is held out of line any more, so this fix and its cases are gone: see E32. `BannedLettersTest#theLetterOfAPlayerWhoseLeakEndedANodeWaitsInLineAndNoOtherChannelDoes` demands the order.
+
+**Found by** A reviewer who was trying to break a neighbouring fix.

@@ -11,3 +11,5 @@
 **Cost** Going back across a drop needs the very jars that ran last before it, and no release of code alone can follow it.
 
 **Attacked** By reading only, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [D21](D21-old-build-with-the-same-schema.md).

@@ -11,3 +11,5 @@
 **Cost** None. The call is still rejected by a host that has yet to hear of the drop, or if the record was renamed with it, or shares its name with another.
 
 **Attacked** By reading only, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [K11](K11-old-caller-erased-a-component.md).

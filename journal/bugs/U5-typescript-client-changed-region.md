@@ -16,3 +16,5 @@ with the advice to make another client.
 
 **Attacked.** The two cases in `cluster.test.ts` were run on the old client, and failed. By reading, a repeat in a region
 that has joined again is safe, since the sequencer decides every key.
+
+**Found by** The reviewers of `675720e5`.

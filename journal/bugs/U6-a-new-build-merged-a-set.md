@@ -13,3 +13,5 @@ Collections as keys are read back at each save, since they can be made equal in 
 **Cost** Such an actor is refused until a build tells its keys apart again. An argument that lists one record twice in a set is invalid.
 
 **Attacked** By reading. A state from before U9 whose twins are records that hold the string is refused, and needs a build whose `equals` tells them apart. Nothing is overwritten.
+
+**Found by** The reviewers of `675720e5`.

@@ -12,3 +12,5 @@ and confirmed earnings into `gold`. Five of eight were lost.
 **Cost** In a cluster of several regions, going back after a finished rollout needs the directory, once for each region. A region that is cut off cannot go back, and a node that tries says so in `/readyz`.
 
 **Attacked** By reading: a host that is held back while it has shards ignores assignments until it is let in again, but the store fences it. Nothing was found.
+
+**Found by** A reviewer who was trying to break the fix of [U4](U4-old-disk-and-old-jar.md).

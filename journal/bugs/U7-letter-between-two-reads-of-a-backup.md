@@ -30,3 +30,5 @@ could keep such a letter. Its sender cannot know whether or when the receiver's 
 leaves during a backup, its restore had exactly the gold that there was; without the hold it had not. A hold outlasts its 30 s only while its shard changes owners more often than that. Every actor with a held letter stays in memory, which was not measured.
 
 The refusal of separate backups was attacked by reading only, and nothing was found.
+
+**Found by** The reviewers of `675720e5`.

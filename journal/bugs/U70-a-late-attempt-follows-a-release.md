@@ -13,3 +13,5 @@ With no move, a sweep did the same.
 
 **Attacked** By reading: a release before and after a move, a sweep, a hold that is released twice, and the stamp's 17 minutes against the hold's 20. Nothing was found.
 A key that tasks give again at least every 20 minutes is now never forgotten, since each release begins a new term.
+
+**Found by** A reviewer who was trying to break the fix of [E30](E30-an-unheard-update-strands-its-task.md).

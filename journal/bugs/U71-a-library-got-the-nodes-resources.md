@@ -15,3 +15,5 @@
 For a file that is no service, `getResources` still listed the node's before the application's, which has since been mended.
 
 **Attacked on real processes** An application with its own `META-INF/LICENSE` read that one. `getResources` listed it first, and each of the 17 once. Service providers were not tried.
+
+**Found by** A reviewer who was trying to break the fix of [U17](U17-libraries-load-differently.md).

@@ -13,3 +13,5 @@ A task whose actor has moved still sends its update through the region where it 
 **Cost** A task that has a key is in doubt until the leave has ended, if it must send an update through that region in those seconds.
 
 **Attacked** By reading: a stand-in and a withdrawal at a closed copy are refused too, and a repeat whose outcome is known is still answered. The refusal cannot hold up the leave, since copies close only once the actors have moved. Nothing was found.
+
+**Found by** A reviewer who was trying to break the fix of [E30](E30-an-unheard-update-strands-its-task.md).

@@ -14,3 +14,5 @@
 `NewerLibraryTest#aTypeLoadsWithoutTheClassesOfFieldsThatAreNotStored` failed before that.
 
 **Attacked again** That mend was read, and nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -13,3 +13,5 @@ A state that cannot be written now gets a reason of its own, and not that of one
 An update that stores a cycle, a subclass or a comparator is now `Rejected`, and was `Invalid`.
 
 **Attacked** The renamed case is stricter than the first. A tentative view that held such a string grew ever slower: [D20](D20-one-string-slowed-a-whole-view.md), now fixed.
+
+**Found by** The reviewers of `675720e5`.

@@ -14,3 +14,5 @@ The script that showed it passes.
 string, while it is parsed.
 
 **Attacked.** By reading, with other charsets and a byte order mark in mind. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -13,3 +13,5 @@ version either. A new owner of a shard now also tells a caller that it has less 
 **Cost** One query for each resumed watch that is ahead of its host, which is repeated while it fails. Watches of one query share it.
 
 **Attacked** By reading only: a copy that lags after a failover, a watcher that is told again and again, and a query that keeps failing. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -16,3 +16,5 @@ without the fix. The script of 23 minutes that showed it for TypeScript passes.
 
 **Attacked.** A repeat that was made in time could still leave too late: [W20](W20-timely-repeat-sent-too-late.md), which cut
 Java's limit to 3 minutes. `PatientClientTest` is stricter than it was, for it no longer accepts a refusal of its settings.
+
+**Found by** The reviewers of `675720e5`.

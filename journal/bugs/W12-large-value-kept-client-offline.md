@@ -15,3 +15,5 @@ passes.
 s still needs a larger `silenceMs`.
 
 **Attacked.** By reading, and its test passed 20 times of 20 on a busy machine. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -14,3 +14,5 @@ the fix. The script that showed it passes.
 **Cost.** None.
 
 **Attacked.** By reading. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

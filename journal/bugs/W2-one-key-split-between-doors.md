@@ -16,3 +16,5 @@ key that is not ASCII has a new id, so its retry across this upgrade is a new ca
 
 **Attacked.** Headers were sent that begin or end with a control character or a wide space, or hold a tab. Each was refused
 or kept its id.
+
+**Found by** The reviewers of `675720e5`.

@@ -16,3 +16,5 @@ only in its first 3 minutes.
 whatever its `timeoutMs`.
 
 **Attacked.** By reading: the deadline of each Java setting, and a given key in TypeScript. Nothing was found.
+
+**Found by** A reviewer who was trying to break the fix of [W11](W11-patient-client-applied-twice.md).

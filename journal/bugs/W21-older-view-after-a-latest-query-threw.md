@@ -13,3 +13,5 @@ regions.
 **Cost.** The next view waits, or is refused, as it does after a result. It is part of wire format 4.
 
 **Attacked.** By reading: each writer of an answer between a sequencer and a caller, and a restored sequencer. Nothing was found.
+
+**Found by** A reviewer who was trying to break the fix of [W3](W3-query-threw-on-an-older-view.md).

@@ -12,3 +12,5 @@ listener was told `undefined` at version 0.
 **Cost.** None.
 
 **Attacked.** By reading only. Nothing was found.
+
+**Found by** A reviewer who was trying to break the fix of [W9](W9-values-changed-on-the-way.md).

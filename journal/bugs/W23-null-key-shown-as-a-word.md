@@ -12,3 +12,5 @@
 caller's null as a key cannot show that map in JSON.
 
 **Attacked.** By reading only. Nothing was found.
+
+**Found by** A reviewer who was trying to break the fix of [W7](W7-half-an-emoji-in-a-key.md).

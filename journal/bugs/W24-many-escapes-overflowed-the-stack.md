@@ -11,3 +11,5 @@
 **Cost.** One more pass over such an answer; not measured.
 
 **Attacked.** By reading only. Nothing was found.
+
+**Found by** A reviewer who was trying to break the fix of [W9](W9-values-changed-on-the-way.md).

@@ -12,3 +12,5 @@ ended. They ended as `InDoubt` and `Refused`.
 **Cost.** None.
 
 **Attacked.** By reading only. Nothing was found.
+
+**Found by** A reviewer who was trying to break the fix of [U13](U13-refused-of-an-applied-update.md).

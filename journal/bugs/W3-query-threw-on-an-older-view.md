@@ -19,3 +19,5 @@ returns does. A watch is silent while only its tentative view throws, and each c
 
 **Attacked.** A `latest` query that threw told no version: [W21](W21-older-view-after-a-latest-query-threw.md). Watches were
 attacked by reading only.
+
+**Found by** The reviewers of `675720e5`.

@@ -15,3 +15,5 @@ without the fix. The script that showed it passes.
 wait 0.6 s, until an update or a confirmed view shows it the lower version.
 
 **Attacked.** By reading, through reconnections, repeated keys and restores. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -14,3 +14,5 @@ first that answered.
 **Cost.** None for seeds of one region.
 
 **Attacked.** By reading, with a region that joins again and a node that hosts nothing in mind. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

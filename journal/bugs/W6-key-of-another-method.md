@@ -16,3 +16,5 @@ showed it passes.
 
 **Attacked.** One key was sent for two methods through two regions that were cut apart. The second method was rejected, and
 never given the first one's result.
+
+**Found by** The reviewers of `675720e5`.

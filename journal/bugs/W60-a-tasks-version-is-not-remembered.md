@@ -11,3 +11,5 @@
 **Cost** Such a query may wait for its copy. A task tells only the version of its own actor, so a view of another actor that it updated may still be behind.
 
 **Attacked** By reading, nothing was found. The TypeScript case was added, and seen to fail without its line.
+
+**Found by** A reviewer who had not written the code, in [a second look](../second-look.md).

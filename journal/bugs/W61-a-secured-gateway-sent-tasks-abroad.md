@@ -11,3 +11,5 @@
 **Cost** None.
 
 **Attacked** By reading the change only. Nothing was found.
+
+**Found by** A reviewer who had not written the code, in [a second look](../second-look.md).

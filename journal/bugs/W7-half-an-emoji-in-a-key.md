@@ -17,3 +17,5 @@ key once more; that was not measured. A reminder that was set under such a name 
 
 **Attacked.** By reading each place where a key becomes bytes. No way round was found. Keys of maps in JSON gave
 [W23](W23-null-key-shown-as-a-word.md).
+
+**Found by** The reviewers of `675720e5`.

@@ -16,3 +16,5 @@ A deposit that would overflow the treasury fails, and so is kept as a dead lette
 prizes too, and `RulesTest.aVoucherThatAnEarlierBuild…` failed without that.
 
 **Attacked again.** By reading: such a voucher is remembered only until it leaves the last 100 prizes, which is the cost above.
+
+**Found by** The reviewers of `675720e5`.

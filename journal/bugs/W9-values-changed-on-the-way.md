@@ -21,3 +21,5 @@ measured.
 frozen, compared, listed and changed, though Node prints it in a plain object's order. `-0` is sent as 0, which the documents
 now say. Also found were [W22](W22-watch-given-a-value-that-was-not-read.md) and
 [W24](W24-many-escapes-overflowed-the-stack.md).
+
+**Found by** The reviewers of `675720e5`.

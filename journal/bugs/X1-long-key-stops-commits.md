@@ -17,3 +17,5 @@ The first case, rerun on three nodes: 60 of 60 logins confirmed.
 **Cost.** Such a commit costs every shard in it its epoch, about 250 ms, and leaves their open calls in doubt.
 
 **Attacked.** By reading: no other message of a client reaches the store unchecked, and the replicated store says "never" only of a request that it cannot parse or hold. With later commits of the same shard already in flight, the lane goes on too (`StuckShardsTest.theCommitsThatWereAlreadyBehindItDoNotHoldUpTheLane`). The changed first test is stricter than it was. Nothing found.
+
+**Found by** The reviewers of `675720e5`.

@@ -11,3 +11,5 @@
 **Cost** In a secured cluster, a player's retry across this upgrade is a new call, and his earlier receipts are not found. Let players' calls end before it.
 
 **Attacked** By reading. The fix holds. A retry across the upgrade is applied again, as its cost says.
+
+**Found by** The reviewers of `675720e5`.

@@ -13,3 +13,5 @@ The first case, rerun: the inquiry is refused, and the heir leaves in 3 s.
 **Cost.** An inquiry about a copy that is not in memory is refused while its host is waking too many actors.
 
 **Attacked.** By reading: a named inquiry reaches a copy by no other way, and a client repeats an inquiry that is refused. Nothing found.
+
+**Found by** The reviewers of `675720e5`.

@@ -12,3 +12,5 @@ The first case passes when rerun.
 **Cost.** None.
 
 **Attacked.** By reading: every route now matches whole segments, or text in which their slashes are escaped. Nothing found.
+
+**Found by** The reviewers of `675720e5`.

@@ -15,3 +15,5 @@ The first case, rerun: after 132,000 tracks no copy is awake, and the live heap 
 after it opens. No format changes. A disk that was attacked under an earlier build needs a heap that holds its marked copies, once.
 
 **Attacked.** A disk with an old mark, and no note of it in its shard, loses the mark and is swept, across a second restart (`OldArchiveTest`, which rewrites the commits of a simulated node; no real old disk was opened). The sweep woke dormant copies, which is [X21](X21-the-sweep-wakes-dormant-copies.md).
+
+**Found by** The reviewers of `675720e5`.

@@ -14,3 +14,5 @@ With the accounts opened by tracks of lost updates, the header is saved twice a 
 **Cost.** A verdict of *lost* on a large or busy copy comes up to 300 ms later.
 
 **Attacked.** The changed first case is fair: a floor can no longer open an account, so its old setup left the header small. Rerun, it gave 2 saves a second. But the player's 257th client is now refused, which eases it. So it was also run with 200 clients and a new lost update each time: 3 saves a second, and 400 of 400 logins at a median of 5 ms. By reading, no way of telling a verdict passes the hold. Nothing found.
+
+**Found by** The reviewers of `675720e5`.

@@ -20,3 +20,5 @@ Connections that waited for a stalled loop counted in no room, and a test left o
 `AcceptQueueTest.thoseThatWaitForItLeaveTheStoreItsFiles` failed before that, with the real rooms; it now uses small ones. In a secured cluster, those extra ones come out of the store's quarter.
 
 **Attacked on real processes** With 2,048 files a node starts with a `network.max_sockets` of 1,024, and refuses 1,025. With 16,384 files the line is at 8,192. The flood of connections was not run again.
+
+**Found by** The reviewers of `675720e5`.

@@ -14,3 +14,5 @@ It refuses a field that it lacks, as it already did for other updates. The decod
 **Cost** Those updates have their arguments decoded twice at their copy. Actors must be compiled again to get the check.
 
 **Attacked** By reading only: conditional updates, deleted and new actors, withdrawals and unknown methods. Nothing was found.
+
+**Found by** The reviewers of `675720e5`.

@@ -15,3 +15,5 @@ The first case, rerun: the sender gets rid of 28 to 50 MB a second, counting wha
 **Cost.** In a secured cluster, a client that reads only once it has sent all of such a request may get a reset in place of its 413 or 429. The request has not run.
 
 **Attacked** Only by reading the change, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [X3](X3-past-the-rate-limit.md).

@@ -11,3 +11,5 @@
 **Cost.** A dormant copy's expired pages stay on disk until the partition ends.
 
 **Attacked** Only by reading the change, which found nothing.
+
+**Found by** A reviewer who was trying to break the fix of [X13](X13-tracks-pin-copies.md).

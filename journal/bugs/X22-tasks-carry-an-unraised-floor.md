@@ -11,3 +11,5 @@
 **Cost.** If a player repeats such a task after one that is 512 numbers later, its updates may be answered as in doubt. None is applied twice.
 
 **Attacked** A player could still misuse his floor. Since [X60](X60-a-player-skips-a-tasks-charge.md) his tasks pass on none, which replaces this fix and its cost.
+
+**Found by** A reviewer who was trying to break the fix of [G6](G6-unraised-floor.md).

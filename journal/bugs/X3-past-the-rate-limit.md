@@ -14,3 +14,5 @@ The first case, rerun: 55 calls a second, and 366 KiB a second by either trick, 
 **Cost.** The bytes of small messages now count, as the documents always said: one of 200 bytes costs 1.05 calls. A chunked request costs two calls and its bytes, where it cost five.
 
 **Attacked.** A request that is answered before its end was read on without limit, and uncharged: [X20](X20-endless-requests.md).
+
+**Found by** The reviewers of `675720e5`.

@@ -20,3 +20,5 @@ still add up to more than it holds. No case that we have fills them at once, and
 
 **Attacked** The check at the start refused Tern's own defaults on many cores with little memory: [L41](L41-default-loops-do-not-fit-the-heap.md). Its test fails with the check taken out, and a real node refused 4 loops in 192 MiB.
 By reading, a narrow window still lets an entry of any size out, and every way in which a call to a follower ends gives its bytes back.
+
+**Found by** The reviewers of `675720e5`.

@@ -11,3 +11,5 @@
 **Cost** One hash for every four draws. A task that is unfinished at this upgrade draws other numbers and keys after it, so if it had used any, its retry is in doubt.
 
 **Attacked** By reading. Nothing was found. A task's seed has 64 bits.
+
+**Found by** The reviewers of `675720e5`.

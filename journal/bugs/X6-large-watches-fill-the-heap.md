@@ -14,3 +14,5 @@ of which the two budgets explain 80. We did not look into the rest.
 **Cost.** While a budget is overdrawn, an honest watch whose value grows may be ended too, and its client must watch again.
 
 **Attacked.** By reading: no way to keep a value uncounted was found. Note what the cost means: where a query can give large results, one player can overdraw a loop's budget and keep it so. Others' open watches then end when their values grow by a byte, and new ones are refused. That was so, and is [L30](L30-large-watched-values-keep-small-ones-out.md).
+
+**Found by** The reviewers of `675720e5`.

@@ -13,3 +13,5 @@ The choice is in the task's fingerprint, so a retry under a token that has becom
 **Cost** Each update of a player's task from a Java client leaves a record of its own at its callee for 20 minutes, where a client's tasks shared one. Services, HTTP and WebSockets are as before.
 
 **Attacked** By reading the change only. Nothing was found.
+
+**Found by** A reviewer who had not written the code, in [a second look](../second-look.md).

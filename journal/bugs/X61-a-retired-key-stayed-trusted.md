@@ -9,3 +9,5 @@
 **Test** `RotationTest.aFileThatCouldNotBeReadAtFirst…` failed before.
 
 **Cost** None.
+
+**Found by** A reviewer who had not written the code, in [a second look](../second-look.md).

@@ -12,3 +12,5 @@ By reading, a running Java client never read its `ca.pem` again, and `--authorit
 **Cost** A node does not start on a certificate that its own `authority` does not vouch for, or that is not valid yet. So it also goes on trusting an old authority until it has a certificate of the new.
 
 **Attacked** By reading the change only. Nothing was found.
+
+**Found by** A reviewer who had not written the code, in [a second look](../second-look.md).

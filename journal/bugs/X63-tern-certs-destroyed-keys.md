@@ -11,3 +11,5 @@
 **Cost** None. `--retire-token-keys` still drops every key but the newest, as it says, a login service's too.
 
 **Attacked** By reading the change only. Nothing was found.
+
+**Found by** A reviewer who had not written the code, in [a second look](../second-look.md).

@@ -12,3 +12,5 @@ The first case, rerun: the live heap went from 57 to 60 MiB.
 **Cost.** None.
 
 **Attacked.** By reading, also as merged with later changes to `Topic`. Nothing found.
+
+**Found by** The reviewers of `675720e5`.

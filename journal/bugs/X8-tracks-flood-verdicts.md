@@ -15,3 +15,5 @@ The first case, rerun: 200 of 200 logins confirmed, the worst after 27 ms.
 **Cost.** A client that was away, and whose verdicts lie in short runs, needs more rounds to catch up. A dropped `Track` delays verdicts by 1 to 4 s.
 
 **Attacked.** 200 honest clients missed 1,500 verdicts each, in runs of one, and asked for them at once after a restart. All 300,000 came within 13 simulated seconds, and none was called lost (`MissedVerdictsTest`). By reading, every byte of the budget is given back, and a track that is cut short still gets on by a page. Nothing found.
+
+**Found by** The reviewers of `675720e5`.

@@ -13,3 +13,5 @@ argument from Java, as `docs/actors.md` says.
 
 **Attacked.** By reading. An interceptor is given a null argument as null, so the sample's stops it. Tern itself still lets a
 Java player pass null where JSON could not, so other games' interceptors must expect it.
+
+**Found by** The reviewers of `675720e5`.
