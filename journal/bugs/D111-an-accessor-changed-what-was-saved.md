@@ -10,8 +10,8 @@
 
 **Test** `StoredAsItIsTest#aRecordKeepsWhatItsAccessorHides`.
 
-**Cost** A record whose accessor undoes what its constructor does could be stored. Updates that hold one are now rejected, as in D6.
+**Cost** A record whose accessor undoes what its constructor does is slower to save. At first it was rejected ([D121](D121-records-that-loading-makes-again-were-rejected.md)).
 
-**Attacked on real processes** A clamped balance of -50 was kept. Actors that release `5699c756` had stored with an accessor that undoes the constructor kept their values through the upgrade, a move and a copy in another region. But every update of theirs is then rejected, even of another field, and the upgrade does not warn of it.
+**Attacked on real processes** A clamped balance of -50 was kept. Actors that release `5699c756` had stored with an accessor that undoes the constructor kept their values through the upgrade, a move and a copy in another region. But every update of theirs was then rejected, even of another field. That is D121.
 
 **Checked** By reading, by someone who did not change the test. The case of `ReadBackProofTest` with an accessor now demands that no save is read back. That is right, since no accessor runs when state is written or read, and no other case changed.

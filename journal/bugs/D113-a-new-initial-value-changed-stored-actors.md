@@ -13,8 +13,8 @@ The exact value could be had by making an object when the schema is made. That w
 
 **Test** `SchemaHistoryTest#theInitialValueOfAnAddedFieldStays`, and `ChangedByABuildTest#anAddedFieldKeeps*`. `#alsoIfThatIsComputed` is expected to fail.
 
-**Cost** Such a field keeps its initial value for good. Any new initial value makes a new fingerprint. Who may read the schema can test a guess at an initial value.
+**Cost** Such a field keeps its initial value for good. Who may read the schema can test a guess at an initial value.
 
-**Attacked on real processes** One attack succeeded, in all four runs, and it comes from this fix. A build that differs from an earlier one only in initial values can count as deployed before, so its schema does not become the latest.
-That happens if it sets a value back, or if an earlier release recorded the same fields. Such a build moved a value, and the next dropped the old field. Going back to the build from before the move was then admitted, and an update that it confirmed was gone under the latest build.
+**Attacked on real processes** One attack succeeded, in all four runs, and it came from this fix: [D120](D120-an-initial-value-hid-the-build-before-a-drop.md), which is mended. A build that differed from an earlier one only in initial values could count as deployed before, so its schema did not become the latest.
+That happened if it set a value back, or if an earlier release recorded the same fields. Such a build moved a value, and the next dropped the old field. Going back to the build from before the move was then admitted, and an update that it confirmed was gone under the latest build.
 Without such a history, going back was refused. In one more run, the rollout of the drop made a host of the last build give up its shards. A new initial value of a field that was added under the earlier release was admitted, as said above.

@@ -178,8 +178,10 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D7](D7-a-class-that-became-a-record-lost-a-value.md) | Turning a class into a record zeroed a field that was added to it earlier. | fixed | |
 | [D110](D110-a-record-became-a-class.md) | A build that made a record a class, or a list a deque, changed or stranded stored values. | fixed | |
 | [D111](D111-an-accessor-changed-what-was-saved.md) | A record whose accessor clamps a component was saved with another value. | fixed | |
-| [D112](D112-a-sorted-map-stopped-sorting.md) | A sorted map or set that was declared as a plain one stopped sorting once it was loaded. | fixed | |
+| [D112](D112-a-sorted-map-stopped-sorting.md) | A sorted map or set that was declared as a plain one stopped sorting once it was loaded. | **partly fixed** | `RemadeByLoadingTest` |
 | [D113](D113-a-new-initial-value-changed-stored-actors.md) | A new initial value of an added field changed the actors that were stored without it. | **partly fixed** | `ChangedByABuildTest` |
+| [D120](D120-an-initial-value-hid-the-build-before-a-drop.md) | A changed initial value hid which build came before a drop, and a confirmed update was lost. | fixed | |
+| [D122](D122-a-build-that-moves-a-value-has-an-earlier-schema.md) | If the build that moves a value has an earlier schema, the wrong build outlasts the drop. | **open, not tried** | `SchemaHistoryTest` |
 | [D8](D8-a-new-field-took-a-dropped-ones-value.md) | A new field whose id equalled that of a dropped field took over its value. | fixed | |
 
 ## 4. Other security holes, crashes and hangs
@@ -332,6 +334,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [U71](U71-a-library-got-the-nodes-resources.md) | An application's own library was given the node's resources. | fixed | |
 | [S15](S15-marks-and-a-signal.md) | A failed write of the sync mark went unreported, and a flight recording flooded the log. | fixed | |
 | [U18](U18-untrue-statements.md) | Statements in the documents were not true. | fixed | |
+| [D121](D121-records-that-loading-makes-again-were-rejected.md) | Actors that hold a record which loading makes again took no more updates. | fixed | |
 
 ## 6. Faults of the checks
 

@@ -198,7 +198,7 @@ final class StructWriter {
   private CodeBlock get(Member member) {
     CodeBlock field = CodeBlock.of("($T) $L.get(value)", member.type().java(), handles.get(member));
     return struct.isRecord()
-        ? CodeBlock.of("out.takesState() ? $L : value.$L()", field, member.name())
+        ? CodeBlock.of("out.takesFields() ? $L : value.$L()", field, member.name())
         : field;
   }
 

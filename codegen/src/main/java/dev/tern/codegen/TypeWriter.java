@@ -168,7 +168,7 @@ final class TypeWriter {
         .addParameter(model.actor(), "actor")
         .addParameter(Output.class, "out")
         .addStatement(
-            "$T.writeState($L, actor, out)",
+            "$T.writeState($L, actor, out, alwaysReadsBack())",
             Structs.class,
             constants.codec(new ValueType.Struct(model.actor())))
         .build();

@@ -1,5 +1,6 @@
 package dev.tern.api.spi;
 
+import dev.tern.api.spi.codec.StateWriting;
 import dev.tern.api.spi.codec.UnknownFields;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -20,7 +21,7 @@ public final class Output {
   private byte[] bytes;
   private int size;
   private @Nullable UnknownFields unknownFields;
-  private boolean takesState;
+  private @Nullable StateWriting stateWriting;
 
   public Output() {
     this(64);
@@ -146,13 +147,18 @@ public final class Output {
     return unknownFields;
   }
 
-  /** Whether an actor's state is being written, which must come back just as it is. */
-  public boolean takesState() {
-    return takesState;
+  /** Null unless an actor's state is being written. */
+  public @Nullable StateWriting stateWriting() {
+    return stateWriting;
   }
 
-  public void setTakesState(boolean takesState) {
-    this.takesState = takesState;
+  public void setStateWriting(@Nullable StateWriting stateWriting) {
+    this.stateWriting = stateWriting;
+  }
+
+  /** Whether a record is written from its fields, and not as its accessors show it. */
+  public boolean takesFields() {
+    return stateWriting != null && stateWriting.takesFields();
   }
 
   public void setUnknownFields(@Nullable UnknownFields all) {

@@ -7,6 +7,13 @@ public enum Marks {
   /** It marks classes, but one that has no class looks as if it had no marks. */
   CLASSES,
 
-  /** It also marks deques and sorted sets and maps, has initial values, and says that it does. */
-  ALL
+  /** It also marks deques and sorted sets and maps, and says so. Fingerprints are of this form. */
+  COLLECTIONS,
+
+  /** It also has initial values. */
+  ALL;
+
+  boolean ofCollections() {
+    return this == COLLECTIONS || this == ALL;
+  }
 }

@@ -64,19 +64,24 @@ public final class Schema {
             .toList());
   }
 
+  /** To change an initial value is to change only code, so the fingerprint leaves those out. */
   private static Schema of(boolean hasEffects, List<StoredType> types, Marks marks) {
-    ShapeTable shapes = new ShapeTable(marks);
-    Output out =
-        new Output()
-            .writeByte((hasEffects ? HAS_EFFECTS : 0) | (marks == Marks.ALL ? HAS_ALL_MARKS : 0));
-    out.writeList(types, (type, _) -> write(type, shapes, out));
-    byte[] bytes = out.toBytes();
+    byte[] bytes = encode(hasEffects, types, marks);
+    byte[] stored = marks == Marks.ALL ? encode(hasEffects, types, Marks.COLLECTIONS) : bytes;
     try {
       return new Schema(
-          bytes, ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes)).getLong());
+          bytes, ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(stored)).getLong());
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }
+  }
+
+  private static byte[] encode(boolean hasEffects, List<StoredType> types, Marks marks) {
+    ShapeTable shapes = new ShapeTable(marks);
+    int flags = (hasEffects ? HAS_EFFECTS : 0) | (marks.ofCollections() ? HAS_ALL_MARKS : 0);
+    Output out = new Output().writeByte(flags);
+    out.writeList(types, (type, _) -> write(type, shapes, out));
+    return out.toBytes();
   }
 
   private static void write(StoredType type, ShapeTable shapes, Output out) {

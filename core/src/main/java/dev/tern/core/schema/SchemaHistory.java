@@ -164,7 +164,8 @@ public record SchemaHistory(
   /** Why the last build of this cluster must not serve a backup's data, or nothing. */
   public String objectionToRestoring(SchemaHistory backup) {
     if (includes(backup.latest)) {
-      return "";
+      // Schemas of one fingerprint may differ in their initial values.
+      return latest.fingerprint() == backup.latest.fingerprint() ? backup.objection(latest) : "";
     }
     String toSchema = backup.objection(latest);
     return toSchema.isEmpty() && !builds.isEmpty()

@@ -52,7 +52,7 @@ final class ShapeTable {
   }
 
   void write(Shape shape, Output out) {
-    boolean marked = marks == Marks.ALL && shape.isRestricted();
+    boolean marked = marks.ofCollections() && shape.isRestricted();
     switch (shape) {
       case Shape.Primitive it -> begin(Kind.PRIMITIVE, out).writeByte(it.ordinal());
       case Shape.Scalar it -> begin(Kind.SCALAR, out).writeByte(it.ordinal());

@@ -3,13 +3,9 @@ package dev.tern.core.state;
 import dev.tern.api.Rejected;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
-import dev.tern.api.spi.Input;
-import dev.tern.api.spi.Malformed;
-import dev.tern.api.spi.Output;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
-import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +39,7 @@ final class StateLoss {
   static Answer unsavable(boolean wasWritten, String where) {
     String why =
         wasWritten
-            ? "read back (%s); have it leave what the constructors and @OnLoad take unchanged"
+            ? "read back (%s); have it leave what the constructors and @OnLoad take unchanged, and no sorted set or map whose declared type is not sorted"
                 .formatted(where)
             : "saved (%s); look for half an emoji in a string, a subclass, a comparator or a cycle, or a sorted set or map whose declared type is not sorted"
                 .formatted(where);
@@ -71,17 +67,5 @@ final class StateLoss {
         "an update of {} '{}' came out differently when run again; make it deterministic",
         type.name(),
         id.key());
-  }
-
-  /** Throws unless loading a state that was written, and saving it again, gives the same bytes. */
-  static void requireReadsBack(ActorType<Object> type, Output state) {
-    Input written = new Input(state.array(), 0, state.size());
-    Object loaded = type.readState(written);
-    Output again = new Output(state.size() + 16);
-    again.setUnknownFields(written.unknownFields());
-    type.writeState(loaded, again);
-    if (!Arrays.equals(state.array(), 0, state.size(), again.array(), 0, again.size())) {
-      throw new Malformed("loading would change the state; no constructor or @OnLoad may alter it");
-    }
   }
 }

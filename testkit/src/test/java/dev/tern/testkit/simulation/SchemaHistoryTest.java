@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which builds may follow which. Text before {@code ::} annotates the actor's class. */
 final class SchemaHistoryTest {
@@ -120,6 +121,42 @@ final class SchemaHistoryTest {
     SchemaHistory restored = after("int gems = 5;").afterRestoring(after("", "int gems = 5;"));
 
     assertThat(restored.objection(hero("int gems = 6;"))).contains("another initial value");
+    assertThat(after("int gems = 6;").objectionToRestoring(after("", "int gems = 5;")))
+        .contains("another initial value");
+  }
+
+  @Test
+  void aBuildThatSetsAnInitialValueBackIsStillTheOneBeforeTheDrop() {
+    Schema five = hero("int level = 5; int gold, coins;");
+    Schema one = hero("int level = 1; int gold, coins;");
+
+    assertOnlyTheMoverOutlastsTheDrop(five, one, five);
+  }
+
+  @Test
+  void soIsOneThatChangesAnInitialValueWhichAnEarlierReleaseDidNotRecord() {
+    Schema one = hero("int level = 1; int gold, coins;");
+    Schema five = hero("int level = 5; int gold, coins;");
+
+    assertOnlyTheMoverOutlastsTheDrop(one.withOnly(Marks.CLASSES), one, five);
+  }
+
+  @Test
+  @ExpectedToFail("D122")
+  void andOneThatGoesBackToAnEarlierSchema() {
+    String both = "int level = 5; int gold, coins;";
+
+    assertOnlyTheMoverOutlastsTheDrop(hero(both), hero(both + " int gems;"), hero(both));
+  }
+
+  private static void assertOnlyTheMoverOutlastsTheDrop(
+      Schema oldest, Schema before, Schema mover) {
+    Schema dropped = hero("@Dropped({\"gold\", \"gems\"}) :: int level = 5; int coins;");
+    SchemaHistory history =
+        first(oldest, 1).with(before, 2, RANDOM).with(mover, 3, RANDOM).with(dropped, 4, RANDOM);
+
+    assertThat(history.objectionToServingOn(before, 2)).contains("Hero.gold");
+    assertThat(history.objectionToServingOn(mover, 3)).isEmpty();
   }
 
   @Test
@@ -189,6 +226,16 @@ final class SchemaHistoryTest {
 
     assertThat(history.objection(hero(moving))).isEmpty();
     assertThat(history.objection(hero("int gold;"))).contains("Hero.gold", "dropped");
+  }
+
+  @Test
+  void aSchemaWithoutMarksDoesNotTellAClassFromARecord() {
+    Schema ofClass = hero("static class Pet { int age; } Pet pet;");
+    Schema ofRecord = hero("record Pet(int age) {} Pet pet;");
+
+    assertThat(ofClass.withOnly(Marks.NONE))
+        .isEqualTo(ofRecord.withOnly(Marks.CLASSES))
+        .isNotEqualTo(ofClass.withOnly(Marks.CLASSES));
   }
 
   @ParameterizedTest

@@ -12,13 +12,19 @@ import org.jspecify.annotations.Nullable;
 public final class Structs {
   private Structs() {}
 
-  /** Writes an actor's state. */
-  public static <A> void writeState(Codec<A> codec, A actor, Output out) {
-    out.setTakesState(true);
+  /** Writes an actor's state, in the output's way of writing one if it has any. */
+  public static <A> void writeState(Codec<A> codec, A actor, Output out, boolean alwaysReadsBack) {
+    StateWriting given = out.stateWriting();
+    StateWriting writing = given != null ? given : StateWriting.byFields();
+    out.setStateWriting(writing);
     try {
       codec.write(actor, out, 0);
     } finally {
-      out.setTakesState(false);
+      out.setStateWriting(given);
+    }
+    if (alwaysReadsBack) {
+      // Loading runs no code that could sort a value again.
+      writing.requireNoneSorted();
     }
   }
 
