@@ -1,12 +1,14 @@
 # D122. If the build that moves a value has an earlier schema, the wrong build outlasts the drop
 
-**Shows** A build adds a field. The next moves gold to coins and lacks that field again, so it has the schema of the first. After the gold is dropped, the build from before the move may serve, and the one that moved it may not.
+**Showed** A build adds a field. The next moves gold to coins and lacks that field again, so it has the schema of the first. After the gold is dropped, the build from before the move may serve, and the one that moved it may not.
 As in [D120](D120-an-initial-value-hid-the-build-before-a-drop.md), what the former confirms would be lost. This was shown on the history alone, and not on real processes.
 
 **Found by** a developer, while mending D120.
 
 **Cause** `SchemaHistory.leavesBehind` spares the last schema but one, and a schema that comes back keeps its first place.
 
-**Fix** Not tried. A lead: spare the build that was recorded last before the first of the latest schema. Histories without builds, and those that a restore has joined, need care.
+**Fix** It spares the schema of the build that was recorded last before the first of the latest schema. A history whose builds do not reach back so far goes by its schemas, as before.
 
-**Test** `SchemaHistoryTest#andOneThatGoesBackToAnEarlierSchema` is expected to fail.
+**Test** `SchemaHistoryTest#andOneThatGoesBackToAnEarlierSchema` failed before.
+
+**Cost** None.

@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 316 bugs, 262 are fixed and 48 are partly fixed. The other 6 are open: for 3 a fix was tried, and 3 have not been tried.
+Of 316 bugs, 263 are fixed and 48 are partly fixed. The other 5 are open: for 3 a fix was tried, and 2 have not been tried.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id, and *None* means that no test shows what is left. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -182,7 +182,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D112](D112-a-sorted-map-stopped-sorting.md) | A sorted map or set that was declared as a plain one stopped sorting once it was loaded. | **partly fixed** | `RemadeByLoadingTest` |
 | [D113](D113-a-new-initial-value-changed-stored-actors.md) | A new initial value of an added field changed the actors that were stored without it. | **partly fixed** | `ChangedByABuildTest` |
 | [D120](D120-an-initial-value-hid-the-build-before-a-drop.md) | A changed initial value hid which build came before a drop, and a confirmed update was lost. | fixed | |
-| [D122](D122-a-build-that-moves-a-value-has-an-earlier-schema.md) | If the build that moves a value has an earlier schema, the wrong build outlasts the drop. | **open, not tried** | `SchemaHistoryTest` |
+| [D122](D122-a-build-that-moves-a-value-has-an-earlier-schema.md) | If the build that moves a value has an earlier schema, the wrong build outlasts the drop. | fixed | |
 | [D8](D8-a-new-field-took-a-dropped-ones-value.md) | A new field whose id equalled that of a dropped field took over its value. | fixed | |
 
 ## 4. Other security holes, crashes and hangs

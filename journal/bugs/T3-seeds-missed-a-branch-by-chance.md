@@ -12,3 +12,5 @@
 
 **Attacked** By reading. Every seed that ran before still runs, as the same kind, and any failure in any round fails the test. No branch left the lists, and none joined the exemptions.
 A branch must now have been counted, where some lists asked only that its name was there.
+
+**Found by** The reviewers of `675720e5`.

@@ -215,7 +215,13 @@ public record SchemaHistory(
   private boolean leavesBehind(Conflict conflict, Schema build) {
     return conflict.outdated()
         && deployed.size() >= 2
-        && !build.fingerprints().contains(deployed.get(deployed.size() - 2));
+        && !build.fingerprints().contains(schemaBeforeLatest());
+  }
+
+  /** The builds tell, if they reach back so far: a schema that comes back keeps its first place. */
+  private long schemaBeforeLatest() {
+    int first = builds.stream().map(Build::fingerprint).toList().indexOf(latest.fingerprint());
+    return first > 0 ? builds.get(first - 1).fingerprint() : deployed.get(deployed.size() - 2);
   }
 
   private Stream<Conflict> conflicts(Schema build) {

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which builds may follow which. Text before {@code ::} annotates the actor's class. */
 final class SchemaHistoryTest {
@@ -142,7 +141,6 @@ final class SchemaHistoryTest {
   }
 
   @Test
-  @ExpectedToFail("D122")
   void andOneThatGoesBackToAnEarlierSchema() {
     String both = "int level = 5; int gold, coins;";
 
