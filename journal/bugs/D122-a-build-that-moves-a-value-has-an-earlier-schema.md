@@ -12,3 +12,5 @@ As in [D120](D120-an-initial-value-hid-the-build-before-a-drop.md), what the for
 **Test** `SchemaHistoryTest#andOneThatGoesBackToAnEarlierSchema` failed before.
 
 **Cost** None.
+
+The case's second field is now called `opals`, where it was `gems`, since the refusal names only the first dropped field and the case asks for `gold`. Nobody else has checked that, or attacked the fix.

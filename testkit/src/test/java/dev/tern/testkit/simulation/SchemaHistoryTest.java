@@ -144,12 +144,12 @@ final class SchemaHistoryTest {
   void andOneThatGoesBackToAnEarlierSchema() {
     String both = "int level = 5; int gold, coins;";
 
-    assertOnlyTheMoverOutlastsTheDrop(hero(both), hero(both + " int gems;"), hero(both));
+    assertOnlyTheMoverOutlastsTheDrop(hero(both), hero(both + " int opals;"), hero(both));
   }
 
   private static void assertOnlyTheMoverOutlastsTheDrop(
       Schema oldest, Schema before, Schema mover) {
-    Schema dropped = hero("@Dropped({\"gold\", \"gems\"}) :: int level = 5; int coins;");
+    Schema dropped = hero("@Dropped({\"gold\", \"opals\"}) :: int level = 5; int coins;");
     SchemaHistory history =
         first(oldest, 1).with(before, 2, RANDOM).with(mover, 3, RANDOM).with(dropped, 4, RANDOM);
 
