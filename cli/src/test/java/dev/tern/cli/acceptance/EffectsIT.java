@@ -7,6 +7,7 @@ import static dev.tern.cli.acceptance.Patience.together;
 import static dev.tern.cli.acceptance.Patience.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.api.Rejected;
 import dev.tern.api.Tern;
 import dev.tern.api.View;
@@ -29,6 +30,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -101,9 +103,10 @@ class EffectsIT {
     cluster.run("fault kill virginia-2");
     sleepMs(2000);
     cluster.run("fault cut virginia oregon");
-    together(closing, name -> update("frankfurt", name, PlayerRef::closeAccount));
+    List<CompletableFuture<?>> closures = together(closing, EffectsIT::closeUnlessCaughtInTheCut);
     sleepMs(2000);
     cluster.run("fault heal");
+    closures.forEach(CompletableFuture::join);
     giving.set(false);
 
     assertThat(gifts.join().stream().mapToInt(it -> it).sum()).isGreaterThan(names.size());
@@ -244,6 +247,44 @@ class EffectsIT {
         services.resolve(ActorType.class.getName()),
         List.of(MayflyType.class.getName(), ArchiveType.class.getName()));
     return folder;
+  }
+
+  /**
+   * Closes an account through Frankfurt while Virginia and Oregon are cut apart. One that was
+   * moving between those two is in neither, and only its closing may wait for the cut to heal.
+   */
+  private static CompletableFuture<?> closeUnlessCaughtInTheCut(String name) {
+    CompletableFuture<?> closure =
+        CompletableFuture.runAsync(
+            () -> update("frankfurt", name, PlayerRef::closeAccount), Thread::startVirtualThread);
+    until(name + " to be closed", () -> closure.isDone() || caughtInTheCut(name), it -> it);
+    return closure;
+  }
+
+  /** No move that can end is still under way after 3 s. */
+  private static boolean caughtInTheCut(String name) {
+    long generation = generationInTheCut(name);
+    if (generation > 0) {
+      sleepMs(3000);
+    }
+    return generation > 0 && generation == generationInTheCut(name);
+  }
+
+  /** Zero unless all regions answer, none has the account, and one end points to the other. */
+  private static long generationInTheCut(String name) {
+    JsonNode sight = cluster.http("frankfurt").getFirst().inspect("Player/" + name);
+    long generation = sight.path("generation").asLong();
+    Map<String, Long> known = new HashMap<>();
+    for (JsonNode region : sight.path("regions")) {
+      JsonNode seat = region.at("/sighting/dossier/seat");
+      if (seat.isMissingNode() || seat.path("resident").asBoolean()) {
+        return 0;
+      }
+      known.put(region.path("name").asText(), seat.path("generation").asLong());
+    }
+    String giver =
+        Map.of("virginia", "oregon", "oregon", "virginia").get(sight.path("owner").asText());
+    return Long.valueOf(generation).equals(known.get(giver)) ? generation : 0;
   }
 
   /** Returns how many gifts were confirmed. */
