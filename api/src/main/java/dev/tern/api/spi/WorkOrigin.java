@@ -1,5 +1,6 @@
 package dev.tern.api.spi;
 
+import java.util.Arrays;
 import java.util.concurrent.Callable;
 
 /**
@@ -21,9 +22,13 @@ public final class WorkOrigin {
     return IN_WORK.isBound();
   }
 
-  /** False for one with no stack trace, and for a constant of a class that the work loaded. */
+  /**
+   * False for one with no stack trace, and for a constant of a class that the work loaded. True too
+   * for one that a thread made while it ran only the JDK's code, as that of an HTTP client does.
+   */
   public static boolean madeInWork(Throwable thrown) {
-    for (StackTraceElement frame : thrown.getStackTrace()) {
+    StackTraceElement[] frames = thrown.getStackTrace();
+    for (StackTraceElement frame : frames) {
       if (frame.getMethodName().equals("<clinit>")) {
         return false;
       }
@@ -31,6 +36,10 @@ public final class WorkOrigin {
         return true;
       }
     }
-    return false;
+    return frames.length > 0 && Arrays.stream(frames).allMatch(WorkOrigin::isOfJdk);
+  }
+
+  private static boolean isOfJdk(StackTraceElement frame) {
+    return frame.getModuleName() instanceof String module && module.startsWith("java.");
   }
 }

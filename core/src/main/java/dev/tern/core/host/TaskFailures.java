@@ -6,11 +6,19 @@ import dev.tern.api.Refused;
 import dev.tern.api.Rejected;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
+import dev.tern.core.Limits;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.state.ActorFailures;
 
 /** Notes what one task's code throws, and words it for its caller. */
 record TaskFailures(ActorFailures failures, Attempt first) {
+  /** It is not invalid, for that would say that nothing has changed. */
+  static final Answer RESULT_TOO_LARGE =
+      new Answer.Rejected(
+          "the task's updates stand, but its result passes %d bytes; return less"
+              .formatted(Limits.RESULT_BYTES),
+          false);
+
   Answer rejection(Throwable thrown, boolean counted) {
     return switch (thrown) {
       case Rejected it -> ActorFailures.rejection(it);

@@ -18,12 +18,15 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retry is told the very ending that its first run's blocking work had, or does it again. */
 final class BlockingReplayTest {
@@ -92,6 +95,22 @@ final class BlockingReplayTest {
   }
 
   @Test
+  void andOneWhoseCauseAThreadOfTheJdkMade() {
+    bank = onAnotherThread(Optional.<String>empty()::orElseThrow);
+
+    assertThat(heardByRetry(() -> "paid")).contains("caused by java.util.NoSuchElementException");
+    assertThat(scenario.cluster.count(Stats.Event.TASK_WORK_REDONE)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("E151")
+  void andOneWhoseCauseAThreadOfALibraryMade() {
+    bank = onAnotherThread(() -> "paid".substring(5));
+
+    assertThat(heardByRetry(() -> "paid")).contains("caused by");
+  }
+
+  @Test
   void aRetryIsToldTextThatEndsInHalfAnEmoji() {
     bank = () -> "no" + Character.highSurrogate(0x1F600);
 
@@ -139,6 +158,11 @@ final class BlockingReplayTest {
 
     assertThat(scenario.confirmed(scenario.inWest, TreasuryRef.Requests.askBank("crown", "far")))
         .isEqualTo(Bank.describe(Bank.CLOSED));
+  }
+
+  /** As an asynchronous client, whose future the work waits for. */
+  private static Bank onAnotherThread(Supplier<String> ask) {
+    return () -> CompletableFuture.supplyAsync(ask, Thread.ofPlatform()::start).get();
   }
 
   /** Stops the task after its work, and returns what the run that ends it says of that work. */

@@ -1,0 +1,13 @@
+# E150. A task whose result was too large was *invalid*, though its updates stood
+
+**Showed** With no fault, a task made a debit and returned 9 MB. It was answered *invalid*, which says that nothing has changed. A caller who mended the call paid twice.
+
+**Found by** two testers, each on real processes.
+
+**Cause** The task gave the answer that an update gives for such a result. The update is undone, and the task is not.
+
+**Fix** It is rejected, like a task that throws after its updates, and the reason says that they stand.
+
+**Test** `HalfDoneTaskTest#aResultThatIsTooLargeRejectsTheTaskAndSaysThatItsUpdatesStand` fails without the fix. The first tester's script passed afterwards.
+
+**Cost** Over HTTP such a task is no longer a 413.

@@ -1,0 +1,80 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Services;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
+import dev.tern.core.Limits;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeType;
+import dev.tern.testkit.treasury.Bank;
+import dev.tern.testkit.treasury.TellerRef;
+import dev.tern.testkit.treasury.TellerType;
+import dev.tern.testkit.treasury.TreasuryRef;
+import dev.tern.testkit.treasury.TreasuryType;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** With no fault, a task that has made an update comes to an end, and does not deny that update. */
+final class HalfDoneTaskTest {
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+
+  @BeforeEach
+  void settleTheTreasury() {
+    Bank bank =
+        () -> {
+          throw new IOException("declined");
+        };
+    scenario.deploy(
+        new Catalog(
+            List.of(TreasuryType.INSTANCE, TellerType.INSTANCE, MultiProbeType.INSTANCE),
+            List.of(),
+            Services.NONE.with(Bank.class, bank)));
+    scenario.confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 0));
+  }
+
+  @Test
+  void aResultThatIsTooLargeRejectsTheTaskAndSaysThatItsUpdatesStand() {
+    Answer last = retry(TellerRef.Requests.chargeForStatement("crown", Limits.RESULT_BYTES + 1));
+
+    assertThat(balance()).isEqualTo(-1);
+    assertThat(last)
+        .isInstanceOfSatisfying(
+            Answer.Rejected.class, it -> assertThat(it.reason()).contains("updates stand"));
+  }
+
+  @Test
+  @ExpectedToFail("E152")
+  void aTaskGoesOnFromTwoFailuresThatItCaughtSideBySide() {
+    retry(TellerRef.Requests.askTwiceAndRefund("crown"));
+
+    assertThat(balance()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("E153")
+  void aTaskIsToldThatAKeyNamesNoRegion() {
+    retry(TreasuryRef.Requests.payOrUndo("crown", "~9~bob"));
+
+    assertThat(balance()).isZero();
+  }
+
+  /** Sends a task three times under one key, and returns the last answer. */
+  private Answer retry(Request task) {
+    Request once = task.withIdempotencyKey("once");
+    for (int i = 0; i < 2; i++) {
+      scenario.call(scenario.inWest, once);
+      scenario.world.runForMs(5000);
+    }
+    return scenario.call(scenario.inWest, once).getLast();
+  }
+
+  private long balance() {
+    return (Long) scenario.confirmed(scenario.inWest, TreasuryRef.Requests.balance("crown"));
+  }
+}
