@@ -48,6 +48,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W103](W103-a-letter-erased-a-false.md) | An old caller's letter erased a new component that held `false`, `0` or something empty. | fixed | |
 | [W102](W102-an-old-page-repeated-an-update.md) | Once a query had become an update, an old page applied one call twice, or was told that an applied one was refused. | fixed | |
 | [W3](W3-query-threw-on-an-older-view.md) | A query that threw was answered from a view older than its caller had seen. | fixed | |
+| [M160](M160-a-tentative-version-was-forgotten.md) | A client's confirmed view went back behind the version that a tentative answer had told it. | fixed | |
 | [W6](W6-key-of-another-method.md) | A key that was used again for another method was sometimes confirmed, and nothing ran. | fixed | |
 | [E6](E6-a-long-cut-pays-twice.md) | A task that was retried all through a long cut paid twice, or could not be finished. | fixed | |
 | [E7](E7-a-ban-rejects-a-half-done-task.md) | A ban, or a host that lacked a new type, had a half-done task rejected for good. | fixed | |
@@ -62,10 +63,13 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [X10](X10-a-player-uses-up-a-tasks-key.md) | A player could use up a task's idempotency key, and skip its charge. | fixed | |
 | [X60](X60-a-player-skips-a-tasks-charge.md) | A player could have a task run without one of its updates, and so skip its charge. | fixed | |
 | [U5](U5-typescript-client-changed-region.md) | The TypeScript client changed region by itself, and an update was applied twice. | fixed | |
+| [U151](U151-a-client-changed-its-subject.md) | A client that was given a token of another subject called an applied update lost, or had one applied twice. | fixed | |
 | [W5](W5-java-client-changed-region.md) | A Java client moved to the region of a stray seed. | fixed | |
 | [W11](W11-patient-client-applied-twice.md) | A patient client retried an update after its outcome was forgotten. | fixed | |
 | [U12](U12-arguments-sent-as-they-were-later.md) | The TypeScript client sent its arguments as they were later. | fixed | |
+| [U152](U152-tern-call-changed-text.md) | `tern call` changed keys and arguments that were not ASCII, or began with `@`. | fixed | |
 | [U13](U13-refused-of-an-applied-update.md) | A client said `Refused` of an update that was applied. | fixed | |
+| [U150](U150-invalid-of-an-applied-update.md) | Both clients said `Invalid` of an applied update if its repeat met an expired token. | fixed | |
 | [U14](U14-query-became-an-update.md) | Once a query had become an update, old Java clients were confirmed an old answer. | fixed | |
 | [W8](W8-voucher-paid-twice.md) | The sample paid a voucher twice, and lost a closed account's share. | fixed | |
 
@@ -191,6 +195,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
 | [X5](X5-a-player-foretells-a-tasks-dice.md) | A player could foretell a task's random numbers, and others' minted keys. | fixed | |
+| [X150](X150-the-java-clients-keys-could-be-foretold.md) | A player could foretell a Java client's minted keys. | fixed | |
+| [S170](S170-a-warning-at-login-stopped-a-region.md) | A warning of PostgreSQL at login stopped its region. | fixed | |
 | [K41](K41-a-player-searches-for-good-draws.md) | A player could search for call ids that made `Context.random()` draw well. | fixed | |
 | [X9](X9-null-passed-the-interceptor.md) | A null name passed the sample's interceptor, and spoiled a guild. | fixed | |
 | [X2](X2-a-made-up-field-held-up-a-region.md) | One argument with a made-up field held up a region's updates of an actor for ten minutes. | fixed | |
@@ -352,6 +358,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [T3](T3-seeds-missed-a-branch-by-chance.md) | Fixed seeds could miss a rare branch after any change to a protocol, and [the tests of the largest entry](T3-the-largest-entry-failed-on-busy-cores.md) failed on busy cores. | fixed | |
 | [P-16](P-16-the-hostile-player-spoke-an-old-format.md) | The check's hostile player spoke an old wire format, so his attacks were not made. | fixed | |
 | [T13](T13-no-seed-caught-a-stale-read.md) | After a change of timing, no seed caught the planted read without a fence check. | fixed | |
+| [T14](T14-a-test-closed-an-account-in-mid-move.md) | `EffectsIT` sometimes closed an account that a cut had caught in mid-move. | fixed | |
 | [T7](T7-a-full-disk-was-only-slow-at-first.md) | The test of full disks sometimes gave them slow ones first. | fixed | |
 | [T11](T11-a-test-damaged-a-snapshot-that-was-being-written.md) | `DiskFaultsIT` looked for a file to damage while a snapshot was still being written. | fixed | |
 | [E26](E26-the-audits-bad-code-miscounts.md) | The audit's `bad-code` miscounted, and never ran half of its poisons. The scenario then showed [E34](E34-a-leak-costs-a-second-node.md). It has since passed once. | fixed | |

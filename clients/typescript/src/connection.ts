@@ -53,6 +53,16 @@ function own(frame: Frame): string {
   return withFields(encode(frame), { id: OWN_ID });
 }
 
+/** Whom a token names. Whether it is genuine is for the nodes to say. */
+function subjectOf(token: string | undefined): unknown {
+  try {
+    const claims = atob(token!.split(".")[1]!.replace(/-/g, "+").replace(/_/g, "/"));
+    return JSON.parse(new TextDecoder().decode(Uint8Array.from(claims, (it) => it.charCodeAt(0)))).sub;
+  } catch {
+    return undefined;
+  }
+}
+
 /** One socket at a time, to whichever node answers in the region that was reached first. */
 export class Connection {
   /** Where the socket leads, once the node has taken the token. */
@@ -62,6 +72,8 @@ export class Connection {
   private socket?: Socket;
   private timer?: ReturnType<typeof setTimeout>;
   private region?: string;
+  /** Of the last token that was presented. Once a region has taken one, it stays. */
+  private subject?: unknown;
   private turn = 0;
   private failures = 0;
   private patience = 1;
@@ -103,7 +115,7 @@ export class Connection {
     this.socket = socket;
     socket.addEventListener("open", () =>
       this.token().then(
-        (token) => ifCurrent(() => socket.send(own({ op: "hello", token }))),
+        (token) => ifCurrent(() => this.greet(socket, token)),
         (failure) => ifCurrent(() => this.deny(`getting a token failed: ${failure}`)),
       ),
     );
@@ -113,6 +125,16 @@ export class Connection {
     socket.addEventListener("close", () => ifCurrent(() => this.drop()));
     socket.addEventListener("error", () => ifCurrent(() => this.drop()));
     this.expectLife();
+  }
+
+  /** Under another subject, the ids and receipts of the open calls would mean nothing. */
+  private greet(socket: Socket, token: string | undefined): void {
+    const subject = subjectOf(token);
+    if (this.region && subject !== this.subject) {
+      return this.deny("the token names another subject, or none; use a client for each subject");
+    }
+    this.subject = subject;
+    socket.send(own({ op: "hello", token }));
   }
 
   private async token(): Promise<string | undefined> {

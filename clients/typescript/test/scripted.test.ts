@@ -49,6 +49,52 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
     await assert.rejects(log.withIdempotencyKey("another").append("a"), Refused);
   });
 
+  test("and when its repeat is turned away for its token", async (t) => {
+    const script = new Script(t);
+    const log = script.client.actor(SingleLog, "k").withIdempotencyKey("once");
+    const expired = '"status":"invalid","reason":"the token has expired"';
+    const first = log.append("a");
+    (await script.asked()).emit("close");
+    (await script.asked()).answer(expired);
+    await assert.rejects(first, InDoubt);
+
+    const repeat = log.append("a");
+    (await script.asked(2)).answer(expired);
+
+    await assert.rejects(repeat, InDoubt);
+  });
+
+  test("a key that is null is no key, so the client makes one", async (t) => {
+    const script = new Script(t);
+    const log = script.client.actor(SingleLog, "k").withIdempotencyKey(null as never);
+    log.append("a").catch(() => {});
+
+    assert.equal(typeof JSON.parse((await script.asked()).requests[0]!).idempotencyKey, "string");
+  });
+
+  test("a client keeps to the subject that it was first taken for", async (t) => {
+    const tokenOf = (sub: string) => `e30.${Buffer.from(JSON.stringify({ sub })).toString("base64url")}.x`;
+    let token = tokenOf("guest");
+    const script = new Script(t, { token: () => token });
+    const appended = script.client.actor(SingleLog, "k").append("a");
+    const socket = await script.asked();
+    token = tokenOf("ana");
+    socket.emit("close");
+
+    await assert.rejects(appended, { name: "InDoubt", message: /another subject/ });
+  });
+
+  test("a tentative answer's version is remembered too", async (t) => {
+    const script = new Script(t);
+    const log = script.client.actor(MultiLog, "k");
+    const shown = log.entries();
+    (await script.asked()).answer('"status":"tentative","result":[],"version":13');
+    await shown;
+    log.withView("confirmed").entries().catch(() => {});
+
+    assert.equal(JSON.parse((await script.asked(2)).requests[1]!).minVersion, 13);
+  });
+
   test("an update is not sent again once its outcome may be forgotten", async (t) => {
     const script = new Script(t);
     const log = script.client.actor(SingleLog, "k");

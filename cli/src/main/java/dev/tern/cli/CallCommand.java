@@ -1,5 +1,6 @@
 package dev.tern.cli;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -153,6 +154,10 @@ final class CallCommand implements Callable<Integer> {
       request.header("Authorization", "Bearer " + token);
     }
     if (idempotencyKey != null) {
+      // The JDK's client would send a question mark for any other character.
+      if (!US_ASCII.newEncoder().canEncode(idempotencyKey)) {
+        throw new ParameterException(command.commandLine(), "Give an idempotency key in ASCII.");
+      }
       request.header("Idempotency-Key", idempotencyKey);
     }
     try {

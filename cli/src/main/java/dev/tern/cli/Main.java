@@ -13,6 +13,7 @@ import dev.tern.server.config.BadConfig;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
@@ -64,7 +65,20 @@ public final class Main {
   }
 
   public static CommandLine commandLine() {
-    return new CommandLine(new Main()).setExecutionExceptionHandler(Main::explain);
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .setExecutionStrategy(Main::runIfDecoded)
+        .setExecutionExceptionHandler(Main::explain);
+  }
+
+  /** The JVM puts U+FFFD for whatever the locale cannot decode, so different keys would meet. */
+  private static int runIfDecoded(ParseResult parsed) {
+    if (parsed.originalArgs().stream().anyMatch(it -> it.contains("\uFFFD"))) {
+      throw new ParameterException(
+          parsed.commandSpec().commandLine(),
+          "An argument is no text in this locale. Use a UTF-8 one, as with LC_ALL=C.UTF-8.");
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   /** What the user can mend needs no stack trace. Anything else is a bug, and keeps its own. */

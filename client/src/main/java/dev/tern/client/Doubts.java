@@ -2,18 +2,20 @@ package dev.tern.client;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.call.Answers;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
  * The latest idempotency keys whose calls ended in doubt. Such a key is sent again to learn its
- * outcome, and "refused" would then read as if the update had not been applied. Safe on any thread.
+ * outcome, and "refused" or "invalid" would then read as if the update had not been applied. Safe
+ * on any thread.
  */
 final class Doubts {
   private static final int MOST = 1 << 16;
 
-  private record Name(int type, String key, String idempotencyKey) {}
+  record Name(int type, String key, String idempotencyKey) {}
 
   private final SequencedSet<Name> oldestFirst = new LinkedHashSet<>();
 
@@ -26,15 +28,21 @@ final class Doubts {
     return answer -> listener.accept(judge(name, answer));
   }
 
-  private synchronized Answer judge(Name name, Answer answer) {
+  synchronized Answer judge(Name name, Answer answer) {
     if (answer instanceof Answer.InDoubt) {
       oldestFirst.addLast(name);
       if (oldestFirst.size() > MOST) {
         oldestFirst.removeFirst();
       }
     }
-    return answer instanceof Answer.Refused it && oldestFirst.contains(name)
-        ? new Answer.InDoubt("an earlier call with this key may have been applied; " + it.reason())
+    String why =
+        switch (answer) {
+          case Answer.Refused it -> it.reason();
+          case Answer.Invalid it when Answers.turnedAway(it) -> it.reason();
+          default -> null;
+        };
+    return why != null && oldestFirst.contains(name)
+        ? new Answer.InDoubt("an earlier call with this key may have been applied; " + why)
         : answer;
   }
 }

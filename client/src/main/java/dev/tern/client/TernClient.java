@@ -23,6 +23,7 @@ import dev.tern.transport.TransportSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,7 +31,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -54,6 +54,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TernClient implements Tern, AutoCloseable {
   private static final int MAX_HANDED_OVER = 1 << 20;
+  private static final SecureRandom KEYS = new SecureRandom();
   private static final Answer CLOSED =
       new Answer.Refused(Answer.Cause.NOT_OWNER, "this client is closed; connect another");
   private static final Answer BEHIND =
@@ -138,8 +139,17 @@ public final class TernClient implements Tern, AutoCloseable {
     return scope.isShared() ? listener : answer -> listener.accept(scope.labelled(answer));
   }
 
-  /** Goes on under a newer token of the same subject. Call it before the last one expires. */
+  /**
+   * Goes on under a newer token. Call it before the last one expires.
+   *
+   * @throws IllegalArgumentException if it names another subject, to whom this client's ids and
+   *     receipts mean nothing
+   */
   public void renewToken(String token) {
+    if (!scope.isOf(Subjects.of(token))) {
+      throw new IllegalArgumentException(
+          "the token names another subject, or none; use a client for each subject");
+    }
     transport.present(token);
   }
 
@@ -161,7 +171,7 @@ public final class TernClient implements Tern, AutoCloseable {
 
   @Override
   public String mintKey() {
-    return ActorId.mintKey(birthRegion, ThreadLocalRandom.current());
+    return ActorId.mintKey(birthRegion, KEYS);
   }
 
   /** The client's thread. Calls from its tasks and timers need no hand-over, unless others wait. */

@@ -117,6 +117,15 @@ final class PostgresOpenConnectionsIT {
     }
   }
 
+  @Test
+  void aWarningAtLoginIsNotTakenForOneOfACommit() throws SQLException {
+    server.execute("ALTER DATABASE postgres SET default_text_search_config = 'gone'");
+    try (PostgresStore store = open()) {
+      assertThat(fence(store, 1)).isInstanceOf(Result.Ok.class);
+      assertThat(commit(store, 1, "1")).isInstanceOf(Result.Ok.class);
+    }
+  }
+
   private void configure(String setting) throws InterruptedException {
     server.execute("ALTER SYSTEM SET " + setting);
     server.execute("SELECT pg_reload_conf()");

@@ -44,6 +44,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
@@ -53,6 +54,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -285,6 +287,34 @@ class SecurityIT {
       client.renewToken(token("eve"));
       until(() -> served(client, gold), Answer.Confirmed.class::isInstance);
     }
+  }
+
+  @Test
+  void aClientKeepsToItsSubject() {
+    try (TernClient client = connect(token("ana"))) {
+      assertThatThrownBy(() -> client.renewToken(token("eve")))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining("subject");
+    }
+  }
+
+  /** A generator of 64 bits mixes a count, so the unmixed draws would be evenly spaced. */
+  @Test
+  void aClientsMintedKeysDoNotForetellTheNext() {
+    try (TernClient client = connect(token("ana"))) {
+      long[] counts =
+          Stream.generate(client::mintKey).limit(3).mapToLong(SecurityIT::unmixed).toArray();
+
+      assertThat(counts[2] - counts[1]).isNotEqualTo(counts[1] - counts[0]);
+    }
+  }
+
+  /** Undoes the mixing of {@code ThreadLocalRandom}. */
+  private static long unmixed(String key) {
+    long bits = HexFormat.fromHexDigitsToLong(key, key.length() - 24, key.length() - 8);
+    bits = (bits ^ (bits >>> 33)) * 0x9cb4b2f8129337dbL;
+    bits = (bits ^ (bits >>> 33)) * 0x4f74430c22a54005L;
+    return bits ^ (bits >>> 33);
   }
 
   @Test

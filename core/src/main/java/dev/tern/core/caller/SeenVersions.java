@@ -30,7 +30,7 @@ final class SeenVersions {
           request.method().kind() == ActorMethod.Kind.QUERY && request.view() != View.TENTATIVE;
       long before = exact ? version : 0;
       return answer -> {
-        if (Answers.basisOf(answer) instanceof Answer.Basis it && !it.tentative()) {
+        if (Answers.basisOf(answer) instanceof Answer.Basis it) {
           // Only the sequencer gives such a query less, and only after it was restored.
           version = it.version() < before ? it.version() : Math.max(version, it.version());
         }

@@ -3,6 +3,7 @@ package dev.tern.testkit.copies;
 import static dev.tern.testkit.copies.TickerCluster.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.testkit.cluster.SimNode;
@@ -67,6 +68,21 @@ final class UnsavedViewTest {
     world.runForMs(5000);
 
     assertThat(headlinesShownFor("cold", 3000)).containsOnly(30L);
+  }
+
+  @Test
+  void aClientThatWasToldItsVersionTentativelyIsRefusedAnOlderView() {
+    Links.Cut stall = showUnsaved(KEY);
+    assertThat(ticker.call(ticker.client, ticker.tick(false)))
+        .hasExactlyElementsOfTypes(Answer.Tentative.class);
+    ticker.cut((from, to) -> !from.region().equals(to.region()));
+    ownerOf(KEY).crash();
+    ticker.cluster.links().remove(stall);
+    world.runForMs(15_000);
+
+    assertThat(
+            ticker.call(ticker.client, TickerRef.Requests.headline(KEY).withView(View.CONFIRMED)))
+        .hasExactlyElementsOfTypes(Answer.Refused.class);
   }
 
   @Test

@@ -1,0 +1,38 @@
+package dev.tern.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.api.Test;
+
+/** Text on the command line arrives as it was typed, or the command is refused. */
+final class ArgumentsTest {
+  private static final String NOWHERE = "--url=http://127.0.0.1:1";
+
+  @Test
+  void anIdempotencyKeyThatAHeaderWouldChangeIsRefused() {
+    assertThat(refusalOf("call", NOWHERE, "--idempotency-key=gift-ren\u00e9", "Player/ana/login"))
+        .contains("ASCII");
+  }
+
+  @Test
+  void textThatTheLocaleCouldNotDecodeIsRefused() {
+    assertThat(refusalOf("call", NOWHERE, "Player/zo\uFFFD\uFFFD/login")).contains("locale");
+  }
+
+  @Test
+  void anAtSignIsText() {
+    var parsed = Main.commandLine().parseArgs("call", NOWHERE, "Guild/g/join", "@@ana");
+
+    CallCommand call = parsed.subcommand().commandSpec().commandLine().getCommand();
+    assertThat(call.arguments).containsExactly("@@ana");
+  }
+
+  private static String refusalOf(String... words) {
+    var output = new StringWriter();
+    assertThat(Main.commandLine().setErr(new PrintWriter(output, true)).execute(words))
+        .isEqualTo(2);
+    return output.toString();
+  }
+}

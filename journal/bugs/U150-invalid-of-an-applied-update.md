@@ -1,0 +1,13 @@
+# U150. Both clients said `Invalid` of an update that was applied
+
+**Showed** A call ended in doubt, and was applied. The token expired, and the client repeated the key, as it is told to. Java and TypeScript both said `Invalid`, which means that nothing has changed.
+
+**Found by** a tester, on real processes.
+
+**Cause** [U13](U13-refused-of-an-applied-update.md)'s memory of the keys in doubt covered only refusals.
+
+**Fix** It covers an attempt that is turned away at the door too. A sibling: TypeScript took a key of `null` as given, and so retried with none. It now makes one.
+
+**Test** `DoubtsTest`, and in `scripted.test.ts` "and when its repeat is turned away…" and "a key that is null…", fail without the fix.
+
+**Cost** In TypeScript, a malformed repeat of a key in doubt is in doubt too, with its reason.

@@ -1,0 +1,13 @@
+# U152. `tern call` changed keys and arguments
+
+**Showed** The idempotency keys `gift-rené` and `gift-renè` met, so an update was confirmed and never ran. With `LC_ALL=C`, `zoë` became another actor. The argument `@@ana` was stored as `@ana`.
+
+**Found by** a tester, on real processes.
+
+**Cause** The JDK's HTTP client sends `?` for what is not ASCII in a header. The JVM puts U+FFFD for what its locale cannot decode. The parser took `@` to name a file of arguments.
+
+**Fix** Such a key is refused. So is any argument, of any command, that holds U+FFFD. An `@` is text.
+
+**Test** The three cases of `ArgumentsTest` fail without the fix.
+
+**Cost** `tern call` cannot repeat a key that is not ASCII. Use HTTP for that.
