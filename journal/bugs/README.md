@@ -35,6 +35,9 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [U3](U3-old-handover-stood-in-for-an-actor.md) | A backup that was called whole held an old handover in place of an actor. | fixed | |
 | [U120](U120-a-backup-lacked-actors-bound-for-a-leaver.md) | A backup that was called whole lacked actors whose handover was addressed to a region that had left. | fixed | |
 | [U121](U121-a-restore-from-before-a-drop-gave-zeros.md) | A restore from a backup that was older than a moved and dropped field gave zeros, and said nothing. | fixed | |
+| [U161](U161-a-restore-from-before-a-dropped-constant.md) | A restore from before a constant was dropped stranded the actors that held it. | fixed | |
+| [U160](U160-a-namesakes-backup-stood-for-a-lost-region.md) | A restore gave up a region's actors, if its name had joined again and been backed up before they were put back. | fixed | |
+| [O160](O160-a-restore-chose-a-history-that-was-given-up.md) | After an accepted loss, a restore preferred an older backup, and dropped what had been confirmed since. | fixed | |
 | [S14](S14-failed-fsync.md) | Entries whose fsync had failed counted as durable a second later. | fixed | |
 | [D3](D3-connections-followed-a-lowered-synchronous-commit.md) | Open connections followed PostgreSQL when its `synchronous_commit` was lowered. | fixed | |
 | [S12](S12-founder-on-a-vanished-folder.md) | A founder whose folder vanished under it took the empty folder for its first disk. | fixed | |
@@ -46,6 +49,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W100](W100-a-json-caller-erased-an-optional-component.md) | An old JSON caller erased a record's new optional component, and was confirmed. | fixed | |
 | [W101](W101-a-nullable-list-was-erased.md) | An old caller's letter or task erased a new component that was a `@Nullable` collection. | fixed | |
 | [W103](W103-a-letter-erased-a-false.md) | An old caller's letter erased a new component that held `false`, `0` or something empty. | fixed | |
+| [W160](W160-an-old-caller-erased-a-false-in-a-map.md) | An old caller erased a false or a zero in a map. | fixed | |
 | [W102](W102-an-old-page-repeated-an-update.md) | Once a query had become an update, an old page applied one call twice, or was told that an applied one was refused. | fixed | |
 | [W3](W3-query-threw-on-an-older-view.md) | A query that threw was answered from a view older than its caller had seen. | fixed | |
 | [M160](M160-a-tentative-version-was-forgotten.md) | A client's confirmed view went back behind the version that a tentative answer had told it. | fixed | |
@@ -164,6 +168,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | fixed | |
 | [U40](U40-a-collection-that-changes-when-read.md) | A proved query changed a collection that changes when it is read. | fixed | |
 | [U122](U122-a-stored-predicate-passed-the-proof.md) | A proved query changed the state through a stored `Predicate` or `Consumer`. | fixed | |
+| [U162](U162-a-proved-query-called-an-imported-method.md) | A proved query changed the state through a static import. | fixed | |
 | [D6](D6-loading-changed-a-record.md) | A record whose constructor changed its components was changed again by every load. | fixed | |
 | [W10](W10-a-watch-shows-a-lost-value.md) | After an accepted loss, a watch went on showing the lost value. | fixed | |
 | [E14](E14-a-stop-breaks-a-class.md) | A stop in a static initializer had sound calls rejected until a restart. | fixed | |
@@ -188,6 +193,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D113](D113-a-new-initial-value-changed-stored-actors.md) | A new initial value of an added field changed the actors that were stored without it. | **partly fixed** | `ChangedByABuildTest` |
 | [D120](D120-an-initial-value-hid-the-build-before-a-drop.md) | A changed initial value hid which build came before a drop, and a confirmed update was lost. | fixed | |
 | [D122](D122-a-build-that-moves-a-value-has-an-earlier-schema.md) | If the build that moves a value has an earlier schema, the wrong build outlasts the drop. | fixed | |
+| [D161](D161-old-code-was-admitted-after-an-upgrade-of-tern.md) | After an upgrade of Tern, code from before a drop was admitted again, and what it confirmed was lost. | fixed | |
+| [D160](D160-a-drop-after-going-back-spared-the-wrong-build.md) | After going back, a drop spared the wrong build. It still does if its first node has an empty data folder. | **partly fixed** | `LongAbsentBuildTest` |
 | [D8](D8-a-new-field-took-a-dropped-ones-value.md) | A new field whose id equalled that of a dropped field took over its value. | fixed | |
 
 ## 4. Other security holes, crashes and hangs

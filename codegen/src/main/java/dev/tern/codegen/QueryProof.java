@@ -129,7 +129,7 @@ final class QueryProof {
 
   private boolean onlyReads(ExecutableElement method, Deque<String> called) {
     if (trees.getTree(method) instanceof MethodTree tree) {
-      return new ReadingBody(this, new Helpers(trees, elements, method), tree, called::add)
+      return new ReadingBody(this, new Helpers(trees, elements, method), method, tree, called::add)
           .passes();
     }
     // What the compiler gives a record or an enum.
@@ -143,6 +143,23 @@ final class QueryProof {
 
   boolean declaresMethod(String name) {
     return methodsNamed(name).findAny().isPresent();
+  }
+
+  /**
+   * Whether a bare name means methods that the proof reads. The nearest class that has one of that
+   * name decides, and with none it is imported.
+   */
+  boolean knowsCallee(Element caller, String name) {
+    if (!(caller.getEnclosingElement() instanceof TypeElement around)) {
+      return false;
+    }
+    List<ExecutableElement> meant =
+        ElementFilter.methodsIn(elements.getAllMembers(around)).stream()
+            .filter(it -> it.getSimpleName().contentEquals(name))
+            .toList();
+    return meant.isEmpty()
+        ? knowsCallee(around, name)
+        : methodsNamed(name).toList().containsAll(meant);
   }
 
   boolean declaresField(String name) {

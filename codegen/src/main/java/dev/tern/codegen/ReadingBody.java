@@ -33,6 +33,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.lang.model.element.ExecutableElement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +88,7 @@ final class ReadingBody extends TreeScanner<Void, Void> {
 
   private final QueryProof proof;
   private final Helpers helpers;
+  private final ExecutableElement element;
   private final MethodTree method;
   private final Consumer<String> calls;
   private final Set<String> variables = new HashSet<>();
@@ -98,7 +100,13 @@ final class ReadingBody extends TreeScanner<Void, Void> {
   private boolean failed;
 
   /** {@code calls} is told the name of each method that must pass too. */
-  ReadingBody(QueryProof proof, Helpers helpers, MethodTree method, Consumer<String> calls) {
+  ReadingBody(
+      QueryProof proof,
+      Helpers helpers,
+      ExecutableElement element,
+      MethodTree method,
+      Consumer<String> calls) {
+    this.element = element;
     this.helpers = helpers;
     this.proof = proof;
     this.method = method;
@@ -220,7 +228,7 @@ final class ReadingBody extends TreeScanner<Void, Void> {
       }
     } else {
       String name = invocation.getMethodSelect().toString();
-      require(proof.declaresMethod(name));
+      require(proof.knowsCallee(element, name));
       calls.accept(name);
     }
     scan(invocation.getArguments(), null);

@@ -102,6 +102,23 @@ class QueryProofTest {
     assertThat(type.onlyReads(type.methods().getFirst().id())).isFalse();
   }
 
+  @Test
+  void norIfItCallsAnImportedMethodThatBearsTheNameOfAComponent() {
+    ActorType<?> type =
+        Compilation.of(
+                """
+                import static java.util.Collections.reverse;
+                @Actor(Instances.SINGLE) class Hero {
+                  record Page(boolean reverse) {}
+                  final List<Long> scores = new ArrayList<>();
+                  @Query long look(Page page) { reverse(scores); return scores.getFirst(); }
+                }""")
+            .load()
+            .type();
+
+    assertThat(type.onlyReads(type.methods().getFirst().id())).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -1,7 +1,10 @@
 package dev.tern.recovery;
 
+import static dev.tern.core.directory.Topology.Standing.RECOVERED;
+
 import dev.tern.core.directory.Topology;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Which regions a restore from some backups would give up. */
@@ -24,13 +27,23 @@ final class Coverage {
         now.regions().stream()
             .map(Topology.Region::id)
             .filter(id -> open.contains(now.successor(id)))
-            .filter(id -> backups.stream().noneMatch(it -> it.holds(id)))
+            .filter(id -> !covered(id))
             .toList();
     return lacking.stream()
         .filter(id -> heirsOf(id).noneMatch(lacking::contains))
         .map(this::nameOf)
         .distinct()
         .toList();
+  }
+
+  /** A restore gives a lost region's actors to its namesake, whose earlier backups lack them. */
+  private boolean covered(int region) {
+    List<Topology> holding =
+        backups.stream().filter(it -> it.holds(region)).map(Manifest::topology).toList();
+    return !holding.isEmpty()
+        && IntStream.range(1, region)
+            .filter(id -> now.isEarlierIncarnation(id, region) && now.is(id, RECOVERED))
+            .allMatch(id -> holding.stream().anyMatch(it -> it.is(id, RECOVERED)) || covered(id));
   }
 
   private Stream<Integer> heirsOf(int region) {

@@ -31,11 +31,13 @@ final class Settlement {
 
   /**
    * Within a generation, an actor is first handed over and only then resident. Its version says
-   * more of which backup is the later than do the clocks of the machines that took them.
+   * more of which backup is the later than do the clocks of the machines that took them, unless an
+   * accepted loss has taken it back.
    */
   private static final Comparator<Relic> LATER =
       Comparator.<Relic>comparingLong(it -> it.sighting().location().generation())
           .thenComparing(it -> it.sighting().kind())
+          .thenComparingLong(it -> it.snapshot().acceptedLosses())
           .thenComparingLong(it -> it.snapshot().version(it.sighting().actor()));
 
   /** A state that an actor could go on from, and the name of the region that it belongs in. */

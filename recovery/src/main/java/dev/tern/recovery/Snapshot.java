@@ -48,6 +48,7 @@ final class Snapshot {
     Snapshot snapshot = new Snapshot();
     snapshot.clockS = ShardMeta.clockIn(entries);
     entries.stream().filter(it -> Keys.ofHome(it.key())).forEach(snapshot::put);
+    ShardMeta.rowsOf(ShardMeta.lossesIn(entries)).forEach(snapshot::put);
     return snapshot;
   }
 
@@ -73,6 +74,7 @@ final class Snapshot {
   Snapshot of(Collection<ActorId> actors) {
     Snapshot part = new Snapshot();
     part.clockS = clockS;
+    under(Keys.acceptedLosses()).forEach(part::put);
     actors.stream()
         .flatMap(
             actor ->
@@ -101,6 +103,10 @@ final class Snapshot {
         image.state(),
         verdicts,
         List.of());
+  }
+
+  long acceptedLosses() {
+    return rows.get(Keys.acceptedLosses()) instanceof byte[] it ? new Input(it).readVarLong() : 0;
   }
 
   long version(ActorId held) {

@@ -84,6 +84,22 @@ final class CoverageTest {
   }
 
   @Test
+  void aNamesakesBackupHoldsALostRegionsActorsOnlyIfItWasTakenAfterTheirRestore() {
+    BackupFolder monday = drill.backUp(parent.resolve("monday"));
+    lose("west");
+    drill.rejoin("west");
+    BackupFolder before = drill.backUp(parent.resolve("before"));
+    drill.restore("east", monday);
+    BackupFolder after = drill.backUp(parent.resolve("after"), "west");
+    lose("west");
+
+    assertRefused(drill, "west", before);
+
+    drill.restore("east", after);
+    assertThat(ana(drill)).containsExactly(1L);
+  }
+
+  @Test
   void aBackupDuringWhichARestoreEndedBeginsAgain() {
     BackupFolder monday = drill.backUp(parent.resolve("monday"));
     lose("west");

@@ -2,6 +2,7 @@ package dev.tern.core.recovery;
 
 import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.ShardMeta;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
@@ -76,6 +77,7 @@ final class Capture extends Session implements Commit.Visitor {
       return new Finding.Trouble(spoiled, false);
     }
     List<Store.Entry> present = new ArrayList<>(stored);
+    present.addAll(ShardMeta.rowsOf(shard.acceptedLosses()));
     List<byte[]> deleted = new ArrayList<>();
     for (long bytes = 0; scanned() && !recorded.isEmpty() && bytes < PAGE_BYTES; ) {
       Map.Entry<byte[], Optional<byte[]>> write = recorded.pollFirstEntry();

@@ -34,6 +34,7 @@ final class SchemaComparison {
   record Conflict(String problem, String remedy, boolean carried, boolean outdated) {}
 
   private final List<Conflict> conflicts = new ArrayList<>();
+  private final List<String> droppedConstants = new ArrayList<>();
   private final Set<List<StructKey>> compared = new HashSet<>();
 
   /** Whether both schemas have all marks, so that the lack of one means something. */
@@ -49,6 +50,11 @@ final class SchemaComparison {
 
   List<Conflict> conflicts() {
     return conflicts;
+  }
+
+  /** Says which constants the recorded schema has, and the build has dropped. */
+  List<String> droppedConstants() {
+    return droppedConstants;
   }
 
   /** The build's fields that stored values may lack, each as {@code Owner.field}. */
@@ -249,7 +255,13 @@ final class SchemaComparison {
   private void compareEnums(String path, Shape.EnumOf old, Shape.EnumOf now) {
     compareDrops(path, now.name(), old.dropped(), now.dropped());
     for (String constant : old.constants()) {
-      if (!now.constants().contains(constant) && !drops(now.dropped(), constant)) {
+      if (now.constants().contains(constant)) {
+        continue;
+      }
+      if (drops(now.dropped(), constant)) {
+        droppedConstants.add(
+            "%s may hold the constant %s, which was dropped".formatted(path, constant));
+      } else {
         stranded(
             "%s may hold the constant %s, which this build's %s lacks"
                 .formatted(path, constant, now.name()),

@@ -173,9 +173,16 @@ public record SchemaHistory(
         : toSchema;
   }
 
-  /** Says which of a backup's fields have been dropped since, perhaps after their values moved. */
+  /**
+   * Says which of a backup's fields and constants have been dropped since it may have used them.
+   */
   public List<String> droppedSince(SchemaHistory backup) {
-    return conflicts(backup.latest).filter(Conflict::outdated).map(Conflict::problem).toList();
+    return Stream.concat(
+            conflicts(backup.latest).filter(Conflict::outdated).map(Conflict::problem),
+            SchemaComparison.between(backup.latest, backup.addedFields, latest)
+                .droppedConstants()
+                .stream())
+        .toList();
   }
 
   /**
@@ -206,8 +213,9 @@ public record SchemaHistory(
 
   /** Whether the last build of this schema to have been recorded is another. */
   private boolean superseded(Schema schema, long digest) {
+    List<Long> known = schema.fingerprints();
     return builds.reversed().stream()
-        .filter(it -> it.fingerprint() == schema.fingerprint())
+        .filter(it -> known.contains(it.fingerprint()))
         .limit(1)
         .anyMatch(it -> it.digest() != digest);
   }

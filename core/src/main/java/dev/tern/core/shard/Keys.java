@@ -58,6 +58,11 @@ public final class Keys {
         || (key[0] == OUTBOX && roleOf(key) == Role.HOME);
   }
 
+  /** Only in a backup: how many losses the shard had accepted, if any. */
+  public static byte[] acceptedLosses() {
+    return new byte[] {'!'};
+  }
+
   /** In one shard, the key of the region's bans. A backup leaves it out. */
   public static byte[] quarantine() {
     return new byte[] {'q'};

@@ -150,10 +150,24 @@ public final class ShardMeta {
 
   /** The time that a new epoch would start from, in a shard that holds these entries. */
   public static long clockIn(List<Store.Entry> entries) {
+    return storedIn(entries).clockS();
+  }
+
+  /** How many losses such a shard had accepted when it last wrote. */
+  public static long lossesIn(List<Store.Entry> entries) {
+    return storedIn(entries).lossWindow().losses();
+  }
+
+  /** What a backup holds of such a count. */
+  public static List<Store.Entry> rowsOf(long losses) {
+    byte[] count = new Output().writeVarLong(losses).toBytes();
+    return losses == 0 ? List.of() : List.of(new Store.Entry(Keys.acceptedLosses(), count));
+  }
+
+  private static Stored storedIn(List<Store.Entry> entries) {
     return StoppedStore.valueIn(entries, Keys.META)
         .map(value -> Stored.read(new Input(value)))
-        .orElse(Stored.FRESH)
-        .clockS();
+        .orElse(Stored.FRESH);
   }
 
   public StoredCopies storedCopies() {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine that was down for two releases comes back as it was, with its old disk and jar. */
 final class LongAbsentBuildTest {
@@ -197,6 +198,29 @@ final class LongAbsentBuildTest {
 
     assertThat(west.nodes()).extracting(SimNode::ready).containsExactly(true, true, false);
     assertThat(absent.refusal()).contains("Purse.gold", "latest build");
+  }
+
+  @Test
+  void aDropWaitsAtANodeThatHadGoneBackToABuildWhichIsNotTheLast() {
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    List.of(MOVING, UNMOVED, MOVING).forEach(it -> restart(it, west.nodes()));
+
+    restart(MOVED, west.nodes().subList(0, 1));
+
+    assertThat(west.nodes()).extracting(SimNode::ready).containsExactly(false, true, true);
+    assertThat(west.nodes().getFirst().status().problem()).contains("drops a field", "gone back");
+  }
+
+  @Test
+  @ExpectedToFail("D160")
+  void andAtOneThatDoesNotRememberItsBuild() {
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    List.of(MOVING, UNMOVED, MOVING).forEach(it -> restart(it, west.nodes()));
+
+    west.nodes().getFirst().forgetBuild();
+    restart(MOVED, west.nodes().subList(0, 1));
+
+    assertThat(west.nodes()).extracting(SimNode::ready).containsExactly(false, true, true);
   }
 
   @Test

@@ -78,6 +78,24 @@ final class OlderCallTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"Boolean, false, false", "Long, 0L, 0", "String, '\"\"', ''"})
+  void orLiesInAMap(String type, String literal, String runes) {
+    deployAndCarve(
+        Instances.SINGLE,
+        """
+        record Sword(long edge, %1$s runes) {}
+        final Map<Long, %1$s> runesByEdge = new LinkedHashMap<>();
+        @Update void carve() { runesByEdge.put(5L, %2$s); }
+        @Update void wield(Sword given) { runesByEdge.put(given.edge(), given.runes()); }
+        @Query String show() { return "" + runesByEdge.get(5L); }
+        """
+            .formatted(type, literal));
+
+    assertThat(call(withOlderSword("ana", "wield"))).isInstanceOf(Answer.Rejected.class);
+    assertThat(shown()).isEqualTo(runes);
+  }
+
+  @ParameterizedTest
   @EnumSource
   void norDoesOneThatErasesNothingFail(Instances kind) {
     deployAndCarve(kind, WHOLE);

@@ -147,6 +147,31 @@ final class SchemaHistoryTest {
     assertOnlyTheMoverOutlastsTheDrop(hero(both), hero(both + " int opals;"), hero(both));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "CLASSES"})
+  void codeFromBeforeADropIsRefusedThoughAnEarlierReleaseRecordedItsSchema(Marks marks) {
+    Schema both = hero("Deque<String> turns; int gold, coins;");
+    Schema dropped = hero("@Dropped(\"gold\") :: Deque<String> turns; int coins;");
+    SchemaHistory history =
+        first(both.withOnly(marks), 1)
+            .with(both.withOnly(marks), 2, RANDOM)
+            .with(dropped, 3, RANDOM);
+
+    assertThat(history.objectionToServingOn(both, 4)).contains("Hero.gold");
+  }
+
+  @Test
+  void aBackupFromBeforeAConstantWasDroppedIsSaidToHoldIt() {
+    String before = "enum Metal { BRONZE, IRON } Metal sword;";
+    String since = "@Dropped(\"BRONZE\") enum Metal { IRON } Metal sword;";
+
+    assertThat(after(before, since).droppedSince(after(before)))
+        .singleElement()
+        .asString()
+        .contains("BRONZE");
+    assertThat(after(before, since).droppedSince(after(before, since))).isEmpty();
+  }
+
   private static void assertOnlyTheMoverOutlastsTheDrop(
       Schema oldest, Schema before, Schema mover) {
     Schema dropped = hero("@Dropped({\"gold\", \"opals\"}) :: int level = 5; int coins;");

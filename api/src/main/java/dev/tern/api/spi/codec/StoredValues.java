@@ -18,6 +18,9 @@ import java.util.Map;
 public final class StoredValues {
   private static final long[] NONE = {};
 
+  /** No value has this hash. */
+  private static final long PRESENT = 0;
+
   /** The hashes of one field's values, in every record that has the field. */
   private static final class Tally {
     final Field field;
@@ -95,10 +98,18 @@ public final class StoredValues {
       case Shape collection -> {
         List<Shape> entry = collection.arguments();
         for (int left = Sizes.read(in); left > 0; left--) {
-          entry.forEach(part -> add(part, in, depth, tally));
+          entry.forEach(part -> addItem(part, in, depth, tally));
         }
       }
     }
+  }
+
+  /** An item has no field that could say whether it is present, so a false or a zero counts. */
+  private void addItem(Shape shape, Input in, int depth, Tally tally) {
+    if (!(shape.bare() instanceof Shape.Struct) && !OmittedFields.isZero(shape, in)) {
+      tally.add(PRESENT);
+    }
+    add(shape, in, depth, tally);
   }
 
   private static void addBytes(Input in, int length, Tally tally) {

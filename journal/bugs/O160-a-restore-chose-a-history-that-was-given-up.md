@@ -1,0 +1,13 @@
+# O160. After an accepted loss, a restore preferred an older backup
+
+**Showed** A backup was taken, a loss accepted, three updates confirmed, and a second backup taken. Restored from both, the actor had the updates that were given up, and lacked the three. The exit code was 0.
+
+**Found by** a tester, on real processes.
+
+**Cause** Of two states the restore takes the higher version, and an accepted loss takes versions back.
+
+**Fix** A backup notes for each shard how many losses it had accepted, and that counts before the version. Deleting the file `marks` counts no loss, so the runbook says to put aside the backups from before that.
+
+**Test** Both cases of `GivenUpHistoryTest` fail without the fix.
+
+**Cost** One more row in the backup of such a shard. Backups of earlier releases lack it.

@@ -1,0 +1,13 @@
+# U160. An empty namesake's backup stood for a lost region
+
+**Showed** Oregon was lost, joined again, was backed up, and was then restored. It was lost once more. A restore from that backup gave up all 20 actors, with exit code 0.
+
+**Found by** a tester, on real processes.
+
+**Cause** [U2](U2-restore-from-a-backup-without-the-region.md)'s check follows a lost region to its heir, but a restore puts its actors in the region that has its name.
+
+**Fix** A backup holds a region only if its earlier namesakes had been restored by then, or are in a backup themselves.
+
+**Test** `CoverageTest#aNamesakesBackupHoldsALostRegionsActorsOnlyIfItWasTakenAfterTheirRestore` fails without the fix.
+
+**Cost** Such a restore needs an earlier backup too, or `--without-backup`.
