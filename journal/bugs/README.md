@@ -7,7 +7,7 @@ and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the
 Of 316 bugs, 263 are fixed and 48 are partly fixed. The other 5 are open: for 3 a fix was tried, and 2 have not been tried.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
-A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id, and *None* means that no test shows what is left. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
+A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
 The figures and causes on the page of an untried bug are from `675720e5`, unless it was found later. Its fix is only a lead.
 
 ## 1. Lost data and wrong answers from one mistake or one fault
@@ -310,7 +310,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D20](D20-one-string-slowed-a-whole-view.md) | One unsavable update made each later rejection at a copy repeat all before it. | fixed | |
 | [M15](M15-a-dead-host-loses-answered-updates.md) | A host's death lost answered updates, though its store was well. | fixed | |
 | [L60](L60-a-slow-store-was-taken-for-overload.md) | A sequencer's slow store was taken for overload, and updates were refused. | fixed | |
-| [L61](L61-a-tentative-answer-waits-for-a-slow-disk.md) | A tentative answer waited up to a second for a slow disk. The slowest answers still take over half a second. | **partly fixed** | None. |
+| [L61](L61-a-tentative-answer-waits-for-a-slow-disk.md) | A tentative answer waited up to a second for a slow disk. The slowest answers still take over half a second. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [L62](L62-each-copy-waits-after-a-move.md) | After a shard had moved, the first call to each copy waited for another region. At some copies it still does. | **partly fixed** | `StoreAwayTest` |
 | [L63](L63-the-hot-lobby-refuses-millions.md) | The hot lobby refuses millions of updates that it used to take. | **partly fixed** | `LongBacklogTest` |
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view showed an update as tentative whose caller had been told its verdict. | fixed | |

@@ -148,6 +148,28 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
     }
   }
 
+  /** The store is in touch again at once, and would pass a fence check. */
+  @Test
+  @ExpectedToFail("L61")
+  void norForOneToWhichACommitHasToBeSentAgain() {
+    scenario.east.store().slowDown(900);
+    Links.Cut hiccup = (_, to) -> to == scenario.east.store().process();
+    scenario.cluster.links().add(hiccup);
+    scenario.inEast.caller().call(append(1), _ -> {});
+    world.runForMs(20);
+    scenario.cluster.links().remove(hiccup);
+
+    long longestMs = 0;
+    for (int tag = 2; tag <= 20; tag++) {
+      long beganMs = world.millis();
+      assertThat(scenario.call(scenario.inEast, append(tag)))
+          .first()
+          .isInstanceOf(Answer.Tentative.class);
+      longestMs = Math.max(longestMs, world.millis() - beganMs);
+    }
+    assertThat(longestMs).as("the longest wait, in ms").isLessThan(500);
+  }
+
   @Test
   void anUpdateThatWasAnsweredAheadOfASlowDiskGetsAVerdictThoughItsHostDies() {
     scenario.east.store().slowDown(900);
