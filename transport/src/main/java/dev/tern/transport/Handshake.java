@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The first words on a connection: a {@link Hello} from the side that dialled, and a {@link Reply}.
- * Their envelope, {@code "TERN" length:16 body}, and the reply's form are the same in every
+ * Their envelope, {@code "TERN" length:16 body}, and a refusal's form are the same in every
  * version, so that versions which cannot talk can at least say so.
  */
 final class Handshake {
@@ -79,14 +79,21 @@ final class Handshake {
 
   /**
    * @param text in a welcome to a node, the region of the node that gives it; otherwise the reason
+   * @param timeMs only a welcome has it, for the dialler's {@link PeerClocks}
    */
-  record Reply(Verdict verdict, String text) {
+  record Reply(Verdict verdict, String text, long timeMs) {
+    Reply(Verdict verdict, String text) {
+      this(verdict, text, 0);
+    }
+
     ByteBuf encode() {
-      return wrap(new Output().writeByte(verdict.ordinal()).writeString(text));
+      Output body = new Output().writeByte(verdict.ordinal()).writeString(text);
+      return wrap(verdict == Verdict.WELCOME ? body.writeLong(timeMs) : body);
     }
 
     static Reply read(Input in) {
-      return new Reply(in.readEnum(Verdict.values()), in.readString());
+      Verdict verdict = in.readEnum(Verdict.values());
+      return new Reply(verdict, in.readString(), verdict == Verdict.WELCOME ? in.readLong() : 0);
     }
   }
 

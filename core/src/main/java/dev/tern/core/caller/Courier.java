@@ -100,7 +100,7 @@ final class Courier {
   void open(Exchange exchange) {
     long nanos = loop.nanos();
     exchange.serial = ++lastSerial;
-    exchange.opened(toMs(nanos), loop.wallMs());
+    exchange.opened(toMs(nanos), loop.wallAndMissedMs());
     open.put(exchange.serial, exchange);
     order.join(exchange);
     retryCredit = Math.min(MAX_RETRY_CREDIT, retryCredit + 1);
@@ -236,7 +236,8 @@ final class Courier {
 
   /** Returns whether the exchange left. */
   private boolean dispatch(Exchange exchange, long nanos) {
-    if (abandoned || exchange.tooOldToSend(toMs(nanos), loop.wallMs(), settings.deadlineMs())) {
+    if (abandoned
+        || exchange.tooOldToSend(toMs(nanos), loop.wallAndMissedMs(), settings.deadlineMs())) {
       // The next tick ends it. After a long pause, its host may have forgotten its outcome.
       return false;
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Notices that a node's loop has been frozen for long. A call that lay in its socket meanwhile may
  * have been retried elsewhere, and that outcome been forgotten. It cannot be told from a fresh
  * call, so all are refused until the sockets have been drained. The steady clock stops while a
- * machine is suspended, so a wall clock that leaps ahead counts too.
+ * machine is suspended, so a wall clock that leaps ahead counts too, be it its own or a peer's.
  */
 public final class Slumber {
   public static final Answer JUST_ENDED =
@@ -48,7 +48,7 @@ public final class Slumber {
   public Slumber(Loop loop) {
     this.loop = loop;
     this.awakeAtMs = loop.millis();
-    this.awakeAtWallMs = loop.wallMs();
+    this.awakeAtWallMs = loop.wallAndMissedMs();
     look();
   }
 
@@ -67,7 +67,7 @@ public final class Slumber {
   }
 
   private void notice(long nowMs) {
-    long wallMs = loop.wallMs();
+    long wallMs = loop.wallAndMissedMs();
     if (nowMs - awakeAtMs > LONG_MS) {
       beginRounds();
       roundsSinceFreeze = 0;

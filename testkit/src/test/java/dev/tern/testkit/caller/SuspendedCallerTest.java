@@ -25,4 +25,15 @@ final class SuspendedCallerTest {
     assertThat(stage.second.calls()).isEmpty();
     assertThat(answers).singleElement().isInstanceOf(Answer.InDoubt.class);
   }
+
+  @Test
+  void norDoesOneThatLearnsOfItFromAPeer() {
+    List<Answer> answers = stage.call(UPDATE);
+    stage.client.learnOfSuspension(40 * 60_000);
+    stage.moveTo(stage.second);
+    stage.world.runForMs(2000);
+
+    assertThat(stage.second.calls()).isEmpty();
+    assertThat(answers).singleElement().isInstanceOf(Answer.InDoubt.class);
+  }
 }

@@ -34,6 +34,17 @@ final class SuspendedNodeTest {
             Answer.Confirmed.class, it -> assertThat(it.version()).isEqualTo(3));
   }
 
+  @Test
+  void norIfOnlyTheClockOfAPeerShowsIt() {
+    Request keyed = SingleProbeRef.Requests.append("a", 1, 0).withIdempotencyKey("k");
+    scenario.settled(scenario.inEast, keyed);
+    scenario.world.runForMs(40 * 60_000);
+
+    scenario.west.nodes().forEach(node -> node.process().learnOfSuspension(40 * 60_000));
+
+    assertThat(scenario.settled(scenario.inWest, keyed)).isEqualTo(Slumber.JUST_ENDED);
+  }
+
   /** Its sender has long since gone, so nobody retries it. */
   @Test
   void norDoesItAcceptSuchAnUpdateOfAMultiInstanceActor() {
