@@ -41,7 +41,7 @@ record ReadBack(ActorType<Object> type, Output state, StateWriting writing) {
     if (!isState(write(loaded, written.unknownFields(), again))) {
       throw new Malformed("loading would change the state; no constructor or @OnLoad may alter it");
     }
-    writing.requireSortedIn(again);
+    writing.requireUpkeepIn(again);
   }
 
   private Output write(Object actor, @Nullable UnknownFields unknownFields, StateWriting way) {

@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A value is saved if loading makes it again just as it was, and otherwise it is not. */
 final class RemadeByLoadingTest {
@@ -25,6 +24,23 @@ final class RemadeByLoadingTest {
       record Ranks(Set<Rank> all) { Ranks { all = EnumSet.copyOf(all); } }
       record Checked(Set<String> all) { Checked { Objects.requireNonNull(all); } }
       record Mixed(Tags tags, Checked checked) {}
+      record Fixed(Set<Rank> all) { Fixed { all = Collections.unmodifiableSet(EnumSet.copyOf(all)); } }
+      record Recent(Map<Rank, Integer> all) { Recent { all = byAccess(all); } }
+      static Map<Rank, Integer> byAccess(Map<Rank, Integer> first) {
+        Map<Rank, Integer> all = new LinkedHashMap<>(16, .75f, true);
+        all.putAll(first);
+        return all;
+      }
+      static class Pair {
+        Set<String> left = new LinkedHashSet<>(), right = new LinkedHashSet<>();
+      }
+      record SortedLeft(Pair pair) { SortedLeft { pair.left = new TreeSet<>(pair.left); } }
+      static SortedLeft swapped(SortedLeft it) {
+        it.pair().right = it.pair().left;
+        it.pair().left = new LinkedHashSet<>();
+        return it;
+      }
+      record Either(Tags tags, Set<String> plain) {}
       record Price(int cents) { Price { cents *= 100; } public int cents() { return cents / 100; } }
       record Rounded(int n) { Rounded { n *= 3; } public int n() { return n / 2; } }
       """;
@@ -41,6 +57,9 @@ final class RemadeByLoadingTest {
           Ranks      | new Ranks(Set.of(Rank.B))     | held.all().add(Rank.A) | Ranks[all=[A, B]]
           Price      | new Price(7)                  | held.cents()           | Price[cents=700]
           Set<Price> | Set.of(new Price(7))          | held.size()            | [Price[cents=700]]
+          Fixed      | new Fixed(Set.of(Rank.B))     | held.all()             | Fixed[all=[B]]
+          Recent     | new Recent(new TreeMap<>(Map.of(Rank.A, 1, Rank.B, 2))) | held.all().get(Rank.A) | Recent[all={B=2, A=1}]
+          Recent     | new Recent(new TreeMap<>(Map.of(Rank.A, 1, Rank.B, 2))) | held.all()             | Recent[all={A=1, B=2}]
           """)
   void whatAConstructorMakesAgainIsSaved(String type, String value, String use, String shown) {
     ActorType<?> shelf = shelf(type, value, use);
@@ -58,34 +77,52 @@ final class RemadeByLoadingTest {
           Set<Checked> | Set.of(new Checked(new TreeSet<>()))
           Mixed        | new Mixed(new Tags(Set.of()), new Checked(new TreeSet<>()))
           Rounded      | new Rounded(7)
+          SortedLeft   | swapped(new SortedLeft(new Pair()))
+          Set<Rank>    | Collections.synchronizedSet(EnumSet.of(Rank.B))
+          Set<Rank>    | Collections.unmodifiableSet(Collections.checkedSet(EnumSet.of(Rank.B), Rank.class))
+          Set<Rank>    | Collections.newSetFromMap(new EnumMap<>(Rank.class))
+          Set<Rank>    | new LinkedHashSet<Rank>().reversed()
+          Set<Rank>    | new EnumMap<Rank, Integer>(Rank.class).keySet()
+          Map<Rank, Integer> | Collections.unmodifiableMap(new EnumMap<Rank, Integer>(Rank.class))
+          Map<Rank, Integer> | byAccess(Map.of())
+          Map<Rank, Integer> | byAccess(Map.of(Rank.A, 1, Rank.B, 2))
+          Map<Rank, Integer> | Collections.synchronizedMap(byAccess(Map.of(Rank.A, 1)))
+          Map<Rank, Integer> | new LinkedHashMap<>() { protected boolean removeEldestEntry(Map.Entry<Rank, Integer> it) { return size() > 1; } }
           """)
   void whatItDoesNotIsRejected(String type, String value) {
     assertThat(call(shelf(type, value, ""), "fill")).isInstanceOf(Answer.Rejected.class);
   }
 
-  @Test
-  @ExpectedToFail("D112")
-  void aWrappedEnumSetKeepsItsOrderOrIsRejected() {
-    ActorType<?> shelf =
-        shelf("Set<Rank>", "Collections.synchronizedSet(EnumSet.of(Rank.B))", "held.add(Rank.A)");
-
-    if (call(shelf, "fill") instanceof Answer.Confirmed) {
-      assertThat(useAfterLoading(shelf)).isEqualTo("[A, B]");
-    }
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Set<Rank>          | Collections.synchronizedSet(new LinkedHashSet<>(List.of(Rank.B)))
+          Set<Rank>          | Collections.unmodifiableSet(Set.of(Rank.B))
+          Set<Rank>          | Collections.emptySet()
+          Set<Rank>          | new LinkedHashMap<Rank, Integer>().keySet()
+          Set<Set<Rank>>     | Collections.singleton(new LinkedHashSet<>())
+          Map<Rank, Integer> | Collections.checkedMap(new LinkedHashMap<>(), Rank.class, Integer.class)
+          Map<Rank, Integer> | Collections.unmodifiableMap(new LinkedHashMap<>(Map.of(Rank.A, 1, Rank.B, 2)))
+          """)
+  void aPlainValueIsSavedBehindAWrapperToo(String type, String value) {
+    assertThat(call(shelf(type, value, ""), "fill")).isInstanceOf(Answer.Confirmed.class);
   }
 
+  /** The items are written in another order than the one in which they are met. */
   @Test
-  @ExpectedToFail("D112")
-  void soDoesAMapInOrderOfAccess() {
-    ActorType<?> shelf =
-        shelf(
-            "Map<Rank, Integer>",
-            "new LinkedHashMap<>(16, .75f, true); held.put(Rank.A, 1); held.put(Rank.B, 2)",
-            "held.get(Rank.A)");
+  void soAreSortedValuesWithinAMapThatHasNoOrder() {
+    String fill =
+        """
+        Map.of(); var all = new HashMap<Integer, Either>();
+        for (int i = 0; i < 9; i++) all.put(i * 255, new Either(null, new LinkedHashSet<>()));
+        all.put(255, new Either(new Tags(Set.of()), null));
+        held = all
+        """;
 
-    if (call(shelf, "fill") instanceof Answer.Confirmed) {
-      assertThat(useAfterLoading(shelf)).isEqualTo("{B=2, A=1}");
-    }
+    assertThat(call(shelf("Map<Integer, Either>", fill, ""), "fill"))
+        .isInstanceOf(Answer.Confirmed.class);
   }
 
   private ActorType<?> shelf(String type, String value, String use) {

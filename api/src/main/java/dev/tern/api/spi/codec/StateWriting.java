@@ -2,13 +2,18 @@ package dev.tern.api.spi.codec;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One writing of an actor's state, which must come back just as it is. */
 public final class StateWriting {
+  private record Found(Upkeep upkeep, Shape declared) {}
+
   private final boolean byAccessors;
 
-  /** How many sorted sets and maps were written as each type that does not sort. */
-  private final Map<Shape, Integer> sorted = new LinkedHashMap<>();
+  /** The sets and maps that do more than their types say, by their places in the bytes' order. */
+  private final Map<Integer, Found> found = new LinkedHashMap<>();
+
+  private int places;
 
   private StateWriting(boolean byAccessors) {
     this.byAccessors = byAccessors;
@@ -27,29 +32,37 @@ public final class StateWriting {
     return !byAccessors;
   }
 
-  void noteSorted(Shape declared) {
-    sorted.merge(declared, 1, Integer::sum);
+  /** Notes a set or map that is about to be written. */
+  void note(@Nullable Object value, Shape declared) {
+    if (value != null && !declared.isRestricted() && Upkeep.of(value) instanceof Upkeep upkeep) {
+      found.put(places, new Found(upkeep, declared));
+    }
+    places++;
   }
 
-  void requireNoneSorted() {
-    if (!sorted.isEmpty()) {
-      throw stopsSorting(sorted.keySet().iterator().next());
+  /** For a value whose place is not known yet. It is {@linkplain #append appended} once it is. */
+  StateWriting part() {
+    return new StateWriting(byAccessors);
+  }
+
+  void append(StateWriting part) {
+    part.found.forEach((place, it) -> found.put(places + place, it));
+    places += part.places;
+  }
+
+  void requireNoUpkeep() {
+    if (!found.isEmpty()) {
+      requireUpkeepIn(part());
     }
   }
 
-  /** Throws unless the state that was loaded from this one, and written again, sorts as much. */
-  public void requireSortedIn(StateWriting loaded) {
-    sorted.forEach(
-        (declared, count) -> {
-          if (loaded.sorted.getOrDefault(declared, 0) < count) {
-            throw stopsSorting(declared);
+  /** Throws unless each set and map does the same in the state that was loaded from this one. */
+  public void requireUpkeepIn(StateWriting loaded) {
+    found.forEach(
+        (place, it) -> {
+          if (!(loaded.found.get(place) instanceof Found again && again.upkeep == it.upkeep)) {
+            throw it.upkeep.lostAs(it.declared);
           }
         });
-  }
-
-  private static IllegalArgumentException stopsSorting(Shape declared) {
-    return new IllegalArgumentException(
-        "a sorted value would be read back as a %s that does not sort; store a LinkedHashSet or LinkedHashMap, or add a field that is a SortedSet or SortedMap"
-            .formatted(declared.describe()));
   }
 }

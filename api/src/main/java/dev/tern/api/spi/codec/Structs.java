@@ -24,7 +24,7 @@ public final class Structs {
     }
     if (alwaysReadsBack) {
       // Loading runs no code that could sort a value again.
-      writing.requireNoneSorted();
+      writing.requireNoUpkeep();
     }
   }
 
