@@ -310,13 +310,13 @@ final class SourceChecks {
     };
   }
 
-  private static String simpleName(Tree type) {
+  static String simpleName(Tree type) {
     String name = typeName(type);
     return name.substring(name.lastIndexOf('.') + 1);
   }
 
   /** A tree and all within it, each node before its children. */
-  private static List<Tree> nodesOf(@Nullable Tree root) {
+  static List<Tree> nodesOf(@Nullable Tree root) {
     List<Tree> nodes = new ArrayList<>();
     new TreeScanner<Void, Void>() {
       @Override

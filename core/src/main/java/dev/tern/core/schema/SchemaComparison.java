@@ -41,6 +41,7 @@ final class SchemaComparison {
 
   private final List<String> addedBefore;
   private final Set<String> addedNow = new TreeSet<>();
+  private final Set<StructKey> madeAtLoad = new HashSet<>();
 
   private SchemaComparison(boolean marked, List<String> addedBefore) {
     this.marked = marked;
@@ -201,14 +202,34 @@ final class SchemaComparison {
         continue;
       }
       addedNow.add(now.name() + "." + field.name());
+      if (!field.initial().isEmpty()) {
+        addFieldsWithin(field);
+      }
       String was = same.map(Field::initial).orElse("");
       if (!was.isEmpty() && !field.initial().isEmpty() && !was.equals(field.initial())) {
         stranded(
-            "%s.%s was added later, and this build gives it another initial value, which would change it in all that was stored before"
+            "%s.%s was added later, or is part of a value that was, and this build gives it another initial value or computes that in another way, which would change it in all that was stored before"
                 .formatted(path, field.name()),
-            "Keep its initial value, and set the new one in @OnCreate or where the object is made");
+            "Keep its initial value as it was written, and set the new one in @OnCreate or where the object is made");
       }
     }
+  }
+
+  /** An object in an initial value is made anew at every load, with all its own initial values. */
+  private void addFieldsWithin(Field field) {
+    if (!field.initial().equals(Field.NULL) && !field.initial().equals(Field.EMPTY)) {
+      addFieldsWithin(field.shape());
+    }
+  }
+
+  private void addFieldsWithin(Shape shape) {
+    if (shape.bare() instanceof Shape.Struct struct && madeAtLoad.add(new StructKey(struct))) {
+      for (Field field : struct.fields().get()) {
+        addedNow.add(struct.name() + "." + field.name());
+        addFieldsWithin(field);
+      }
+    }
+    shape.arguments().forEach(this::addFieldsWithin);
   }
 
   private void compareFields(String path, Field old, Field now) {

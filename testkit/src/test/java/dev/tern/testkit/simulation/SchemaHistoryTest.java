@@ -98,6 +98,19 @@ final class SchemaHistoryTest {
           int[] runes;    | int[] runes = {1};
           static final int START = 1; int gems = START; | static final int START = 2; int gems = START;
           enum R { A, B } R r = R.A; | enum R { A, B } R r = R.B;
+          int gems = 2 * 3; | int gems = 2 + 3;
+          int[] runes = {1}; | int[] runes = {2};
+          int gems = Integer.MAX_VALUE; | int gems = Byte.MAX_VALUE;
+          Duration rest = Duration.ofDays(1); | Duration rest = Duration.ofHours(1);
+          static final Duration D = Duration.ofDays(1); Duration rest = D; | static final Duration D = Duration.ofDays(2); Duration rest = D;
+          interface Start { int N = 1; } interface Late extends Start {} int gems = Late.N; | interface Start { int N = 2; } interface Late extends Start {} int gems = Late.N;
+          static int start() { return 1; } int gems = start(); | static int start() { return 2; } int gems = start();
+          int gems; { gems = 1; } | int gems; { gems = 2; }
+          int gems; public Hero() { this.gems = 1; } | int gems; public Hero() { this.gems = 2; }
+          List<Long> days = new ArrayList<>(); | List<Long> days = new ArrayList<>(); { days.add(1L); }
+          record Pet(int age) {} Pet pet = new Pet(1); | record Pet(int age) {} Pet pet = new Pet(2);
+          static class Pet { int age = 1; } Pet pet = new Pet(); | static class Pet { int age = 2; } Pet pet = new Pet();
+          static class Pet { int age = 1; } List<Pet> pets = List.of(new Pet()); | static class Pet { int age = 2; } List<Pet> pets = List.of(new Pet());
           """)
   void theInitialValueOfAnAddedFieldStays(String added, String changed) {
     SchemaHistory history = after("", added, added + " long later;");
@@ -113,6 +126,28 @@ final class SchemaHistoryTest {
         "static final long START = 5L; int gold = 3; long gems = Hero.START; double luck = 0.0;";
 
     assertThat(history.objection(hero(source))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          List<Long> days = List.of(); | final List<Long> days = new ArrayList<Long>(16);
+          int day = Calendar.MONDAY; | int day = 2;
+          Duration rest = Duration.ofDays(1); | static final Duration D = java.time.Duration.ofDays(1L); Duration rest = D;
+          int gems = 5; | @RenamedFrom("gems") int jewels; public Hero() { jewels = 5; }
+          static int start() { return 1; } int gems = start(); | static int first() { return 1; } int gems = Hero.first();
+          record Pet(int age) {} Pet pet = new Pet(1); | record Beast(int age, int xp) {} Beast pet = new Beast(1, 0);
+          static class Pet { int age = 1; } Pet pet = new Pet(); | static class Beast { int age = 1, xp = 2; } Beast pet = new Beast();
+          static class Pet { int age = 1; } Pet pet; | static class Pet { int age = 2; } Pet pet;
+          static class Pet { int age = 1; } List<Pet> pets = new ArrayList<>(); | static class Pet { int age = 2; } List<Pet> pets = new ArrayList<>();
+          static class Pet { Pet next; int age; } Pet pet = new Pet(); | static class Pet { Pet next; int age; Pet() {} Pet(int n) { age = n; } } Pet pet = new Pet();
+          """)
+  void soMayCodeThatLeavesItAsItWas(String added, String changed) {
+    SchemaHistory history = after("", added, added + " long later;");
+
+    assertThat(history.objection(hero(changed + " long later;"))).isEmpty();
   }
 
   @Test

@@ -22,6 +22,11 @@ public record Field(
     byte[] typeArguments,
     String initial) {
 
+  /** Initial values that hold no object. They stand in the place of a digest. */
+  public static final String NULL = "null";
+
+  public static final String EMPTY = "empty";
+
   public static Field of(String owner, String name, Shape shape) {
     return of(owner, name, name, shape);
   }
