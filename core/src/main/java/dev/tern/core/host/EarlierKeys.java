@@ -1,10 +1,13 @@
 package dev.tern.core.host;
 
+import dev.tern.core.call.StreamPosition;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.UnjournaledKeys;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -18,6 +21,7 @@ final class EarlierKeys {
   private final Consumer<Attempt> resume;
   private final long openedAtMs;
   private final List<Attempt> held = new ArrayList<>(0);
+  private final Set<Long> heldStreams = new HashSet<>(0);
   private boolean asking;
   private boolean known;
 
@@ -30,17 +34,28 @@ final class EarlierKeys {
 
   /** Whether a copy may have a call now. If not, it is resumed shortly. */
   boolean admits(Attempt attempt) {
-    if (known
-        || !UnjournaledKeys.concern(attempt.call())
-        || shard.site().loop().millis() - openedAtMs > UnjournaledKeys.KEPT_MS) {
+    if (known || !(needsNotes(attempt) || wouldOvertake(attempt))) {
       return true;
     }
     held.add(attempt);
+    if (attempt.call().position() instanceof StreamPosition position) {
+      heldStreams.add(position.stream());
+    }
     if (!asking) {
       asking = true;
       ask();
     }
     return false;
+  }
+
+  private boolean needsNotes(Attempt attempt) {
+    return UnjournaledKeys.concern(attempt.call())
+        && shard.site().loop().millis() - openedAtMs <= UnjournaledKeys.KEPT_MS;
+  }
+
+  private boolean wouldOvertake(Attempt attempt) {
+    return attempt.call().position() instanceof StreamPosition position
+        && heldStreams.contains(position.stream());
   }
 
   /** The last owner may add to them until its lease is over. */
@@ -57,5 +72,6 @@ final class EarlierKeys {
     known = true;
     held.stream().filter(it -> !it.answered()).forEach(resume);
     held.clear();
+    heldStreams.clear();
   }
 }

@@ -74,10 +74,10 @@ public final class UnjournaledKeys {
     network.listen(Protocol.KEYS, this::receive);
   }
 
-  /** Whether a call has a key of its caller's choice, and no stream that would keep its place. */
+  /** Whether a call has a key of its caller's choice, which any other caller may repeat. */
   public static boolean concern(CallMessage.Call call) {
     CallId id = call.id();
-    return id.named() && !id.drawn() && !id.awaited() && call.position() == null;
+    return id.named() && !id.drawn() && !id.awaited();
   }
 
   /** Call it before an update gets a tentative answer that has not waited for the journal. */

@@ -81,11 +81,8 @@ final class RepeatedKeyTest {
         .isEqualTo(1);
   }
 
-  /**
-   * A Java client leaves no note, and another repeats its key. Rejecting the repeat is right too.
-   */
+  /** One Java client repeats the key of another. Rejecting the repeat is right too. */
   @Test
-  @ExpectedToFail("K18")
   void anUpdateThatIsLostAndSentAgainDoesNotFollowOneThatWasSentAfterItsAnswer() {
     useInBothRegions();
     acceptAndCrash();
@@ -96,6 +93,21 @@ final class RepeatedKeyTest {
     Answer latest =
         scenario.settled(scenario.inWest, MultiProbeRef.Requests.look("m").withView(View.LATEST));
     assertThat(requireNonNull(Recorder.sight(latest)).log()).endsWith(3L);
+  }
+
+  @Test
+  void aKeyThatWaitsForTheNotesIsNotOvertakenByItsClientsNextUpdate() {
+    useInBothRegions();
+    restartEast();
+    SimClient client = newClientInEast();
+    scenario.settled(client, MultiProbeRef.Requests.look("m"));
+    List<Answer> answers = new ArrayList<>();
+
+    client.caller().call(KEYED, answers::add);
+    scenario.settled(client, MultiProbeRef.Requests.append("m", 3, 0));
+
+    assertThat(version(answers)).isEqualTo(2);
+    assertThat(scenario.latestLog("m")).containsExactly(1L, 2L, 3L);
   }
 
   @Test
@@ -134,6 +146,7 @@ final class RepeatedKeyTest {
   void aRepeatIsNotToldOfARejectionThatACrashThenTakesBack() {
     useInBothRegions();
     List<Answer> first = acceptAndCrash();
+    loseTheNote();
     SimClient impatient = newClientInEast();
     scenario.call(impatient, MultiProbeRef.Requests.look("m"));
     cutEastFromItsStore();
@@ -148,6 +161,7 @@ final class RepeatedKeyTest {
     scenario.world.runForMs(2000);
     impatient.process().kill();
     restartEast();
+    loseTheNote();
 
     confirmRepeat(newClientInEast());
     assertThat(told).hasSize(2).noneMatch(Answer.Rejected.class::isInstance);
@@ -190,6 +204,7 @@ final class RepeatedKeyTest {
     useInBothRegions();
     scenario.world.runForMs(25 * MINUTE_MS);
     List<Answer> first = acceptAndCrash();
+    loseTheNote();
     SimClient another = newClientInEast();
     confirmRepeat(another);
     assertThat(scenario.inquire(another, first)).isInstanceOf(Answer.Confirmed.class);
@@ -246,6 +261,11 @@ final class RepeatedKeyTest {
     return answers;
   }
 
+  /** The west has the only note of the key, so the east's next host takes it for a new one. */
+  private void loseTheNote() {
+    restart(scenario.west.nodes().getFirst());
+  }
+
   private void confirmRepeat(SimClient client) {
     List<Answer> answers = scenario.call(client, KEYED);
     scenario.world.runForMs(2000);
@@ -261,7 +281,10 @@ final class RepeatedKeyTest {
   }
 
   private void restartEast() {
-    SimNode node = scenario.east.nodes().getFirst();
+    restart(scenario.east.nodes().getFirst());
+  }
+
+  private void restart(SimNode node) {
     node.crash();
     node.start();
     assertThat(scenario.cluster.awaitReady(10_000)).isTrue();
