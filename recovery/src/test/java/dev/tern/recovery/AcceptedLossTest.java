@@ -14,7 +14,6 @@ import dev.tern.testkit.world.SimStore;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An accepted loss has taken a task's log, and not the actor that the task updated. */
 final class AcceptedLossTest {
@@ -67,7 +66,6 @@ final class AcceptedLossTest {
   }
 
   @Test
-  @ExpectedToFail("S122")
   void norOnceItsActorHasMoved() {
     runTheTaskAndLoseItsLogAfter(1);
     drill.world.runForMs(16 * MINUTE_MS);

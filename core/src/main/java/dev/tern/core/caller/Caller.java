@@ -149,6 +149,16 @@ public final class Caller implements Tern {
     callAs(request, id, floor, null, Interest.BOTH, listener);
   }
 
+  /** The same for a task that an earlier call may have started, which its host is told. */
+  public void repeatTask(Request request, CallId id, long floor, Consumer<Answer> listener) {
+    ActorId actor = actorOf(request);
+    if (admits(actor, request, listener)) {
+      Submission repeat = new Submission(actor, request, id, floor, listener);
+      repeat.calledBefore = true;
+      courier.open(repeat);
+    }
+  }
+
   /**
    * Gives exactly one answer within the deadline, and tracks nothing beyond it. An update that is
    * left tentative has a named id, so its receipt alone is enough to learn its result.

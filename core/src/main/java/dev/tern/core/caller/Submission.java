@@ -21,6 +21,9 @@ class Submission extends Exchange {
   final Consumer<Answer> listener;
   private final long floor;
 
+  /** Whether an earlier call under this id may have been applied. */
+  boolean calledBefore;
+
   Submission(ActorId actor, Request request, CallId id, long floor, Consumer<Answer> listener) {
     super(actor, request);
     this.id = id;
@@ -74,7 +77,7 @@ class Submission extends Exchange {
         it.trace(),
         region,
         place == null ? null : place.sending(region),
-        doubtful,
+        doubtful || calledBefore,
         era,
         it.caller());
   }

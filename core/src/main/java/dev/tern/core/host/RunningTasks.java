@@ -9,7 +9,9 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.Postmark;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.ShardClock;
 import dev.tern.core.shard.TaskStorage;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -77,6 +79,15 @@ final class RunningTasks {
     }
     if (earlier != null && earlier.ageMs() <= PATIENCE_MS) {
       earlier.join(attempt);
+      return;
+    }
+    // An answer of doubt would make every later attempt a repeat, which could then never run.
+    if (shard.meta().lostLately()
+        && !call.repeated()
+        && Postmark.dayOfCallingTask(call).isPresent()) {
+      shard.meta().saveClockIfAheadS(ShardClock.SLACK_S);
+      attempt.refuse(
+          Answer.Cause.TIMED_OUT, "a loss was accepted in the last 15 minutes; try again later");
       return;
     }
     TaskStorage records = storage.get();

@@ -152,7 +152,13 @@ final class TaskCalls implements TaskContext {
         number(
             toCopy ? Kind.REGIONAL_UPDATE : Kind.UPDATE,
             content,
-            (it, then) -> caller.call(request, id, it.floorNow(), then),
+            (it, then) -> {
+              if (toTask && it.doubtful) {
+                caller.repeatTask(request, id, it.floorNow(), then);
+              } else {
+                caller.call(request, id, it.floorNow(), then);
+              }
+            },
             watched);
     update.callsTask = toTask;
     update.floor = floorFor(id);

@@ -31,6 +31,11 @@ final class TaskDoubts {
           "the task is part done, and an accepted loss may have taken the record of what it did"
               + " next; look at the actors that it calls");
 
+  static final Answer LOG_LOST =
+      new Answer.InDoubt(
+          "an accepted loss may have taken the record of a task that another has called; look at"
+              + " the actors that they call");
+
   static final Answer FORGOTTEN =
       new Answer.InDoubt(
           "this attempt made no call, because the task's actor went back in time in the last 15 minutes"
@@ -52,7 +57,10 @@ final class TaskDoubts {
     if (failure.equals(Answers.OLD_POSTMARK)) {
       return STRANDED;
     }
-    return failure.equals(DIVERGED) || failure.equals(STRANDED) || failure.equals(TURNED_AWAY)
+    return failure.equals(DIVERGED)
+            || failure.equals(STRANDED)
+            || failure.equals(LOG_LOST)
+            || failure.equals(TURNED_AWAY)
         ? failure
         : INTERRUPTED;
   }

@@ -11,6 +11,7 @@ import dev.tern.core.caller.Caller;
 import dev.tern.core.shard.Attempt;
 import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Memory.Term;
+import dev.tern.core.shard.Postmark;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardClock;
 import dev.tern.core.shard.Site;
@@ -233,7 +234,7 @@ final class TaskLog {
               then.accept(giveUp());
               return;
             }
-            if (shard.meta().lostSince(shard.clockS() - ageS)) {
+            if (memory.predatesLossIn(shard)) {
               keepOutcome(TaskDoubts.END_LOST, Term.LASTING);
               then.accept(TaskDoubts.END_LOST);
               return;
@@ -263,6 +264,13 @@ final class TaskLog {
    * survived a loss, and a new run could not be made to send the same ones under the same ids.
    */
   private @Nullable Answer doubtOfFirstRun() {
+    // A task that awaits this one may repeat it for days, and says whether it does.
+    if (call.repeated()
+        && Postmark.dayOfCallingTask(call).stream()
+            .anyMatch(shard.meta().forgottenDays()::lostSince)) {
+      shard.site().stats().add(Stats.Event.TASK_MAYBE_FORGOTTEN);
+      return TaskDoubts.LOG_LOST;
+    }
     boolean mayBeRepeat = call.id().named() || call.repeated();
     if (!mayBeRepeat || !(storage.mayLackRecords(0) || shard.meta().lostLately())) {
       return null;

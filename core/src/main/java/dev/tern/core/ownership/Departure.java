@@ -204,7 +204,7 @@ public final class Departure {
           if (Keys.isOutcome(memory.key())) {
             // It may have come ahead of an actor whose handover will now go to the heir.
             Memory outcome = Memory.read(memory.value());
-            byte[] leaving = outcome.leavingAt(shard.clockS(), outcome.generation()).toBytes();
+            byte[] leaving = outcome.leaving(shard, outcome.generation()).toBytes();
             return outcome.generation() == 0
                 ? Optional.empty()
                 : Optional.of(new Store.Entry(memory.key(), leaving));

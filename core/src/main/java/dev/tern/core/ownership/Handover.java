@@ -119,7 +119,7 @@ final class Handover {
       if (!Keys.isOutcome(entry.key())) {
         sent.add(entry);
       } else if (!memory.expired(nowS) || holds.hold(entry.key()) || resident.sequencer() != null) {
-        Memory leaving = memory.leavingAt(nowS, destination.generation());
+        Memory leaving = memory.leaving(shard, destination.generation());
         sent.add(new Store.Entry(entry.key(), leaving.toBytes()));
       }
     }

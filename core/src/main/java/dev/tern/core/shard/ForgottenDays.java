@@ -15,15 +15,20 @@ import java.util.List;
  * right for that. The days go wherever the shard's memories go, and are never taken back.
  *
  * @param bits one for each day
+ * @param lossDay the latest on which a loss was accepted, or 0. That may have taken the log of any
+ *     task which was called by one of that day or an earlier one.
  */
-public record ForgottenDays(BigInteger bits) {
-  static final ForgottenDays NONE = new ForgottenDays(BigInteger.ZERO);
+public record ForgottenDays(BigInteger bits, int lossDay) {
+  static final ForgottenDays NONE = new ForgottenDays(BigInteger.ZERO, 0);
 
   static final Answer DOUBT =
       new Answer.InDoubt(
           "this update is of a task that began over a week ago, and its outcome may be forgotten");
 
   private static final long WEEK_MS = 1000 * Memory.LASTING_S;
+
+  /** Another host's clock may have been ahead, and in the next day. */
+  private static final long CLOCK_SLACK_MS = 3_600_000;
 
   /** Under which they travel among memories. No region has the id 0. */
   private static final byte[] KEY = Keys.memoryOfRegion(0);
@@ -43,28 +48,37 @@ public record ForgottenDays(BigInteger bits) {
   }
 
   static ForgottenDays read(Input in) {
-    return new ForgottenDays(new BigInteger(1, in.readBytes()));
+    return new ForgottenDays(new BigInteger(1, in.readBytes()), in.readVarInt());
   }
 
   byte[] toBytes() {
-    return new Output().writeBytes(bits.toByteArray()).toBytes();
+    return new Output().writeBytes(bits.toByteArray()).writeVarLong(lossDay).toBytes();
   }
 
   /** What to send along with the last of the memories that another shard takes over. */
   public List<Store.Entry> entries() {
-    return bits.signum() == 0 ? List.of() : List.of(new Store.Entry(KEY, toBytes()));
+    return equals(NONE) ? List.of() : List.of(new Store.Entry(KEY, toBytes()));
   }
 
   boolean include(byte[] key) {
     return bits.signum() != 0 && bits.testBit(dayOf(key));
   }
 
+  /** Whether a loss may have taken the log of a task that was called by one of this day. */
+  public boolean lostSince(int day) {
+    return lossDay > 0 && day <= lossDay;
+  }
+
+  ForgottenDays withLossAt(long wallMs) {
+    return new ForgottenDays(bits, Math.max(lossDay, CallId.dayAt(wallMs + CLOCK_SLACK_MS)));
+  }
+
   ForgottenDays withDayOf(byte[] key) {
-    return new ForgottenDays(bits.setBit(dayOf(key)));
+    return new ForgottenDays(bits.setBit(dayOf(key)), lossDay);
   }
 
   ForgottenDays with(ForgottenDays others) {
-    return new ForgottenDays(bits.or(others.bits));
+    return new ForgottenDays(bits.or(others.bits), Math.max(lossDay, others.lossDay));
   }
 
   private static int dayOf(byte[] key) {

@@ -16,9 +16,17 @@ import dev.tern.core.state.Outcomes;
  *     was true. A restore to a later one may have undone it.
  * @param earlierS how old it already was at {@code keptAtS}, having come from another region
  * @param generation that of the handover with which it came from another region, or 0
+ * @param predatesLoss whether a shard that it has left accepted a loss after it was kept
  */
 public record Memory(
-    long keptAtS, int method, Answer answer, int era, long earlierS, Term term, long generation) {
+    long keptAtS,
+    int method,
+    Answer answer,
+    int era,
+    long earlierS,
+    Term term,
+    long generation,
+    boolean predatesLoss) {
   public static final long LASTING_S = 7 * 86_400;
 
   public static final Answer OTHER_METHOD =
@@ -62,7 +70,7 @@ public record Memory(
   }
 
   public Memory(long keptAtS, int method, Answer answer, int era, Term term) {
-    this(keptAtS, method, answer, era, 0, term, 0);
+    this(keptAtS, method, answer, era, 0, term, 0, false);
   }
 
   /** The outcome of a named call. */
@@ -79,7 +87,8 @@ public record Memory(
         in.readVarInt(),
         in.remaining() > 0 ? in.readVarLong() : 0,
         in.remaining() > 0 ? in.readEnum(Term.ALL) : Term.USUAL,
-        in.remaining() > 0 ? in.readVarLong() : 0);
+        in.remaining() > 0 ? in.readVarLong() : 0,
+        in.remaining() > 0 && in.readBoolean());
   }
 
   public byte[] toBytes() {
@@ -88,6 +97,9 @@ public record Memory(
     out.writeVarLong(era);
     if (earlierS > 0 || term != Term.USUAL || generation > 0) {
       out.writeVarLong(earlierS).writeByte(term.ordinal()).writeVarLong(generation);
+      if (predatesLoss) {
+        out.writeBoolean(true);
+      }
     }
     return out.toBytes();
   }
@@ -100,14 +112,20 @@ public record Memory(
     return term.lengthS;
   }
 
+  /** Whether a loss that was accepted, here or elsewhere, may have taken what was kept next. */
+  public boolean predatesLossIn(Shard shard) {
+    return predatesLoss || shard.meta().lostSince(shard.clockS() - ageS(shard.clockS()));
+  }
+
   /** This memory as it leaves its shard, so that the next one counts on from its present age. */
-  public Memory leavingAt(long nowS, long handover) {
-    return new Memory(nowS, method, answer, era, ageS(nowS), term, handover);
+  public Memory leaving(Shard from, long handover) {
+    long nowS = from.clockS();
+    return new Memory(nowS, method, answer, era, ageS(nowS), term, handover, predatesLossIn(from));
   }
 
   /** This memory as it is kept by a shard with another clock. */
   public Memory arrivingAt(long nowS) {
-    return new Memory(nowS, method, answer, era, earlierS, term, generation);
+    return new Memory(nowS, method, answer, era, earlierS, term, generation, predatesLoss);
   }
 
   /**
@@ -128,7 +146,8 @@ public record Memory(
    * What stays of an uncollected one. A task's clock may have stood still, and it must not repeat.
    */
   Memory stub() {
-    return new Memory(keptAtS, method, NEVER_COLLECTED, era, earlierS, term, generation);
+    return new Memory(
+        keptAtS, method, NEVER_COLLECTED, era, earlierS, term, generation, predatesLoss);
   }
 
   /** Whether this says that a call was applied, and a restore since may have taken that back. */

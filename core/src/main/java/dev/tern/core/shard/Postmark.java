@@ -6,6 +6,7 @@ import dev.tern.core.call.Answers;
 import dev.tern.core.call.CallMessage.Call;
 import dev.tern.core.state.Outcomes;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,16 @@ public record Postmark(long number) {
   /** A query has none, whatever it says, or one who may only read could have records kept. */
   public static boolean isOn(Attempt attempt) {
     return attempt.call().id().named() && attempt.call().floor() != 0 && !attempt.isQuery();
+  }
+
+  /** For a call that a keyed task has made, the day on which that began, or 0 if it bears none. */
+  public static OptionalInt dayOfCallingTask(Call call) {
+    if (call.id().awaited()) {
+      return OptionalInt.of(call.id().day());
+    }
+    return call.id().named() && call.floor() != 0
+        ? OptionalInt.of(new Postmark(call.floor() >>> 1).day())
+        : OptionalInt.empty();
   }
 
   /** The ids of what it leaves at the receiver, until the task releases them. */

@@ -219,7 +219,7 @@ public final class ShardMeta {
   }
 
   /** Whether a loss may have been accepted since then. With it, the clock went back to a save. */
-  public boolean lostSince(long timeS) {
+  boolean lostSince(long timeS) {
     return lossWindow.follows(timeS - CLOCK_SAVE_S);
   }
 
@@ -307,6 +307,9 @@ public final class ShardMeta {
     forgottenDays = found.forgottenDays();
     clock.startAt(found.clockS(), found.receiptCapS());
     lossWindow = found.lossWindow().after(shard.acceptedLosses(), clock.nowS());
+    if (!lossWindow.equals(found.lossWindow())) {
+      forgottenDays = forgottenDays.withLossAt(shard.site().loop().wallMs());
+    }
     found.backups().forEach(letterHolds::lease);
   }
 

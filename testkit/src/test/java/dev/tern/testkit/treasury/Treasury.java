@@ -175,6 +175,14 @@ public class Treasury {
         .thenCompose(gold -> other.paySlowly(to, pieces).thenCompose(_ -> other.change(gold)));
   }
 
+  /** Has an agent pay 1 by a task of its own, which has the order as its key if there is one. */
+  @Task
+  public static CompletableFuture<Long> payThrough(
+      TaskContext context, String agent, String to, String order) {
+    TreasuryRef payer = TreasuryRef.of(context, agent);
+    return (order.isEmpty() ? payer : payer.withIdempotencyKey(order)).paySlowly(to, 0);
+  }
+
   /** Pays 1, and takes it out under a key of its caller's choice. */
   @Task
   public static CompletableFuture<Long> payOrder(TaskContext context, String to, String order) {
