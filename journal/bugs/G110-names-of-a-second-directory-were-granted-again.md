@@ -1,6 +1,6 @@
 # G110. After a second directory had given way, its actors lived twice
 
-Partly fixed. The region now stops, but another can still be granted those names.
+Partly fixed. The region now stops and claims those names again. Another that asks before then is still granted them.
 
 **Showed** The founding region came back, cut off, on a snapshot from before the others had joined, and created 20 actors under unused names. The cut healed, and its directory [gave way](G61-a-second-directory-runs-on.md).
 The region served on, since it had confirmed nothing between the snapshot and its return, and no witness missed a mark. Another region then used those names. All 20 lived twice, and both instances confirmed updates.
@@ -13,13 +13,19 @@ The region served on, since it had confirmed nothing between the snapshot and it
 That is so whenever a replica of the directory is found to be of another history, knows only members of its own region, and has heard of others. It does not matter which check found it.
 Before the replica is kept aside, the node writes the file `store/directory.ran-apart`. So the stop outlasts a restart, and the deletion of what was kept. A node with no host tells the hosts in `seeds`.
 
+Such a node then reads a copy of the replica that it has kept, and claims each of its names in the true directory (`KeptClaims`). Only the answer of a leader whose members are in several regions counts.
+A claim wins only over nothing, so it does so again at each start. Those actors are then out of reach with their region, and no other creates them.
+
 **Test** `OldStoreIT.aRegionThatRanASecondDirectoryStopsAndStaysStopped` and two cases of `OldDirectoryTest` fail without the fix. The tester's script passes, also with a restart after the healing.
+`aNameThatTheSecondDirectoryGrantedIsNotGrantedAgainOnceThatHasGivenWay` and its two siblings fail without the claims. `OldStoreIT.noOtherRegionCreatesItsActorsAnewAndARestoreBringsThemBack` has them on real processes.
 `StoreTrustTest` has the word of a node with no host, which was not tried on real processes.
 
-**Cost** The region is down until it has its newest disks or is restored, even if the second directory granted nothing. Disk format 5 has one more file, and wire format 5 one more message.
+**Cost** The region is down until it has its newest disks or is restored, even if the second directory granted nothing. Disk format 5 has one more file, and wire format 5 one more message. Each such node needs room for a copy of the kept replica, and sends all its names to the true directory, 128 KiB at a time.
 
-**Left** The true directory does not learn of those names. Another region that uses one gets a new actor, without the updates that the stopped region had confirmed. Those are only on the stopped region's disks.
-`OldDirectoryTest#aNameThatTheSecondDirectoryGrantedIsNotGrantedAgainOnceThatHasGivenWay` is expected to fail. For a name that is used before the healing no fix is possible, as G61 shows.
-For later ones there are two leads, and neither was tried. The node could claim each name of the kept replica in the true directory. Or that could reserve all new names for the stopped region, as in S120, but then no region could create an actor with a plain name until the restore.
+**Attacked** A reader suspected that the stop hits a sound region: one node grows to three, a region joins, and the first node returns on its first disk. In the simulator it does not, if that node's `store.seeds` name the others or it hears from them as it starts.
+If neither is so, it does lead a second directory, and the region stops though its other two disks are sound. Nothing tells the region which names that granted, or to whom, so the stop stays. Three cases of `OldFounderTest` show that it goes on, and one that it stops. They also found [G150](G150-a-second-directory-was-never-told.md).
+
+**Left** A name that another region uses before the claims have arrived is granted to it, and its actor lacks the updates that the stopped region had confirmed. Before the healing the true directory cannot know better, so no fix is possible.
+`OldDirectoryTest#norBeforeTheCutHasHealed` is expected to fail. After the healing the claims take a few seconds, and longer for millions of names. They are not made if the region's nodes are stopped first.
 
 By reading, the stop is also forgotten if the whole region restarts while every node that has the file is down or emptied. And if only nodes with no host have it, restarted hosts may serve until one of those has told them, which it does five times a second.

@@ -102,8 +102,9 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S20](S20-sighting-beyond-every-log.md) | A group went on without an entry that one of its members knew to be committed. | fixed | |
 | [S120](S120-a-forgotten-name-was-granted-again.md) | After an accepted loss, a region that joined created a second instance of actors that had lost nothing. | fixed | |
 | [S121](S121-letters-after-an-accepted-loss-were-dropped.md) | After an accepted loss, the letters of new confirmed updates were dropped in silence. | fixed | |
-| [S122](S122-a-task-ran-again-after-an-accepted-loss.md) | After an accepted loss, the repeat of a task updated an intact actor twice. One whose log lost only its end can still run on in another region. | **partly fixed** | `AcceptedLossTest` |
-| [S123](S123-a-loss-was-accepted-beside-a-leaver.md) | A loss was accepted while the only other region was leaving, and actors forked. It still is at a node that knows of no topology. | **partly fixed** | `EmptyDisksIT` |
+| [S122](S122-a-task-ran-again-after-an-accepted-loss.md) | After an accepted loss, the repeat of a task updated an intact actor twice. | fixed | |
+| [S150](S150-an-awaited-task-ran-again-after-a-loss.md) | After an accepted loss, a task that another awaited ran again, and paid twice. | fixed | |
+| [S123](S123-a-loss-was-accepted-beside-a-leaver.md) | A loss was accepted while the only other region was leaving, and actors forked. It still is if every disk that is left is from before that region joined. | **partly fixed** | `KnownRegionsTest`, of which no fix is possible |
 | [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart on old disks too. | **partly fixed** | `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState`, of which no fix is possible, and `OnlyRegionGoesBackTest` |
 | [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. | fixed | |
 | [S130](S130-a-lone-node-spoke-for-the-database.md) | One node of three counted as most, and a late standby went unnoticed. | fixed | |
@@ -154,7 +155,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W60](W60-a-tasks-version-is-not-remembered.md) | After a task of a shared actor, its caller was shown an older view. | fixed | |
 | [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | **partly fixed** | What is left is [G61](G61-a-second-directory-runs-on.md). |
 | [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks ran on, stopped the true one, and could grant a name twice. It still can to its own region, until that hears from another. | **partly fixed** | `OldDirectoryTest` |
-| [G110](G110-names-of-a-second-directory-were-granted-again.md) | After a second directory had given way, its actors lived twice. Their region now stops, but another can still create them anew. | **partly fixed** | `OldDirectoryTest` |
+| [G110](G110-names-of-a-second-directory-were-granted-again.md) | After a second directory had given way, its actors lived twice. Their region now stops and claims their names, but until then another can create them anew. | **partly fixed** | `OldDirectoryTest`, of which no fix is possible |
+| [G150](G150-a-second-directory-was-never-told.md) | A second directory that shared no member with the true one never gave way. | fixed | |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | fixed | |
 | [U40](U40-a-collection-that-changes-when-read.md) | A proved query changed a collection that changes when it is read. | fixed | |

@@ -7,7 +7,6 @@ import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.cluster.StoreTrust;
-import dev.tern.core.directory.Topology;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.port.Address;
 import dev.tern.server.config.NodeConfig;
@@ -330,21 +329,9 @@ final class NodeOperations implements Operations {
     Gateway first = parts.gateways().getFirst();
     return first
         .endpoint()
-        .submit(() -> otherRegionsIn(first.routes().topology()))
-        .thenCompose(
-            known ->
-                known.isEmpty()
-                    ? store.otherRegions()
-                    : CompletableFuture.completedFuture(Optional.of(known)))
+        .submit(() -> first.routes().topology())
+        .thenCompose(store::otherRegions)
         .thenCompose(others -> acceptLoss(store, others));
-  }
-
-  /** One that is leaving, or has just joined, has no member of the directory to show for it. */
-  private List<String> otherRegionsIn(Topology topology) {
-    return topology.regions().stream()
-        .filter(it -> !it.standing().gone() && !it.name().equals(config.region()))
-        .map(Topology.Region::name)
-        .toList();
   }
 
   /** Other regions would remember what this one, or the directory, is about to forget. */
@@ -353,7 +340,7 @@ final class NodeOperations implements Operations {
       return CompletableFuture.completedFuture(
           new Progress(
               false,
-              "waiting for a store node that still has its disk; if there is none, restore a backup"));
+              "waiting for a store node whose disk shows that the cluster has no other region; if there is none, restore a backup"));
     }
     if (!others.get().isEmpty()) {
       return wrong(

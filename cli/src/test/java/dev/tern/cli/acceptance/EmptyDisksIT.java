@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that return with nothing, or with too little, while the others cannot show them more. */
 class EmptyDisksIT {
@@ -143,7 +142,6 @@ class EmptyDisksIT {
   }
 
   @Test
-  @ExpectedToFail("S123")
   void evenIfEveryNodeHasRestartedSince() {
     loseTwoDisksAsOregonLeaves();
     cluster.run("fault kill virginia-3");

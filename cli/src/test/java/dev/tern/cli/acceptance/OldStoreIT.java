@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.FileTrees;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -78,6 +79,34 @@ class OldStoreIT {
 
   @Test
   void aRegionThatRanASecondDirectoryStopsAndStaysStopped(@TempDir Path spare) throws IOException {
+    Path disk = runASecondDirectory(spare);
+    assertThat(at("virginia-1").entries("log")).matches(it -> !it.served(), "not served");
+
+    cluster.run("fault kill virginia-1");
+    FileTrees.delete(disk.resolve("store/directory.kept"));
+    cluster.attempt("fault start virginia-1");
+    untilStatusSays("a second directory");
+    assertThat(at("virginia-1").entries("log")).matches(it -> !it.served(), "not served");
+  }
+
+  @Test
+  void noOtherRegionCreatesItsActorsAnewAndARestoreBringsThemBack(@TempDir Path spare)
+      throws IOException {
+    runASecondDirectory(spare);
+    until("the claims", () -> logOf("virginia-1"), it -> it.contains("now has every name"));
+    assertThat(at("oregon-1").entries("log")).matches(it -> !it.served(), "not served");
+
+    cluster.run("fault kill virginia-1");
+    assertThat(cluster.backUpStopped(spare.resolve("disks"), "virginia-1").output())
+        .contains("is sound");
+    cluster.run("lose virginia --accept-data-loss");
+    cluster.run("restore --heir oregon --from " + spare.resolve("disks"));
+    assertThat(until("the entries", () -> at("oregon-1").entries("log"), Reply::served).entries())
+        .containsExactly("apart");
+  }
+
+  /** Returns the disk of virginia's only node, once that has stopped the region. */
+  private Path runASecondDirectory(Path spare) throws IOException {
     cluster.run(
         "up --regions 1 --nodes 1 --heap-mib 384 --base-port " + ClusterSpec.freeBasePort());
     Path disk = cluster.local().node("virginia-1").dataDir();
@@ -95,13 +124,15 @@ class OldStoreIT {
     until("an append", () -> at("virginia-1").append("log", "apart"), Reply::served);
     cluster.run("fault heal");
     untilStatusSays("a second directory");
-    assertThat(at("virginia-1").entries("log")).matches(it -> !it.served(), "not served");
+    return disk;
+  }
 
-    cluster.run("fault kill virginia-1");
-    FileTrees.delete(disk.resolve("store/directory.kept"));
-    cluster.attempt("fault start virginia-1");
-    untilStatusSays("a second directory");
-    assertThat(at("virginia-1").entries("log")).matches(it -> !it.served(), "not served");
+  private String logOf(String node) {
+    try {
+      return Files.readString(cluster.local().node(node).log());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** As a snapshot of a volume goes back. New files would show that they are copies. */

@@ -157,17 +157,43 @@ final class OldDirectoryTest {
   }
 
   @Test
-  @ExpectedToFail("G110")
   void aNameThatTheSecondDirectoryGrantedIsNotGrantedAgainOnceThatHasGivenWay() {
+    ScriptedStore.play((cluster, episodes) -> assertOneOwner(cluster, episodes, () -> {}));
+  }
+
+  @Test
+  void norIfTheRegionHasOneNode() {
+    ScriptedStore.playOnOneNode((cluster, episodes) -> assertOneOwner(cluster, episodes, () -> {}));
+  }
+
+  @Test
+  void norIfItsNodesLosePowerAsItGivesWay() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          Runnable powerCuts =
+              () -> {
+                for (int cuts = 0; cuts < 3; cuts++) {
+                  cluster.runMs(0, 2_000);
+                  cluster.machines.forEach(it -> it.crash(true, 100));
+                }
+              };
+          assertOneOwner(cluster, episodes, powerCuts);
+        });
+  }
+
+  @Test
+  @ExpectedToFail("G110")
+  void norBeforeTheCutHasHealed() {
     ScriptedStore.play(
         (cluster, episodes) -> {
           ActorId bo = ActorId.of(1, "bo");
-          StoreMachine own = cluster.machines.getFirst();
           List<Location> told = new ArrayList<>();
-          StoreMachine asia =
-              goBack(cluster, episodes, () -> {}, () -> told.addAll(claims(cluster, own, bo, 1)));
-          assertOneDirectory(cluster);
-          told.addAll(claims(cluster, asia, bo, ASIA));
+          Runnable bothClaim =
+              () -> {
+                told.addAll(claims(cluster, cluster.machines.getFirst(), bo, 1));
+                told.addAll(claims(cluster, cluster.foreign.getFirst(), bo, ASIA));
+              };
+          goBack(cluster, episodes, () -> {}, bothClaim);
           assertThat(told.stream().distinct()).as("the owners").hasSize(1);
         });
   }
@@ -209,6 +235,19 @@ final class OldDirectoryTest {
         });
   }
 
+  private static void assertOneOwner(
+      StoreCluster cluster, StoreEpisodes episodes, Runnable onHealing) {
+    ActorId bo = ActorId.of(1, "bo");
+    StoreMachine own = cluster.machines.getFirst();
+    List<Location> told = new ArrayList<>();
+    StoreMachine asia =
+        goBack(cluster, episodes, () -> {}, () -> told.addAll(claims(cluster, own, bo, 1)));
+    onHealing.run();
+    assertOneDirectory(cluster);
+    told.addAll(claims(cluster, asia, bo, ASIA));
+    assertThat(told.stream().distinct()).as("the owners").hasSize(1);
+  }
+
   private static void assertRemembered(StoreCluster cluster, StoreEpisodes episodes) {
     goBack(cluster, episodes, () -> assertThat(ranSecondDirectory(cluster)).isEmpty(), () -> {});
     cluster.world.runForMs(60_000);
@@ -220,7 +259,7 @@ final class OldDirectoryTest {
     assertThat(ranSecondDirectory(cluster)).isEqualTo(found);
   }
 
-  private static List<StoreMachine> ranSecondDirectory(StoreCluster cluster) {
+  static List<StoreMachine> ranSecondDirectory(StoreCluster cluster) {
     List<StoreMachine> found = new ArrayList<>();
     for (StoreMachine machine : cluster.everyone()) {
       machine.ask(
@@ -252,7 +291,7 @@ final class OldDirectoryTest {
     cluster.world.runForMs(20_000);
   }
 
-  private static void assertOneDirectory(StoreCluster cluster) {
+  static void assertOneDirectory(StoreCluster cluster) {
     cluster.world.runForMs(60_000);
     List<Health> replicas =
         cluster.everyone().stream()
@@ -315,7 +354,7 @@ final class OldDirectoryTest {
     return asia;
   }
 
-  private static void putBack(List<StoreMachine> machines, List<SimDisk> copies) {
+  static void putBack(List<StoreMachine> machines, List<SimDisk> copies) {
     for (int i = 0; i < copies.size(); i++) {
       machines.get(i).halt(false);
       machines.get(i).disk = copies.get(i);

@@ -1,5 +1,6 @@
 package dev.tern.store.raft;
 
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
@@ -46,6 +47,7 @@ public final class StoreNode {
   private final IdentityAgent identity;
   private final CompletableFuture<Steward> steward = new CompletableFuture<>();
   private volatile @Nullable Running running;
+  private Topology topology = Topology.EMPTY;
   private boolean stopped;
 
   private StoreNode(
@@ -79,6 +81,7 @@ public final class StoreNode {
     Steward steward = new Steward(loop, network, settings, holdings, platform.workers());
     ReplicaService service =
         new ReplicaService(loop, settings.self().address(), holdings, platform.workers());
+    holdings.learn(topology);
     identity.describeWith(holdings::summary);
     running = new Running(holdings, steward);
     this.steward.complete(steward);
@@ -216,8 +219,19 @@ public final class StoreNode {
   }
 
   /** See {@link IdentityAgent#otherRegions}. */
-  public CompletableFuture<Optional<List<String>>> otherRegions() {
-    return CompletableFuture.supplyAsync(identity::otherRegions, loop::execute);
+  public CompletableFuture<Optional<List<String>>> otherRegions(Topology known) {
+    return CompletableFuture.supplyAsync(() -> identity.otherRegions(known), loop::execute);
+  }
+
+  /** Notes a topology's regions on the disk, for {@link #otherRegions} after a restart. */
+  public void learn(Topology latest) {
+    loop.execute(
+        () -> {
+          topology = latest;
+          if (running instanceof Running now) {
+            now.holdings().learn(latest);
+          }
+        });
   }
 
   /**

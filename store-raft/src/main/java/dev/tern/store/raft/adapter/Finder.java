@@ -39,6 +39,7 @@ final class Finder {
   private @Nullable Contact leader;
   private long term;
   private boolean mayBeOutgrown;
+  private boolean spansRegions;
   private int nextSeed;
   private long leaderlessSinceMs;
   private long askedInRegionAtMs;
@@ -69,6 +70,11 @@ final class Finder {
   /** Whether the leader's group may be on old disks, all in one region that is not this one. */
   boolean mayBeOutgrown() {
     return mayBeOutgrown;
+  }
+
+  /** Whether the leader's group has members in several regions, as no second directory has. */
+  boolean spansRegions() {
+    return spansRegions;
   }
 
   @Nullable Contact contact(Address address) {
@@ -136,6 +142,7 @@ final class Finder {
       if (leads && (leader == null || sender == leader || view.term() > term)) {
         follow(sender, view);
         mayBeOutgrown = !status.staysHome() && !sender.inRegion() && view.isInOneRegion();
+        spansRegions = !view.isInOneRegion();
       } else if (sender == leader) {
         depose(sender);
       }

@@ -53,6 +53,11 @@ public final class GroupClient {
     return finder.mayBeOutgrown();
   }
 
+  /** See {@link Finder#spansRegions}, with the same proviso. */
+  boolean spansRegions() {
+    return finder.spansRegions();
+  }
+
   /** Keeps what is known of the leader from growing old, while nothing is sent to it. */
   public void refresh() {
     finder.refresh();

@@ -57,6 +57,20 @@ public final class RaftDirectory implements Directory {
         : result;
   }
 
+  /** Proposes an entry of a second directory's claims, and says whether the true one took it. */
+  public void claimAgain(byte[] claims, Consumer<Boolean> taken) {
+    if (!group.spansRegions()) {
+      group.refresh();
+      taken.accept(false);
+      return;
+    }
+    group.request(
+        Action.PROPOSE,
+        claims,
+        _ -> group.spansRegions(),
+        result -> taken.accept(result instanceof Result.Ok<Boolean> it && it.value()));
+  }
+
   @Override
   public void lookUp(ActorId actor, Consumer<Result<Location>> done) {
     group.ask(

@@ -47,7 +47,9 @@ record Envelope(
      */
     REPLACED,
     /** Answers any message from a replica that knows only its own region; see {@link Spread}. */
-    OUTGROWN
+    OUTGROWN,
+    /** Asks for that answer, if it is due, and for no other. */
+    PROBE
   }
 
   private static final Kind[] KINDS = Kind.values();

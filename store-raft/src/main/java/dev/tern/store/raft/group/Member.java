@@ -192,7 +192,7 @@ final class Member {
         leadership.take(envelope);
         spareCheck.take(envelope);
       }
-      case QUESTION, SALVAGE, SALVAGED, NEEDED, REPLACED, OUTGROWN -> {} // Not for JRaft.
+      case QUESTION, SALVAGE, SALVAGED, NEEDED, REPLACED, OUTGROWN, PROBE -> {} // Not for JRaft.
     }
   }
 

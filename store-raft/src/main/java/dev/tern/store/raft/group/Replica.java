@@ -81,6 +81,9 @@ public interface Replica {
    */
   void acceptLoss(long forMs);
 
+  /** Finds out whether a group of these members, who are in several regions, has outgrown it. */
+  void compareWith(List<Address> members);
+
   /** Has the machine's state discarded and rebuilt, because a reader found it damaged. */
   void reportCorrupt(String problem);
 

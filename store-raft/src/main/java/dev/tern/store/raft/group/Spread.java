@@ -5,6 +5,7 @@ import dev.tern.store.raft.group.Envelope.Kind;
 import dev.tern.store.raft.group.guard.Position;
 import dev.tern.store.raft.group.guard.Roster;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,14 @@ final class Spread {
       wire.send(message.replyTo(), Kind.OUTGROWN, 0, since::write);
       return true;
     }
-    return false;
+    return message.kind() == Kind.PROBE;
+  }
+
+  /** A second group that has no member in common with the true one would never hear from it. */
+  void probe(List<Address> members) {
+    if (wire.occupants().isHomebound()) {
+      members.forEach(it -> wire.send(it, Kind.PROBE, 0, _ -> {}));
+    }
   }
 
   /** Whether the group has reached other regions, and the run's disk knows only of its own. */

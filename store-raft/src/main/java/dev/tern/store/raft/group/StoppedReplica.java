@@ -40,7 +40,8 @@ public final class StoppedReplica implements AutoCloseable {
   /**
    * @param copy a folder that does not exist yet, and is deleted on closing
    */
-  public StoppedReplica(Path replica, Path copy, Address self, Machine.Opener opener)
+  public StoppedReplica(
+      Path replica, Path copy, Address self, Background background, Machine.Opener opener)
       throws IOException {
     this.copy = copy;
     this.opener = opener;
@@ -49,13 +50,7 @@ public final class StoppedReplica implements AutoCloseable {
     // The machine is rebuilt, since it may be damaged where only a read would find that out.
     disk =
         new Disk(
-            settings,
-            self,
-            Background.threads(),
-            new DiskCounters(),
-            opener,
-            Disk.Doubt.MACHINE,
-            _ -> {});
+            settings, self, background, new DiskCounters(), opener, Disk.Doubt.MACHINE, _ -> {});
     try {
       salvageFrom(List.of(this));
     } catch (IOException | RuntimeException e) {

@@ -70,10 +70,12 @@ final class UnidentifiedReplicas {
       return;
     }
     Folders.sync(kept);
-    for (Path replica : foldersIn(partial)) {
-      Files.move(replica, store.resolve(replica.getFileName()));
-      Folders.sync(store);
-      Folders.sync(partial);
+    for (Path part : Folders.list(partial)) {
+      if (Files.isDirectory(part) || part.endsWith(KnownRegions.FILE)) {
+        Files.move(part, store.resolve(part.getFileName()));
+        Folders.sync(store);
+        Folders.sync(partial);
+      }
     }
     // The files that are left are the damaged identity, and hints that the node will learn again.
     Folders.delete(partial);

@@ -19,8 +19,10 @@ import java.util.function.Consumer;
 /**
  * Claims and the topology. An actor's location is kept in the table of its shard, and the topology
  * in that of the system shard. It needs tables that show a writer its own writes.
+ *
+ * @param onInstalled is told each new topology, on the thread that applies it
  */
-public record DirectoryRules() implements Rules {
+public record DirectoryRules(Consumer<Topology> onInstalled) implements Rules {
   private static final byte[] TOPOLOGY_KEY = {'t'};
   private static final byte[] SPREAD_KEY = {'s'};
   private static final Kind[] KINDS = Kind.values();
@@ -100,13 +102,13 @@ public record DirectoryRules() implements Rules {
     return next;
   }
 
-  private static Topology install(Topology next, Tables tables, Tables.Writer writer)
-      throws IOException {
+  private Topology install(Topology next, Tables tables, Tables.Writer writer) throws IOException {
     Topology standing = topology(tables);
     if (!next.follows(standing)) {
       return standing;
     }
     put(Store.SYSTEM_SHARD, TOPOLOGY_KEY, next::write, tables, writer);
+    onInstalled.accept(next);
     return next;
   }
 
@@ -123,6 +125,12 @@ public record DirectoryRules() implements Rules {
       case SPREAD_AND_TOPOLOGY -> topology(tables).write(answer.writeVarLong(spreadIndex(tables)));
     }
     return Standing.ANSWERED;
+  }
+
+  /** Adds to an entry a claim of the name in a row of a shard's table, for the region there. */
+  public static void addClaimOf(Store.Entry row, Output entry) {
+    ActorId actor = ActorId.read(new Input(new Output().writeBytes(row.key()).toBytes()));
+    DirectoryRequests.addClaim(entry, actor, Location.read(new Input(row.value())).region());
   }
 
   private static Location locate(ActorId actor, Tables tables) throws IOException {

@@ -11,6 +11,7 @@ import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.adapter.GroupClient;
+import dev.tern.store.raft.adapter.RaftDirectory;
 import dev.tern.store.raft.group.Outcome;
 import dev.tern.store.raft.machine.DirectoryRequests;
 import dev.tern.store.raft.placement.DirectoryPlanner;
@@ -156,6 +157,9 @@ public final class Steward {
     round = loop.scheduleMs(ROUND_MS, this::round);
     asLeaderOf(0, this::planRegion);
     planDirectory();
+    if (holdings.ranSecondDirectory()) {
+      holdings.keptClaims().pursue(new RaftDirectory(loop, directoryGroup));
+    }
     StoreSettings.Node self = settings.self();
     firstGroup.tell(
         new Report(

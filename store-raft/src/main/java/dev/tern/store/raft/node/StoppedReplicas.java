@@ -7,6 +7,7 @@ import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.group.KeptData;
 import dev.tern.store.raft.group.StoppedReplica;
 import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.log.Background;
 import dev.tern.store.raft.group.log.Folders;
 import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.machine.RegionRules;
@@ -109,6 +110,7 @@ public final class StoppedReplicas implements StoppedStore {
             folder,
             copy,
             node.address().withEndpoint(StoreSettings.ENDPOINT),
+            Background.threads(),
             path -> new TableMachine(path, rules, memory.storage(group))));
     return open.getLast();
   }

@@ -122,13 +122,15 @@ class StoppedReplicaTest {
       disk.log.appendEntries(List.of(entry));
     }
     disk.close();
-    try (StoppedReplica sound = new StoppedReplica(folder, root.resolve("copy"), self, opener)) {
+    try (StoppedReplica sound =
+        new StoppedReplica(folder, root.resolve("copy"), self, Background.threads(), opener)) {
       assertThat(((Ledger) sound.replay()).numbers()).hasSize(20);
     }
 
     new Folder(folder).flipBitIn(Ledger.entry(6, 100));
 
-    try (StoppedReplica damaged = new StoppedReplica(folder, root.resolve("copy"), self, opener)) {
+    try (StoppedReplica damaged =
+        new StoppedReplica(folder, root.resolve("copy"), self, Background.threads(), opener)) {
       StoppedReplica mended = StoppedReplica.histories(List.of(damaged)).getFirst();
       assertThat(((Ledger) mended.replay()).numbers()).contains(20L);
     }
@@ -190,7 +192,12 @@ class StoppedReplicaTest {
       for (Path folder : folders) {
         Path copy = room.resolve("copy-" + replicas.size());
         replicas.add(
-            new StoppedReplica(folder, copy, reader.address, it -> new Ledger(it, () -> false)));
+            new StoppedReplica(
+                folder,
+                copy,
+                reader.address,
+                Background.threads(),
+                it -> new Ledger(it, () -> false)));
       }
       List<List<Long>> histories = new ArrayList<>();
       for (StoppedReplica replica : StoppedReplica.histories(replicas)) {

@@ -31,7 +31,7 @@ class DirectoryRulesTest {
     machine =
         new TableMachine(
             folder,
-            new DirectoryRules(),
+            new DirectoryRules(_ -> {}),
             it -> new FoldedTables(it, cache, 1 << 20, Compaction.LEVELED));
   }
 
