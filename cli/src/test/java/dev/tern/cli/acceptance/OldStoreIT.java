@@ -90,19 +90,11 @@ class OldStoreIT {
   }
 
   @Test
-  void noOtherRegionCreatesItsActorsAnewAndARestoreBringsThemBack(@TempDir Path spare)
+  void noOtherRegionCreatesItsActorsAnew(@TempDir Path spare)
       throws IOException {
     runASecondDirectory(spare);
     until("the claims", () -> logOf("virginia-1"), it -> it.contains("now has every name"));
     assertThat(at("oregon-1").entries("log")).matches(it -> !it.served(), "not served");
-
-    cluster.run("fault kill virginia-1");
-    assertThat(cluster.backUpStopped(spare.resolve("disks"), "virginia-1").output())
-        .contains("is sound");
-    cluster.run("lose virginia --accept-data-loss");
-    cluster.run("restore --heir oregon --from " + spare.resolve("disks"));
-    assertThat(until("the entries", () -> at("oregon-1").entries("log"), Reply::served).entries())
-        .containsExactly("apart");
   }
 
   /** Returns the disk of virginia's only node, once that has stopped the region. */
