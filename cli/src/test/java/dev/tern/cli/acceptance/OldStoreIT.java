@@ -90,8 +90,7 @@ class OldStoreIT {
   }
 
   @Test
-  void noOtherRegionCreatesItsActorsAnew(@TempDir Path spare)
-      throws IOException {
+  void noOtherRegionCreatesItsActorsAnew(@TempDir Path spare) throws IOException {
     runASecondDirectory(spare);
     until("the claims", () -> logOf("virginia-1"), it -> it.contains("now has every name"));
     assertThat(at("oregon-1").entries("log")).matches(it -> !it.served(), "not served");

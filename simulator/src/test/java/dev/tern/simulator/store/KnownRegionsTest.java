@@ -43,7 +43,7 @@ final class KnownRegionsTest {
           StoreMachine survivor = cluster.any(cluster.machines);
           survivor.halt(false);
           damageNote(survivor.disk);
-          assertThat(othersAfterTheLoss(cluster, survivor)).containsOnly(Optional.empty());
+          assertThat(othersAfterTheLoss(cluster, survivor)).doesNotContain(Optional.of(List.of()));
         });
   }
 

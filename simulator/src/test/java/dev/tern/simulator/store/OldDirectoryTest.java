@@ -186,14 +186,18 @@ final class OldDirectoryTest {
   void norBeforeTheCutHasHealed() {
     ScriptedStore.play(
         (cluster, episodes) -> {
-          ActorId bo = ActorId.of(1, "bo");
-          List<Location> told = new ArrayList<>();
-          Runnable bothClaim =
-              () -> {
-                told.addAll(claims(cluster, cluster.machines.getFirst(), bo, 1));
-                told.addAll(claims(cluster, cluster.foreign.getFirst(), bo, ASIA));
-              };
-          goBack(cluster, episodes, () -> {}, bothClaim);
+          cluster.quiet = true;
+          cluster.world.runForMs(3_000);
+          List<SimDisk> copies = cluster.machines.stream().map(it -> it.disk.copy()).toList();
+          StoreMachine asia = join(cluster, episodes, "as");
+          join(cluster, episodes, "us");
+          cluster.world.runForMs(20_000);
+          cluster.links.add((from, to) -> from.region().equals("eu") != to.region().equals("eu"));
+          putBack(cluster.machines, copies);
+          cluster.world.runForMs(20_000);
+
+          List<Location> told = claims(cluster, cluster.machines.getFirst(), 1);
+          told.addAll(claims(cluster, asia, ASIA));
           assertThat(told.stream().distinct()).as("the owners").hasSize(1);
         });
   }
