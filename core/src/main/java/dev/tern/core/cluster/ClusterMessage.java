@@ -359,6 +359,15 @@ sealed interface ClusterMessage extends Message {
     }
   }
 
+  /** An operator's word, from the host that was given it: see {@link DatabaseWitnesses#vouch}. */
+  record Vouch(Address from, long runs) implements ClusterMessage {
+    @Override
+    public void write(Output out) {
+      from.write(out.writeByte(8));
+      out.writeLong(runs);
+    }
+  }
+
   @Override
   default Protocol protocol() {
     return Protocol.CLUSTER;
@@ -374,6 +383,7 @@ sealed interface ClusterMessage extends Message {
       case 5 -> Relay.read(in);
       case 6 -> Trust.read(in);
       case 7 -> new WentBack(Address.read(in), in.readString());
+      case 8 -> new Vouch(Address.read(in), in.readLong());
       default -> throw new Malformed("unknown kind of cluster message");
     };
   }

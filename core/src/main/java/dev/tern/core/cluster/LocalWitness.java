@@ -3,6 +3,7 @@ package dev.tern.core.cluster;
 import dev.tern.core.port.Address;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -36,6 +37,13 @@ public record LocalWitness(Address address, long run) {
   /** All who could be one. */
   static List<LocalWitness> ofEveryNode(Assignment assignment) {
     return firstHosts(assignment).map(LocalWitness::of).toList();
+  }
+
+  /** The same, each with the name of its node. */
+  static Map<LocalWitness, String> names(Assignment assignment) {
+    Map<LocalWitness, String> names = new LinkedHashMap<>();
+    firstHosts(assignment).forEach(it -> names.put(of(it), it.node()));
+    return names;
   }
 
   private static Stream<Member> firstHosts(Assignment assignment) {

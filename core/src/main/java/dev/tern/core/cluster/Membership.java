@@ -9,6 +9,7 @@ import dev.tern.core.cluster.ClusterMessage.Relay;
 import dev.tern.core.cluster.ClusterMessage.Released;
 import dev.tern.core.cluster.ClusterMessage.Report;
 import dev.tern.core.cluster.ClusterMessage.Trust;
+import dev.tern.core.cluster.ClusterMessage.Vouch;
 import dev.tern.core.cluster.ClusterMessage.WentBack;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Topology;
@@ -55,7 +56,6 @@ public final class Membership extends ChartedRoutes implements Cluster {
             network,
             self,
             chart,
-            store::mayFailOverToALateCopy,
             this::isolated,
             this::mayBeForgotten,
             this::tellListeners,
@@ -144,7 +144,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
     if (running != null && !running.gate().problem().isEmpty()) {
       return running.gate().problem();
     }
-    if (storeTrust.stopped() || storeTrust.problem().equals(StoreTrust.LONE)) {
+    if (storeTrust.stopped() || storeTrust.problem().equals(DatabaseWitnesses.TOO_FEW)) {
       return storeTrust.problem();
     }
     String problem =
@@ -310,6 +310,11 @@ public final class Membership extends ChartedRoutes implements Cluster {
       case Trust trust -> {
         if (isNeighbour(trust.from())) {
           storeTrust.heard(trust);
+        }
+      }
+      case Vouch word -> {
+        if (isNeighbour(word.from())) {
+          storeTrust.databaseWitnesses().vouch(word.runs());
         }
       }
       case WentBack word -> {

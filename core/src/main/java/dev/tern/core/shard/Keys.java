@@ -78,6 +78,11 @@ public final class Keys {
     return new byte[] {'w', 'o'};
   }
 
+  /** The names of the nodes that witness a shard of a database, which that scan finds too. */
+  public static byte[] witnessNames() {
+    return new byte[] {'w', 'n'};
+  }
+
   /** The note of {@link UnsavedViews}, which that scan finds too. */
   static byte[] unsavedViews() {
     return new byte[] {'w', 'u'};

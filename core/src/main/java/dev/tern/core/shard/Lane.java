@@ -102,8 +102,31 @@ public final class Lane {
               () -> {
                 advanceScheduled = false;
                 advance();
+                reads.witnessed();
               });
     }
+  }
+
+  /**
+   * Runs a turn if the shard's epoch is current, whatever waits in the lane. Ends it either way.
+   */
+  public void endAfterFenceCheck(Shard shard, Runnable ifCurrent) {
+    Output check = new Output();
+    Commit.addBatch(check, shard.number(), shard.epoch(), 0, new Output());
+    site.store()
+        .check(
+            group,
+            new Commit(check.toBytes()),
+            result -> {
+              if (result instanceof Result.Ok<int[]>(int[] stale)) {
+                if (stale.length == 0) {
+                  ifCurrent.run();
+                }
+                shard.fencedOut();
+              } else {
+                shard.schedule(LONGEST_RESEND_MS, () -> endAfterFenceCheck(shard, ifCurrent));
+              }
+            });
   }
 
   /** Counts the commits sealed so far, and so names the one now open. */
@@ -352,7 +375,7 @@ public final class Lane {
       this.sequences = new long[shards.size()];
       Arrays.setAll(sequences, i -> shards.get(i).sealedSequence());
       this.written =
-          writes && site.store().mayFailOverToALateCopy()
+          site.store().mayFailOverToALateCopy()
               ? shards.stream().mapToLong(Shard::writtenSequence).toArray()
               : null;
     }

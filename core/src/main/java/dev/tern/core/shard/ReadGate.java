@@ -24,6 +24,9 @@ final class ReadGate {
   /** Answers that wait for the commit which has the given gate. */
   private record Riders(OutputGate commit, List<Shard> shards, OutputGate held) {}
 
+  /** A check that the store has passed, and what follows once its witnesses have. */
+  private record Unwitnessed(WitnessWait witnesses, Runnable then) {}
+
   private final Site site;
   private final int group;
   private final Cadence cadence;
@@ -38,6 +41,7 @@ final class ReadGate {
   private OutputGate gate = new OutputGate();
   private @Nullable OutputGate inFlight;
   private @Nullable Riders riders;
+  private @Nullable Unwitnessed unwitnessed;
   private long sent;
   private long lastSentNanos;
   private Loop.@Nullable Timer timer;
@@ -105,6 +109,14 @@ final class ReadGate {
     }
   }
 
+  /** Says that a {@link WitnessWait} may be over. */
+  void witnessed() {
+    if (unwitnessed instanceof Unwitnessed check && check.witnesses().over()) {
+      unwitnessed = null;
+      check.then().run();
+    }
+  }
+
   private boolean due() {
     return inFlight == null && (riders != null || !shards.isEmpty());
   }
@@ -141,13 +153,23 @@ final class ReadGate {
         Commit.addBatch(packed, shard.number(), shard.epoch(), 0, noWrites);
       }
     }
-    int checked = shards.size();
+    List<Shard> checked = shards;
     OutputGate held = gate;
     inFlight = held;
     startNext();
     site.stats().add(Stats.Event.READ_CHECK);
     site.store()
-        .check(group, new Commit(packed.toBytes()), result -> answered(held, checked, result));
+        .check(group, new Commit(packed.toBytes()), result -> checked(held, checked, result));
+  }
+
+  private void checked(OutputGate held, List<Shard> checked, Result<int[]> result) {
+    if (site.store().mayFailOverToALateCopy() && result instanceof Result.Ok<int[]>(int[] stale)) {
+      WitnessWait witnesses = new WitnessWait(checked, new long[checked.size()], stale);
+      unwitnessed = new Unwitnessed(witnesses, () -> answered(held, checked.size(), result));
+      witnessed();
+    } else {
+      answered(held, checked.size(), result);
+    }
   }
 
   private void answered(OutputGate held, int checked, Result<int[]> result) {

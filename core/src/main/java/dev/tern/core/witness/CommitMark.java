@@ -22,7 +22,11 @@ public record CommitMark(long epoch, long run, long sequence) {
 
   /** Whether the other is this batch, or an earlier one of the same run. */
   boolean covers(CommitMark other) {
-    return epoch == other.epoch && run == other.run && sequence >= other.sequence;
+    return sameRun(other) && sequence >= other.sequence;
+  }
+
+  boolean sameRun(CommitMark other) {
+    return epoch == other.epoch && run == other.run;
   }
 
   static CommitMark read(Input in) {

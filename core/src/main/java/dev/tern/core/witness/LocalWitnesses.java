@@ -1,32 +1,57 @@
 package dev.tern.core.witness;
 
+import dev.tern.core.cluster.DatabaseWitnesses;
 import dev.tern.core.cluster.LocalWitness;
 import dev.tern.core.shard.Shard;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 
-/** One open shard's marks with those hosts of its own region that keep them in memory. */
+/**
+ * One open shard's marks with those hosts of its own region that keep them. Beside a database, each
+ * commit and each fence check also begins a round of questions, which its {@link WitnessSet} must
+ * answer. This host is then asked like any other.
+ */
 final class LocalWitnesses {
   private static final int TELL_EVERY_MS = 200;
 
+  /** If another shard finds that the database is old, this one should not have written to it. */
+  private static final int KEEP_SET_MS = 1500;
+
   private static final class Neighbour {
     final LocalWitness host;
+    final String node;
 
     /** Tells its answers from the others', and from those to an earlier epoch. */
     final long question;
 
+    /** The first round that began after this run of it had. */
+    final long firstRound;
+
+    /** Whether it is one of the region's witnesses, and not only this shard's, or this host. */
+    boolean ofRegion;
+
     CommitMark told = CommitMark.NONE;
     CommitMark holds = CommitMark.NONE;
     CommitMark saved = CommitMark.NONE;
+
+    /** The latest mark that it has shown, whoever had told it that. */
+    CommitMark shown = CommitMark.NONE;
+
+    long askedRound;
+    long answeredRound;
     boolean answered;
-    boolean sufficesAlone;
+    boolean blank;
     boolean toldOfTrust;
     boolean knowsOfTrust;
     long nextNoteMs = Long.MIN_VALUE;
 
-    Neighbour(LocalWitness host, long question) {
+    Neighbour(LocalWitness host, String node, long question, long firstRound) {
       this.host = host;
+      this.node = node;
       this.question = question;
+      this.firstRound = firstRound;
     }
   }
 
@@ -35,98 +60,80 @@ final class LocalWitnesses {
   private final Shard shard;
   private final MarkExchange exchange;
   private final CommitHistory history;
-  private final Runnable savedOwn;
+  private final DatabaseWitnesses region;
+  private final boolean ofDatabase;
+  private final WitnessSet set;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(0);
   private List<LocalWitness> hosts = List.of();
+  private Map<LocalWitness, String> nodes = Map.of();
   private List<Neighbour> neighbours = List.of();
 
-  /** The latest mark for which a commit has had to wait, if any has. */
-  private CommitMark urgent = CommitMark.NONE;
-
-  /** The mark that the shard was opened with, if that has to be saved. */
+  /** The mark that the shard was opened with. */
   private CommitMark found = CommitMark.NONE;
 
-  /** What is on this host's own disk. It counts if the host is a witness itself. */
-  private CommitMark savedHere = CommitMark.NONE;
-
-  private CommitMark savingHere = CommitMark.NONE;
+  private long openedAtMs;
+  private long round;
+  private long heardRound;
   private boolean trusted;
-  private int absences;
-  private boolean doubting;
+  private boolean tooFew;
 
-  LocalWitnesses(Shard shard, MarkExchange exchange, CommitHistory history, Runnable savedOwn) {
+  LocalWitnesses(Shard shard, MarkExchange exchange, CommitHistory history, Runnable attend) {
     this.shard = shard;
     this.exchange = exchange;
     this.history = history;
-    this.savedOwn = savedOwn;
+    this.region = shard.site().cluster().storeTrust().databaseWitnesses();
+    this.ofDatabase = shard.site().store().mayFailOverToALateCopy();
+    this.set =
+        new WitnessSet(
+            shard,
+            () -> {
+              regroup();
+              attend.run();
+            });
   }
 
-  /** Half of them have run since they were told any mark, or the store is no longer vouched for. */
-  boolean mostAnswered() {
-    return areFew(current().stream().filter(it -> !it.answered).count());
+  boolean ofDatabase() {
+    return ofDatabase;
   }
 
-  /** Whether this epoch may have had a successor, which the database has since forgotten. */
-  boolean doubting(boolean contradicted) {
-    if (mustSave()) {
-      current();
-      doubting = lackCompany() || (doubting && (contradicted || !mostAnswered()));
-    }
-    return doubting;
+  void restoreNames(byte[] stored) {
+    set.restore(stored);
   }
 
-  /** Where a mark need not have reached all, one that has restarted must not outvote its holder. */
-  boolean enoughAnswered() {
-    return mustSave()
-        ? current().stream().allMatch(it -> it.answered) && foundSaved()
-        : mostAnswered();
+  void opened() {
+    found = history.committed();
+    openedAtMs = nowMs();
   }
 
   /**
-   * The last owner may have died before its last batch was witnessed, and this one will show it.
+   * Half of them have run since they were told any mark, or the store is no longer vouched for. A
+   * database's last owner may have died before its last batch was witnessed, so that is saved too.
    */
-  void opened() {
-    if (mustSave()) {
-      found = history.committed();
-      hurry();
-    }
+  boolean mostAnswered() {
+    long silent = current().stream().filter(it -> it.ofRegion && !it.answered).count();
+    return (silent == 0 || 2 * silent < shard.site().cluster().storeTrust().witnessCount())
+        && (!ofDatabase || witnessed(found, 1));
   }
 
-  boolean foundSaved() {
-    return mostSaved(found);
+  /** Beside a database all are worth a short wait, since one may have an old disk. */
+  boolean enoughAnswered() {
+    return mostAnswered() && (!ofDatabase || neighbours.stream().allMatch(it -> it.answered));
   }
 
-  private boolean mustSave() {
-    return shard.site().store().mayFailOverToALateCopy();
+  /** Whether those of its set that are members could not end a round. */
+  boolean tooFew() {
+    return tooFew;
   }
 
-  boolean mostSaved(CommitMark mark) {
-    long others = current().stream().filter(it -> mark.isAfter(it.saved)).count();
-    return areFew(others + (isWitness() && mark.isAfter(savedHere) ? 1 : 0));
+  /** Has {@link #attend} ask them whether they know of a later mark. */
+  long beginRound() {
+    return ++round;
   }
 
-  private boolean isWitness() {
-    return neighbours.size() < count();
-  }
-
-  private boolean areFew(long rest) {
-    return !lackCompany() && (rest == 0 || 2 * rest < count());
-  }
-
-  /** One that is left alone is not most: those that were dropped may go on without it in turn. */
-  private boolean lackCompany() {
-    return mustSave()
-        && count() == 1
-        && !(current().isEmpty() ? exchange.sufficesAlone() : neighbours.getFirst().sufficesAlone);
-  }
-
-  private int count() {
-    return shard.site().cluster().storeTrust().witnessCount();
-  }
-
-  /** Has {@link #attend} tell them at once of what is committed by now, and ask them to save it. */
-  void hurry() {
-    urgent = history.committed();
+  /** Whether most have saved the mark, and have answered that round or a later one. */
+  boolean witnessed(CommitMark mark, long asked) {
+    return heardRound >= asked
+        && (mark.equals(CommitMark.NONE) || set.most(is(it -> !mark.isAfter(it.saved))));
   }
 
   /** Has {@link #attend} tell them that they may vouch by this shard's marks. */
@@ -134,9 +141,9 @@ final class LocalWitnesses {
     trusted = true;
   }
 
-  /** Has the lane look again at a commit that waits for this shard's witnesses. */
+  /** Has the lane look again at what waits for this shard's witnesses. */
   void wakeLane() {
-    if (commitsWait()) {
+    if (ofDatabase) {
       shard.lane().witnessed();
     }
   }
@@ -148,20 +155,17 @@ final class LocalWitnesses {
 
   /** Sends what is due, and returns whether anything is left to do. */
   boolean attend() {
-    boolean unfinished = false;
+    boolean unfinished = ofDatabase && attendToSet();
     for (Neighbour it : current()) {
       if (lags(it)) {
         unfinished = true;
         if (nowMs() >= it.nextNoteMs
-            || urgent.isAfter(it.told)
-            || trusted != it.toldOfTrust
+            || (ofDatabase && (round > it.askedRound || markFor(it).isAfter(it.told)))
+            || trusts(it) != it.toldOfTrust
             || (!waiters.isEmpty() && waiters.getLast().mark().isAfter(it.told))) {
           tell(it);
         }
       }
-    }
-    if (isWitness() && urgent.isAfter(savingHere)) {
-      saveHere(urgent);
     }
     while (!waiters.isEmpty() && allHold(waiters.element().mark())) {
       shard.run(waiters.remove().then());
@@ -175,46 +179,96 @@ final class LocalWitnesses {
   }
 
   void heard(MarkNote answer) {
+    CommitMark taken = answer.sender().committed();
+    CommitMark held = answer.receiver().committed();
     for (Neighbour it : neighbours) {
       if (it.question == answer.answers()) {
-        if (withholdsFrom(it)) {
+        it.answered = true;
+        it.answeredRound = Math.max(it.answeredRound, answer.round());
+        it.blank = held.orLater(taken).equals(CommitMark.NONE);
+        it.shown = it.shown.orLater(held).orLater(taken);
+        it.knowsOfTrust |= answer.trusted();
+        it.holds = it.holds.orLater(taken);
+        it.saved = answer.onDisk() ? it.saved.orLater(taken) : it.saved;
+        if (ofDatabase && taken.equals(CommitMark.NONE) && held.equals(it.shown)) {
           it.told = CommitMark.NONE;
         }
-        it.answered = true;
-        it.sufficesAlone = answer.sufficesAlone();
-        it.knowsOfTrust |= answer.trusted();
-        it.holds = it.holds.orLater(answer.sender().committed());
-        it.saved = answer.onDisk() ? it.saved.orLater(answer.sender().committed()) : it.saved;
       }
     }
   }
 
+  /** Returns whether the set is still to change, or to be heard. */
+  private boolean attendToSet() {
+    current();
+    if (lacksMembers() && region.absenteesWaived()) {
+      set.keepOnly(nodes.values());
+      regroup();
+    }
+    if (tooFew != lacksMembers()) {
+      tooFew = !tooFew;
+      region.lacks(shard.number(), tooFew);
+    }
+    for (Neighbour it : neighbours) {
+      long asked = it.answeredRound;
+      if (asked > heardRound
+          && set.heard(is(other -> other.answeredRound >= asked), is(other -> !other.blank))) {
+        heardRound = asked;
+      }
+    }
+    if (set.settledOn(region.preferred())) {
+      return tooFew;
+    }
+    if (trusted
+        && !tooFew
+        && !shard.site().cluster().storeTrust().stopped()
+        && (set.unsaved() || nowMs() - openedAtMs >= KEEP_SET_MS)) {
+      shard.run(() -> set.moveTo(region.preferred()));
+      regroup();
+    }
+    return true;
+  }
+
+  private boolean lacksMembers() {
+    return !set.heard(is(_ -> true), is(it -> !it.blank));
+  }
+
+  /** Tests a node by its name. A name that two members bear passes only if both do. */
+  private Predicate<String> is(Predicate<Neighbour> test) {
+    return node -> {
+      boolean any = false;
+      for (Neighbour it : neighbours) {
+        if (it.node.equals(node)) {
+          if (!test.test(it)) {
+            return false;
+          }
+          any = true;
+        }
+      }
+      return any;
+    };
+  }
+
   private boolean lags(Neighbour it) {
     return !it.answered
-        || lackCompany()
-        || trusted != it.knowsOfTrust
-        || history.committed().isAfter(it.holds)
-        || urgent.isAfter(it.saved);
+        || trusts(it) != it.knowsOfTrust
+        || history.committed().isAfter(ofDatabase ? it.saved : it.holds)
+        || round > it.answeredRound;
   }
 
-  /** A mark from an old database must not replace the one that would show it to be old. */
+  private boolean trusts(Neighbour it) {
+    return trusted && it.ofRegion && !withholdsFrom(it);
+  }
+
+  /**
+   * A mark makes a witness count. So one that has none is given it only by a shard that has since
+   * heard from enough others that its database lacks nothing.
+   */
   private boolean withholdsFrom(Neighbour it) {
-    return mustSave() && !trusted && !it.answered;
+    return ofDatabase && (!it.answered || heardRound < (it.blank ? it.firstRound : 1));
   }
 
-  private boolean commitsWait() {
-    return !urgent.equals(CommitMark.NONE);
-  }
-
-  private void saveHere(CommitMark mark) {
-    savingHere = mark;
-    exchange.remember(shard.number(), mark);
-    exchange.afterSave(
-        mark.run(),
-        () -> {
-          savedHere = mark;
-          savedOwn.run();
-        });
+  private CommitMark markFor(Neighbour it) {
+    return withholdsFrom(it) ? CommitMark.NONE : history.committed();
   }
 
   private boolean allHold(CommitMark mark) {
@@ -223,32 +277,52 @@ final class LocalWitnesses {
   }
 
   private void tell(Neighbour it) {
-    it.told = history.committed();
-    it.toldOfTrust = trusted;
+    it.told = markFor(it);
+    it.toldOfTrust = trusts(it);
+    it.askedRound = round;
     it.nextNoteMs = nowMs() + TELL_EVERY_MS;
-    Postmark own = new Postmark(shard.epoch(), withholdsFrom(it) ? CommitMark.NONE : it.told);
-    exchange.send(it.host, new MarkNote(shard.number(), own, it.question, trusted, commitsWait()));
+    exchange.send(
+        it.host,
+        MarkNote.toLocalWitness(
+            shard.number(),
+            new Postmark(shard.epoch(), it.told),
+            it.shown,
+            it.question,
+            round,
+            it.toldOfTrust,
+            ofDatabase && it.told.isAfter(it.saved)));
   }
 
   private List<Neighbour> current() {
-    if (absences != shard.site().cluster().storeTrust().absences()) {
-      absences = shard.site().cluster().storeTrust().absences();
-      doubting = true;
-      hosts = List.of();
-      neighbours = List.of();
-    }
-    if (!hosts.equals(exchange.neighbours())) {
-      hosts = exchange.neighbours();
-      neighbours = hosts.stream().map(this::neighbourAt).toList();
+    if (!hosts.equals(exchange.neighbours()) || (ofDatabase && !nodes.equals(exchange.nodes()))) {
+      regroup();
     }
     return neighbours;
   }
 
+  private void regroup() {
+    hosts = exchange.neighbours();
+    nodes = exchange.nodes();
+    List<LocalWitness> asked = hosts;
+    if (ofDatabase) {
+      set.assume(region.preferred());
+      asked =
+          nodes.keySet().stream()
+              .filter(it -> hosts.contains(it) || set.contains(nodes.get(it)))
+              .toList();
+    }
+    neighbours = asked.stream().map(this::neighbourAt).toList();
+    neighbours.forEach(it -> it.ofRegion = hosts.contains(it.host));
+  }
+
   private Neighbour neighbourAt(LocalWitness host) {
-    return neighbours.stream()
-        .filter(it -> it.host.equals(host))
-        .findAny()
-        .orElseGet(() -> new Neighbour(host, exchange.nextRun()));
+    for (Neighbour it : neighbours) {
+      if (it.host.equals(host)) {
+        return it;
+      }
+    }
+    String node = nodes.getOrDefault(host, "");
+    return new Neighbour(host, node, exchange.nextRun(), ofDatabase ? beginRound() : 0);
   }
 
   private long nowMs() {

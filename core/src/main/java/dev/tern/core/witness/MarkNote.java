@@ -8,8 +8,8 @@ import dev.tern.core.shard.OwedPushes;
 
 /**
  * What a shard tells the same shard of another region about the marks of both. A host of its own
- * region answers with the {@code sender} that it was told, and as {@code receiver} with the mark
- * that it held until then.
+ * region answers with the {@code sender} that it took, and as {@code receiver} with the mark that
+ * it held until then.
  *
  * @param sender has no mark until the sender knows that it reaches the one which the receiver holds
  * @param receiver the latest epoch and mark of the receiver's that the sender has heard of
@@ -17,7 +17,7 @@ import dev.tern.core.shard.OwedPushes;
  * @param answers the question that this follows, or 0
  * @param trusted within a region: whether the sender's mark is known to cover every handover
  * @param onDisk within a region: asks for a second answer once the mark is saved, or is that answer
- * @param sufficesAlone in a local witness's answer: whether it is enough, if it is the only one
+ * @param round within a region: counts the questions of a shard of a database, and is sent back
  * @param owedPushes for a shard that is opening; see {@link OwedPushes}
  */
 public record MarkNote(
@@ -28,24 +28,42 @@ public record MarkNote(
     long answers,
     boolean trusted,
     boolean onDisk,
-    boolean sufficesAlone,
+    long round,
     long owedPushes) {
-  /** A question to a local witness. */
-  MarkNote(int shard, Postmark sender, long question, boolean trusted, boolean onDisk) {
-    this(shard, sender, Postmark.NONE, question, 0, trusted, onDisk, false, OwedPushes.ANY_ACTOR);
+  /** A question to a local witness, which has last shown the mark {@code shown}. */
+  static MarkNote toLocalWitness(
+      int shard,
+      Postmark sender,
+      CommitMark shown,
+      long question,
+      long round,
+      boolean trusted,
+      boolean onDisk) {
+    Postmark receiver = new Postmark(0, shown);
+    return new MarkNote(
+        shard, sender, receiver, question, 0, trusted, onDisk, round, OwedPushes.ANY_ACTOR);
+  }
+
+  /**
+   * Whether a local witness may give up its mark for the sender's. That of another run may be all
+   * that shows a database to be old, so the sender must have seen it.
+   */
+  boolean mayReplace(CommitMark held) {
+    return round == 0 || held.sameRun(sender.committed()) || held.equals(receiver.committed());
   }
 
   /** The answer of a local witness, which held this mark before. */
-  MarkNote answer(CommitMark held, boolean saved, boolean enough) {
+  MarkNote answer(CommitMark held, boolean saved) {
+    boolean taken = mayReplace(held);
     return new MarkNote(
         shard,
-        sender,
+        taken ? sender : Postmark.NONE,
         new Postmark(0, held),
         0,
         question,
-        trusted,
+        trusted && taken,
         saved,
-        enough,
+        round,
         OwedPushes.ANY_ACTOR);
   }
 
@@ -62,7 +80,7 @@ public record MarkNote(
         in.readLong(),
         in.readBoolean(),
         in.readBoolean(),
-        in.readBoolean(),
+        in.readVarLong(),
         in.readLong());
   }
 
@@ -73,7 +91,7 @@ public record MarkNote(
         .writeLong(answers)
         .writeBoolean(trusted)
         .writeBoolean(onDisk)
-        .writeBoolean(sufficesAlone)
+        .writeVarLong(round)
         .writeLong(owedPushes);
   }
 }

@@ -21,7 +21,6 @@ final class RememberedMarks {
   private final Map<Long, Runnable> waiting = new LinkedHashMap<>();
   private MarkDisk disk = MarkDisk.NONE;
   private int region = -1;
-  private boolean neededCompany;
   private boolean unsaved;
   private boolean saving;
 
@@ -40,34 +39,12 @@ final class RememberedMarks {
     return marks[shard];
   }
 
-  /** Whether no other node can hold a mark that this one lacks. */
-  boolean sufficeAlone() {
-    load();
-    return !cluster.storeTrust().needsCompany();
-  }
-
-  /** Saves whether this node needs company, and returns whether that has changed. */
-  boolean noticeCompany() {
-    load();
-    if (neededCompany == cluster.storeTrust().needsCompany()) {
-      return false;
-    }
-    neededCompany = !neededCompany;
-    unsaved = true;
-    save();
-    return true;
-  }
-
   private void load() {
     if (region != cluster.region()) {
       region = cluster.region();
       Input found = new Input(disk.found());
       boolean ours = found.remaining() > 0 && found.readVarInt() == region;
       Arrays.setAll(marks, _ -> ours ? CommitMark.read(found) : CommitMark.NONE);
-      neededCompany = ours && found.remaining() > 0 && found.readBoolean();
-      if (neededCompany) {
-        cluster.storeTrust().requireCompany();
-      }
     }
   }
 
@@ -101,7 +78,7 @@ final class RememberedMarks {
     Output out = new Output().writeVarLong(region);
     Arrays.stream(marks).forEach(it -> it.write(out));
     disk.save(
-        out.writeBoolean(neededCompany).toBytes(),
+        out.toBytes(),
         () -> {
           saving = false;
           served.forEach(Runnable::run);

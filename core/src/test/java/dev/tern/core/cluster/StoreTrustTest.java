@@ -75,10 +75,14 @@ final class StoreTrustTest {
 
     Host(Member self) {
       loop = new FakeLoop(world, self.address());
-      trust =
-          new StoreTrust(
-              loop, loop, self, chart, () -> false, () -> false, () -> false, () -> {}, () -> {});
-      loop.listen(Protocol.CLUSTER, (_, in) -> trust.heard((Trust) ClusterMessage.read(in)));
+      trust = new StoreTrust(loop, loop, self, chart, () -> false, () -> false, () -> {}, () -> {});
+      loop.listen(
+          Protocol.CLUSTER,
+          (_, in) -> {
+            if (ClusterMessage.read(in) instanceof Trust word) {
+              trust.heard(word);
+            }
+          });
     }
 
     void assign(long number, Member beside) {

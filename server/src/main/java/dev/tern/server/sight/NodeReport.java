@@ -1,6 +1,7 @@
 package dev.tern.server.sight;
 
 import dev.tern.api.spi.ActorType;
+import dev.tern.core.cluster.DatabaseWitnesses;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.cluster.StoreTrust;
 import dev.tern.core.sight.Heat;
@@ -35,7 +36,7 @@ record NodeReport(
   private static List<String> problemsOf(List<Recorder.Reading> loops) {
     return loops.stream()
         .map(it -> it.view().problem())
-        .filter(it -> StoreTrust.UNVOUCHED.equals(it) || StoreTrust.LONE.equals(it))
+        .filter(it -> StoreTrust.UNVOUCHED.equals(it) || DatabaseWitnesses.TOO_FEW.equals(it))
         .distinct()
         .toList();
   }

@@ -208,7 +208,8 @@ public final class SimNode {
 
   /** Gives an operator's word that the region's store is no old copy. */
   public void vouch() {
-    loops.forEach(it -> it.loop().execute(it.membership().storeTrust()::vouch));
+    Run first = loops.getFirst();
+    first.loop().execute(first.membership().storeTrust()::vouch);
   }
 
   /** Makes a call as the node does for an operator. If the node is down or dies, nobody answers. */

@@ -3,36 +3,23 @@ package dev.tern.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.api.spi.Request;
-import dev.tern.core.ActorId;
-import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.cluster.StoreTrust;
-import dev.tern.testkit.cluster.RegionShape;
-import dev.tern.testkit.cluster.SimClient;
-import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.core.cluster.DatabaseWitnesses;
 import dev.tern.testkit.cluster.SimNode;
-import dev.tern.testkit.cluster.SimRegion;
-import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef;
-import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.SimStore;
-import dev.tern.testkit.world.World;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The database of a cluster's only region loses its last update, and hosts die with it. */
 final class DatabaseGoesBackTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 7})
   void anUpdateThatWasConfirmedAsItsHostDiedIsMissed(int nodes) {
-    Only it = new Only(nodes);
+    DatabaseRegion it = new DatabaseRegion(nodes);
     it.hostOfPurse().losePower();
     it.region.store().putBack(it.late);
 
@@ -41,7 +28,7 @@ final class DatabaseGoesBackTest {
 
   @Test
   void aHostThatStartsAgainDoesNotOutvoteTheOneThatHoldsTheMark() {
-    Only it = new Only(3);
+    DatabaseRegion it = new DatabaseRegion(3);
     SimNode host = it.hostOfPurse();
     List<SimNode> others = it.region.nodes().stream().filter(node -> node != host).toList();
     it.world.runForMs(500);
@@ -63,7 +50,7 @@ final class DatabaseGoesBackTest {
   @ParameterizedTest
   @CsvSource({"1, 1", "1, 2", "2, 1", "3, 2", "20, 1"})
   void nodesThatAllLosePowerWithItNoticeByTheirOwnDisks(int nodes, int loops) {
-    Only it = new Only(nodes, loops);
+    DatabaseRegion it = new DatabaseRegion(nodes, loops);
     it.restartOn(it.late);
 
     it.assertStops();
@@ -72,7 +59,7 @@ final class DatabaseGoesBackTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void soDoTheOthersIfOneOfThreeLosesItsDiskToo(int emptied) {
-    Only it = new Only(3, 1);
+    DatabaseRegion it = new DatabaseRegion(3, 1);
     SimStore.Copy late = it.region.store().copy();
     SimNode host = it.hostOfPurse();
     SimNode other = it.region.nodes().stream().filter(node -> node != host).findAny().orElseThrow();
@@ -87,7 +74,7 @@ final class DatabaseGoesBackTest {
 
   @Test
   void anUpdateThatOnlyItsHostsSuccessorHasShownIsMissedToo() {
-    Only it = new Only(3);
+    DatabaseRegion it = new DatabaseRegion(3);
     SimStore.Copy late = it.region.store().copy();
     SimNode host = it.hostOfPurse();
     it.cluster.links().loseBehindCuts();
@@ -104,7 +91,7 @@ final class DatabaseGoesBackTest {
 
   @Test
   void theRegionServesAgainOnTheNewestDatabase() {
-    Only it = new Only(3);
+    DatabaseRegion it = new DatabaseRegion(3);
     SimStore.Copy newest = it.region.store().copy();
     it.restartOn(it.late);
     it.assertStops();
@@ -116,7 +103,7 @@ final class DatabaseGoesBackTest {
 
   @Test
   void orOnTheOldOneOnceAnOperatorHasDeletedTheMarks() {
-    Only it = new Only(3);
+    DatabaseRegion it = new DatabaseRegion(3);
     it.restartOn(it.late);
     it.assertStops();
     it.region.nodes().forEach(SimNode::crash);
@@ -129,7 +116,7 @@ final class DatabaseGoesBackTest {
 
   @Test
   void aWitnessThatIsPausedDelaysNoUpdate() {
-    Only it = new Only(3);
+    DatabaseRegion it = new DatabaseRegion(3);
     SimNode host = it.hostOfPurse();
     SimNode other = it.region.nodes().stream().filter(node -> node != host).findAny().orElseThrow();
     other.process().pause(600);
@@ -142,13 +129,13 @@ final class DatabaseGoesBackTest {
   @ParameterizedTest
   @CsvSource({"2, 1", "3, 1", "3, 2"})
   void aNodeThatIsLeftAloneConfirmsNoUpdateUntilAnotherIsBack(int nodes, int loops) {
-    Only it = new Only(nodes, loops);
+    DatabaseRegion it = new DatabaseRegion(nodes, loops);
     List<SimNode> others = it.others();
     others.forEach(SimNode::crash);
     it.world.runForMs(10_000);
 
     assertThat(it.append(3)).isNotInstanceOf(Answer.Confirmed.class);
-    assertThat(it.hostOfPurse().status().problem()).isEqualTo(StoreTrust.LONE);
+    assertThat(it.hostOfPurse().status().problem()).isEqualTo(DatabaseWitnesses.TOO_FEW);
 
     others.getFirst().start();
     it.world.runForMs(10_000);
@@ -158,7 +145,7 @@ final class DatabaseGoesBackTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void orUntilAnOperatorHasVouchedWhichOutlastsARestart(int loops) {
-    Only it = new Only(3, loops);
+    DatabaseRegion it = new DatabaseRegion(3, loops);
     SimNode last = it.hostOfPurse();
     it.others().forEach(SimNode::crash);
     it.world.runForMs(10_000);
@@ -175,7 +162,7 @@ final class DatabaseGoesBackTest {
   @ParameterizedTest
   @CsvSource({"0, 1", "1, 1", "2, 1", "0, 2", "1, 2", "2, 2"})
   void aNodeThatWasDownAndStartsFirstWaitsForOneThatHoldsTheMark(int absent, int loops) {
-    Only it = new Only(3, loops);
+    DatabaseRegion it = new DatabaseRegion(3, loops);
     SimNode first = it.region.nodes().get(absent);
     first.crash();
     it.world.runForMs(10_000);
@@ -194,7 +181,7 @@ final class DatabaseGoesBackTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void twoOfThreeGoOnAfterAPowerCutThoughTheThirdNeverReturns(int gone) {
-    Only it = new Only(3);
+    DatabaseRegion it = new DatabaseRegion(3);
     it.region.nodes().forEach(SimNode::losePower);
     it.region.nodes().get((gone + 1) % 3).start();
     it.world.runForMs(10_000);
@@ -207,7 +194,7 @@ final class DatabaseGoesBackTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aHostThatSleptThroughItsSuccessorsUpdateConfirmsNoOldRead(int loops) {
-    Only it = new Only(3, loops);
+    DatabaseRegion it = new DatabaseRegion(3, loops);
     SimStore.Copy late = it.region.store().copy();
     List<SimNode> others = it.others();
     it.cluster.links().loseBehindCuts();
@@ -227,9 +214,8 @@ final class DatabaseGoesBackTest {
   }
 
   @Test
-  @ExpectedToFail("S131")
   void whatTwoOfFiveConfirmedIsMissedByTheOtherThree() {
-    Only it = new Only(5);
+    DatabaseRegion it = new DatabaseRegion(5);
     List<SimNode> three = it.others().subList(0, 3);
     three.forEach(SimNode::crash);
     it.world.runForMs(10_000);
@@ -241,78 +227,5 @@ final class DatabaseGoesBackTest {
     it.world.runForMs(10_000);
 
     assertThat(confirmed && it.look() instanceof Answer.Confirmed).isFalse();
-  }
-
-  private static final class Only {
-    final World world = new World(1);
-    final SimCluster cluster = new SimCluster(world, Simulation.PROBES, Wiring.DIRECT);
-    final SimRegion region;
-    final SimClient client;
-    final SimStore.Copy late;
-
-    Only(int nodes) {
-      this(nodes, 2);
-    }
-
-    Only(int nodes, int loops) {
-      region = cluster.start(new RegionShape("only", nodes, loops, 1, 1 << 20));
-      region.store().makeDatabase();
-      client = region.connect(CallerSettings.defaults());
-      assertThat(cluster.awaitReady(20_000)).isTrue();
-      world.runForMs(5000);
-      confirm(1);
-      world.runForMs(500);
-      late = region.store().copy();
-      confirm(2);
-    }
-
-    void restartOn(SimStore.Copy copy) {
-      region.nodes().forEach(SimNode::losePower);
-      region.store().putBack(copy);
-      region.nodes().forEach(SimNode::start);
-    }
-
-    void assertStops() {
-      world.runForMs(10_000);
-      assertThat(look()).isInstanceOf(Answer.Refused.class);
-      assertThat(region.nodes())
-          .filteredOn(it -> it.process().alive())
-          .allMatch(SimNode::stoppedForItsStore);
-    }
-
-    SimNode hostOfPurse() {
-      int shard = ActorId.of(SingleProbeType.INSTANCE.id(), "purse").shard();
-      String host = Objects.requireNonNull(client.routes().owner(shard)).host();
-      return region.nodes().stream().filter(it -> it.name().equals(host)).findAny().orElseThrow();
-    }
-
-    List<SimNode> others() {
-      SimNode host = hostOfPurse();
-      return region.nodes().stream().filter(it -> it != host).toList();
-    }
-
-    Answer append(long tag) {
-      return ask(SingleProbeRef.Requests.append("purse", tag, 0));
-    }
-
-    void confirm(long tag) {
-      assertThat(append(tag)).isInstanceOf(Answer.Confirmed.class);
-    }
-
-    Answer look() {
-      return ask(SingleProbeRef.Requests.look("purse"));
-    }
-
-    List<Long> log() {
-      Answer answer = look();
-      return Objects.requireNonNull(Recorder.sight(answer), answer::toString).log();
-    }
-
-    private Answer ask(Request request) {
-      List<Answer> answers = new ArrayList<>();
-      client.caller().call(request, answers::add);
-      assertThat(world.runUntil(() -> !answers.isEmpty(), 4000)).isTrue();
-      return answers.getFirst();
-    }
   }
 }
