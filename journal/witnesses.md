@@ -25,8 +25,8 @@ It is in `core.witness`, above the `Store` port, so it serves every kind of stor
    and hands an actor over only once they all hold the mark of that. So a region whose hosts run on needs no other. If most of the five go at once, rule 5 applies. So it does to a host
    that was paused, out of touch or without the store, until every node of then has answered it, or a host that still vouches.
 7. A witness that has been dropped is told nothing more, so no actor leaves [until it has come to doubt its word](bugs/S71-a-host-dropped-for-a-moment.md). Whenever one is lost, only [those that hold a shard's mark](bugs/S111-new-witnesses-vouched-for-the-old.md) go on vouching for it.
-8. A node with no replica of the shards keeps its marks on its own disk too. With PostgreSQL, a commit [is confirmed only once most of the five have synced them](bugs/K8-postgres-goes-back.md).
-   One that has had neighbours [is never most by itself](bugs/S130-a-lone-node-spoke-for-the-database.md), and a host that was away [asks them again](bugs/S132-a-host-that-slept-read-an-old-database.md).
+8. A node with no replica of the shards keeps its marks on its own disk too. With PostgreSQL, each shard [stores the names of three or five](bugs/S131-witnesses-that-share-no-node.md), and changes them only with most of the old and most of the new.
+   A commit [is confirmed only once most have synced its mark](bugs/K8-postgres-goes-back.md), and a read once most [have said that they know of no later one](bugs/S161-a-read-did-not-ask-the-witnesses.md). One with an empty disk [catches up first](bugs/S160-an-emptied-witness-counted.md).
 9. A region that leaves passes the marks that it holds to its heir.
 
 A group of the store that resumes beside an empty, damaged or absent disk needs no rule of its own. It elects its best log, and rules 3 to 5 judge that.
@@ -50,7 +50,7 @@ write was never made are the same to every process, and whatever serves in the s
 
 - **A cluster of one region,** unless a host that made the write, or was told of it, still runs, or has its mark on a disk that did not go back.
 - **Updates that had not been marked:** those of the last second, or since a partition began, if no host that knew of them runs. Marking each before its answer would make every update wait for another
-  region, and stop at each partition. A handover is never among them. With PostgreSQL they are missed only if the nodes' own disks go back too, or [those that saved the mark are all away](bugs/S131-witnesses-that-share-no-node.md).
+  region, and stop at each partition. A handover is never among them. With PostgreSQL they are missed only if the nodes' own disks go back too.
 
 These could be narrowed:
 
@@ -76,4 +76,4 @@ Not measured, since nothing was run on a quiet machine. By the design, in a clus
 - A region that restarts confirms nothing while any other is down.
 
 In any cluster, the one more key is written, each opening and each handover takes a round trip within the region, and a host that writes sends each local witness up to ten messages a second.
-With PostgreSQL it sends them one for each commit, which waits for their disks.
+With PostgreSQL it sends them one for each commit, which waits for their disks, and one for each fence check.

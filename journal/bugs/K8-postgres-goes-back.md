@@ -15,7 +15,7 @@ That left the updates of a host's last 0.3 s, if it died with the primary, and a
 
 PostgreSQL's timeline was not used. It changes at a sound failover too, and not when a dump or a volume is put back.
 
-**What is left** is [K7](K7-disks-that-go-back-together.md): most of those five disks go back, or are lost, together with the database, and no process that knew runs on. Or [those that saved a mark are all away](S131-witnesses-that-share-no-node.md).
+**What is left** is [K7](K7-disks-that-go-back-together.md): most of those five disks go back, or are lost, together with the database, and no process that knew runs on. Which nodes must answer was [settled later](S131-witnesses-that-share-no-node.md).
 
 **Test** Those of K7, whose simulated store also goes back under running nodes. `StoreContract` holds every store to the failure by which a host knows of a gap.
 The first three cases of `OnlyRegionGoesBackTest` failed without the neighbours' marks. `DatabaseGoesBackTest` has the last two steps, and its first case is the one that was expected to fail, on a store that says it is a database.

@@ -11,10 +11,11 @@ The two woke, confirmed old state, and confirmed updates on top of it. No disk h
 Any two of three nodes share one with any other two, so every opening hears of every confirmed commit. `tern vouch` lets a node that is alone go on, until another joins.
 A shard that is not yet trusted also tells a witness no mark before it has answered. It may have been opened on an old database, and its mark would replace the one that shows this. That was found by reading, and has no test of its own.
 
-**What is left** is [S131](S131-witnesses-that-share-no-node.md), in regions of more than three nodes, or whose nodes are replaced.
+**Since then** the fix of [S131](S131-witnesses-that-share-no-node.md), for regions of any size, has taken the place of this one. Its cases still pass.
+A reader feared that `tern vouch` reached only a node's first loop. It did, but the others asked that one, so no harm came of it. The simulated node now tells only its first loop too.
 
 **Test** `DatabaseGoesBackTest`: `aNodeThatIsLeftAloneConfirmsNoUpdateUntilAnotherIsBack` and `aNodeThatWasDownAndStartsFirstWaitsForOneThatHoldsTheMark` failed before.
 Other cases show that two of three go on with no operator, and that `tern vouch` outlasts a restart. In the tester's script, the lone node now refuses the updates.
 
 **Cost** **With PostgreSQL, the last node of a region that has had several confirms nothing** until a second is back, or it is given `tern vouch`. That is so after a drain too,
-so a region of two confirms nothing while either restarts. A mark's note, and the file, are a byte longer. An opening takes one more round trip within the region.
+so a region of two confirms nothing while either restarts. An opening takes one more round trip within the region.

@@ -1,16 +1,22 @@
-# S131. Two sets of witnesses that share no node can miss a late standby
+# S131. Two sets of witnesses that shared no node missed a late standby
 
-**Shows** Three of five nodes are down. The other two confirm an update, and die with the primary. The three start on a standby that lacks it, and confirm old state until one of the two is back.
-So it is whenever none of the nodes that saved a mark is among those that answer: with two and two of four, or with new nodes in the place of old ones.
+**Showed** Three of five nodes were down. The other two confirmed an update, and died with the primary. The three started on a standby that lacked it, and confirmed old state until one of the two was back.
+So it was whenever none of the nodes that saved a mark was among those that answered: with two and two of four, or with new nodes in the place of old ones.
 
 **Found by** A developer, while mending [S130](S130-a-lone-node-spoke-for-the-database.md), in the simulator.
 
-**Cause** Two nodes are enough once the rest have been dropped. That is most only of three.
+**Cause** "Most" was counted among the nodes of the moment. Two were enough once the rest had been dropped.
 
-**What was weighed** To count against the most nodes that the region has ever had would stop a region of three at its first crash, if it had once had four. It would not cover new nodes either.
-No other fix has been tried. The lead is to keep the witnesses' names with each shard's mark, and to change them only with most of the old set and most of the new.
+**Fix** Each shard of a database stores the names of its witnesses: five if the region has five nodes, or else three. It confirms nothing without most of those, whoever is a member now.
+The batch that changes the names must be saved by most of the old set and most of the new. So whatever moment the database goes back to, most of the set that it then names hold a later mark, if anything later was confirmed.
+A witness that is away keeps its place until another node can take it. S130's rule for a lone node follows from this, and its code is gone.
 
-By reading, [S132](S132-a-host-that-slept-read-an-old-database.md) leaves a little too. A host that was away for under 1.8 s does not ask again, though it can be replaced after 0.8 s.
-Its successor's commit and the database's failover would both have to fall between the two.
+`tern vouch` strikes the absent from a set that has too few left. The node that is told passes the word to every host, and it holds until a node comes or goes.
 
-**Test** `DatabaseGoesBackTest.whatTwoOfFiveConfirmedIsMissedByTheOtherThree` is expected to fail.
+**What no design can mend** is [K7](K7-disks-that-go-back-together.md)'s: a copy from before a shard first stored its names, met by nodes none of which has ever held a mark. That is a new region, to the bit.
+
+**Test** `DatabaseGoesBackTest.whatTwoOfFiveConfirmedIsMissedByTheOtherThree` was expected to fail, and passes. `WitnessSetTest.nodesLostOneByOne…` failed before, with 4, 5 and 7 nodes.
+Its other cases show that a region serves on without a zone, and that one word reaches every host. Its last draws crashes, drains, pauses and a copy from a seed.
+
+**Cost** **With PostgreSQL, a region that loses most of its witnesses at once confirms nothing** until enough are back, or it is given `tern vouch`. That is two of three, or three of five, however many other nodes run, and even if they were drained.
+Nodes that go a few seconds apart cost nothing, down to two. Each change of the set writes two small batches in every shard. A standby that lacks only those stops the region too.

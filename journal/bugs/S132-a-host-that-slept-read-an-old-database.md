@@ -7,8 +7,8 @@
 **Cause** A shard asked its witnesses only as it opened, and a read checks only the fence. In the old database, the host's epoch was still the latest.
 
 **Fix** Beside a database, a host that finds that it was paused, or without its lease or its store, asks its witnesses anew for each shard, then and on its return. It refuses calls until most have answered.
-[S131](S131-witnesses-that-share-no-node.md) has what is left.
+That missed a short absence. The fix of [S161](S161-a-read-did-not-ask-the-witnesses.md) has taken its place.
 
 **Test** `DatabaseGoesBackTest.aHostThatSleptThroughItsSuccessorsUpdateConfirmsNoOldRead` failed before.
 
-**Cost** Calls are refused for a round trip within the region, and a sync, after such an absence.
+**Cost** That of S161.
