@@ -58,6 +58,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E7](E7-a-ban-rejects-a-half-done-task.md) | A ban, or a host that lacked a new type, had a half-done task rejected for good. | fixed | |
 | [E110](E110-a-retry-heard-another-failure.md) | A task's retry was told another exception than its blocking work had thrown, and was confirmed with a wrong result. | fixed | |
 | [E130](E130-a-constant-exception-was-copied.md) | After E110's fix, a task did not know a constant exception of its blocking work, and was confirmed with a wrong result. | fixed | |
+| [E160](E160-a-task-refunded-an-applied-update.md) | A task took a confirmation without a result for a failure, and refunded an applied update. | fixed | |
 | [E111](E111-a-later-task-cut-off-a-slow-one.md) | A slow task with no key was cut off half-way by its caller's next. | fixed | |
 | [E112](E112-a-half-done-task-was-invalid.md) | A half-done task was answered *invalid* if an update had taken its key. | fixed | |
 | [E150](E150-a-task-with-a-large-result-was-invalid.md) | A task whose result was too large was answered *invalid*, though its updates stood. | fixed | |
@@ -195,7 +196,9 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D110](D110-a-record-became-a-class.md) | A build that made a record a class, or a list a deque, changed or stranded stored values. | fixed | |
 | [D111](D111-an-accessor-changed-what-was-saved.md) | A record whose accessor clamps a component was saved with another value. | fixed | |
 | [D112](D112-a-sorted-map-stopped-sorting.md) | A sorted map or set that was declared as a plain one stopped sorting once it was loaded. | **partly fixed** | `RemadeByLoadingTest` |
+| [D163](D163-a-final-field-of-a-library-stopped-sorting.md) | A sorted map in a final field that was inherited, or a library's, stopped sorting. | fixed | |
 | [D113](D113-a-new-initial-value-changed-stored-actors.md) | A new initial value of an added field changed the actors that were stored without it. | **partly fixed** | `ChangedByABuildTest` |
+| [D162](D162-nullable-changed-an-added-component.md) | A build that only added or removed `@Nullable` changed the actors that were stored without that component. | fixed | |
 | [D120](D120-an-initial-value-hid-the-build-before-a-drop.md) | A changed initial value hid which build came before a drop, and a confirmed update was lost. | fixed | |
 | [D122](D122-a-build-that-moves-a-value-has-an-earlier-schema.md) | If the build that moves a value has an earlier schema, the wrong build outlasts the drop. | fixed | |
 | [D161](D161-old-code-was-admitted-after-an-upgrade-of-tern.md) | After an upgrade of Tern, code from before a drop was admitted again, and what it confirmed was lost. | fixed | |
@@ -208,6 +211,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | --- | --- | --- | --- |
 | [X5](X5-a-player-foretells-a-tasks-dice.md) | A player could foretell a task's random numbers, and others' minted keys. | fixed | |
 | [X150](X150-the-java-clients-keys-could-be-foretold.md) | A player could foretell a Java client's minted keys. | fixed | |
+| [X160](X160-verdicts-and-an-expired-token.md) | A lapsed token ended the wait for a keyed verdict, and a socket still carried a verdict after its token had expired. | fixed | |
 | [S170](S170-a-warning-at-login-stopped-a-region.md) | A warning of PostgreSQL at login stopped its region. | fixed | |
 | [K41](K41-a-player-searches-for-good-draws.md) | A player could search for call ids that made `Context.random()` draw well. | fixed | |
 | [X9](X9-null-passed-the-interceptor.md) | A null name passed the sample's interceptor, and spoiled a guild. | fixed | |

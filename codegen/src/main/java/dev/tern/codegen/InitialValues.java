@@ -59,12 +59,13 @@ final class InitialValues {
   }
 
   /**
-   * A digest of the spelling, since clients see the schema. It is empty for a record's component,
-   * and where there is no source.
+   * A digest of the spelling, since clients see the schema. It is empty where there is no source.
    */
   static String of(Element field, ValueType type, ProcessingEnvironment environment) {
-    if (field.getKind() != ElementKind.FIELD
-        || !(treesOf(environment) instanceof Trees trees)
+    if (field.getKind() != ElementKind.FIELD) {
+      return ofAbsentComponent(type);
+    }
+    if (!(treesOf(environment) instanceof Trees trees)
         || !(trees.getTree(field) instanceof VariableTree declaration)) {
       return "";
     }
@@ -76,6 +77,15 @@ final class InitialValues {
     return UUID.nameUUIDFromBytes(spelled.getBytes(StandardCharsets.UTF_8))
         .toString()
         .substring(0, 18);
+  }
+
+  /** A record's component has only one zero, unless it is of a type that can be empty. */
+  private static String ofAbsentComponent(ValueType type) {
+    return switch (type) {
+      case ValueType.OrNull _ -> Field.NULL;
+      case ValueType.Container _, ValueType.Maybe _, ValueType.PackedArray _ -> Field.EMPTY;
+      default -> "";
+    };
   }
 
   private static @Nullable Trees treesOf(ProcessingEnvironment environment) {

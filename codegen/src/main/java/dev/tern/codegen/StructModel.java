@@ -43,4 +43,11 @@ record StructModel(TypeElement element, List<Member> members) {
                 .thenComparing(Member::storedName))
         .toList();
   }
+
+  /**
+   * Only of its own final field, and from its source, is that known. With none there is no digest.
+   */
+  boolean keepsClassOf(Member member) {
+    return member.refilled() && member.owner().equals(name()) && !member.initial().isEmpty();
+  }
 }

@@ -109,7 +109,7 @@ final class StructWriter {
           .addStatement(
               "$L.$L($L, out, depth + 1)",
               codec(member),
-              member.refilled() ? "writeForRefill" : "write",
+              struct.keepsClassOf(member) ? "writeForRefill" : "write",
               get(member));
     }
     return method.endControlFlow().build();

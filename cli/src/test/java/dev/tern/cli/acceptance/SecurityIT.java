@@ -13,6 +13,7 @@ import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.RSASSASigner;
 import com.nimbusds.jose.jwk.RSAKey;
 import dev.tern.api.Identity;
+import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Answer.Flaw;
 import dev.tern.api.spi.Output;
@@ -20,6 +21,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.client.TernClient;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
+import dev.tern.lanternfall.FestivalRef;
 import dev.tern.lanternfall.GuildRef;
 import dev.tern.lanternfall.MatchRef;
 import dev.tern.lanternfall.PlayerRef;
@@ -287,6 +289,29 @@ class SecurityIT {
       client.renewToken(token("eve"));
       until(() -> served(client, gold), Answer.Confirmed.class::isInstance);
     }
+  }
+
+  @Test
+  void aSocketCarriesNoVerdictOnceItsTokenHasRunOut() throws Exception {
+    List<String> regions = cluster.local().regions();
+    FestivalRef far = FestivalRef.of(cluster.client(regions.getLast()), "dusk");
+    Patience.insist(() -> far.withIdempotencyKey("first").catchLantern("bo"));
+    Patience.insist(
+        FestivalRef.of(cluster.client(regions.getFirst()), "dusk").withView(View.LATEST)::scores);
+    Talk socket = new Talk();
+    cluster.run("fault cut " + String.join(" ", regions));
+    try {
+      String brief = credentials.token(Identity.of("eve"), Duration.ofSeconds(15));
+      assertThat(socket.say("'op':'hello','token':'" + brief + "'")).contains("ok");
+      String call =
+          "'op':'call','actor':'Festival','key':'dusk','method':'catchLantern','args':['eve']";
+      until(() -> socket.say(call), it -> it.contains("receipt"));
+      until(() -> served(node, GOLD, brief, "[]").statusCode(), code -> code == 401);
+    } finally {
+      cluster.mend();
+    }
+
+    assertThat(socket.heard.poll(60, TimeUnit.SECONDS)).contains("closed", "expired");
   }
 
   @Test

@@ -242,6 +242,8 @@ final class WatchedUpdates {
       inquiring = false;
       switch (answer) {
         case Answer.Confirmed _, Answer.Rejected _ -> end(answer);
+        case Answer.Invalid it
+            when it.flaw() == Answer.Flaw.UNAUTHENTICATED -> {} // It may be renewed.
         case Answer.Invalid it -> end(new Answer.InDoubt(it.reason()));
         case Answer.Tentative _, Answer.Refused _, Answer.InDoubt _ -> {}
       }

@@ -9,6 +9,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.codec.OmittedFields;
+import dev.tern.api.spi.codec.Shape;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
@@ -161,6 +162,7 @@ final class TaskCalls implements TaskContext {
             },
             watched);
     update.callsTask = toTask;
+    update.needsResult = request.method().result() != Shape.Primitive.VOID;
     update.floor = floorFor(id);
     if (id.awaited()) {
       update.awaited = new TaskCall.Awaited(callee, List.of(id));

@@ -42,6 +42,11 @@ final class TaskDoubts {
               + " and may have forgotten an earlier one; if the call is new, make it later or with"
               + " no idempotency key, and otherwise look at the actors that it calls");
 
+  static final Answer RESULT_LOST =
+      new Answer.InDoubt(
+          "the task is part done, and one of its updates was applied but its result is no longer"
+              + " kept; look at the actors that it calls");
+
   private TaskDoubts() {}
 
   /** Whether an answer shows that the task which gave it had no outcome yet. */
@@ -53,6 +58,9 @@ final class TaskDoubts {
   static Answer causedBy(Answer failure) {
     if (Answers.turnedAway(failure) || failure.equals(QUARANTINED)) {
       return TURNED_AWAY;
+    }
+    if (failure instanceof Answer.Confirmed || failure.equals(RESULT_LOST)) {
+      return RESULT_LOST;
     }
     if (failure.equals(Answers.OLD_POSTMARK)) {
       return STRANDED;

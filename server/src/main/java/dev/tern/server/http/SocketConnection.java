@@ -80,6 +80,10 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
 
   /** Sends a JSON object, with the id added as its first field. */
   void send(long id, byte[] object) {
+    if (session.lapsed()) {
+      closeLapsed();
+      return;
+    }
     write(id, object);
     if (object.length < LARGE_ANSWER_BYTES) {
       flushSoon();

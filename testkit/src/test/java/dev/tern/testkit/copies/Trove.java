@@ -3,9 +3,12 @@ package dev.tern.testkit.copies;
 import dev.tern.api.Actor;
 import dev.tern.api.Instances;
 import dev.tern.api.Rejected;
+import dev.tern.api.Task;
+import dev.tern.api.TaskContext;
 import dev.tern.api.Update;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Chests that each give a large result, and only once. */
 @Actor(Instances.MULTI)
@@ -30,5 +33,17 @@ public class Trove {
   @Update
   public byte[] dig(int chest) {
     return new byte[opened.add(chest) ? 700_000 : 0];
+  }
+
+  /** Digs up so many chests at once, each under its key, and counts those that failed. */
+  @Task
+  public static CompletableFuture<Long> digAll(TaskContext context, String trove, int chests) {
+    CompletableFuture<Long> failed = CompletableFuture.completedFuture(0L);
+    for (int i = 0; i < chests; i++) {
+      CompletableFuture<byte[]> dug =
+          TroveRef.of(context, trove).withIdempotencyKey("k" + i).dig(i);
+      failed = failed.thenCombine(dug.handle((_, failure) -> failure == null ? 0L : 1L), Long::sum);
+    }
+    return failed;
   }
 }

@@ -330,6 +330,25 @@ final class AccessTest {
   }
 
   @Test
+  void aKeyedUpdateGetsItsVerdictThoughItsTokenLapsedForAWhile() {
+    Request join = MultiProbeRef.Requests.append("guild-1", 1, 0);
+    outcome(scenario.inEast, join);
+    SimClient ana = player(scenario.west, "ana");
+    outcome(ana, join);
+    scenario.partition();
+    List<Answer> answers = new ArrayList<>();
+    ana.caller().call(join.withIdempotencyKey("once"), answers::add);
+    scenario.world.runForMs(2000);
+    keysTrusted = false;
+    scenario.world.runForMs(5000);
+    keysTrusted = true;
+    scenario.heal();
+    scenario.world.runForMs(15_000);
+
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Confirmed.class);
+  }
+
+  @Test
   void onePlayersFloodIsRefusedWhileOthersAreServed() {
     SimClient ana = player(scenario.west, "ana");
     SimClient bo = player(scenario.west, "bo");

@@ -42,15 +42,20 @@ final class LargeRepeatsTest {
     assertThat(repeat(i -> TroveRef.Requests.dig("t", i))).allMatch(it -> it.result() != null);
   }
 
+  @Test
+  void aTaskIsNotToldThatSuchARepeatFailed() {
+    confirmInTheWest(i -> TroveRef.Requests.dig("t", i));
+
+    assertThat(
+            scenario.call(scenario.inEast, TroveRef.Requests.digAll("east", "t", KEYS)).getLast())
+        .isInstanceOfSatisfying(
+            Answer.InDoubt.class,
+            it -> assertThat(it.reason()).contains("result is no longer kept"));
+  }
+
   /** Returns what the repeats' receipts say, which must be the first versions. */
   private List<Answer.Confirmed> repeat(IntFunction<Request> update) {
-    scenario.deploy(new Catalog(List.of(TroveType.INSTANCE)));
-    List<Request> keyed =
-        IntStream.range(0, KEYS)
-            .mapToObj(i -> update.apply(i).withIdempotencyKey("k" + i))
-            .toList();
-    keyed.forEach(it -> scenario.settled(scenario.inWest, it));
-    scenario.settled(scenario.inEast, update.apply(KEYS));
+    List<Request> keyed = confirmInTheWest(update);
     List<List<Answer>> calls = new ArrayList<>();
     for (Request each : keyed) {
       calls.add(new ArrayList<>());
@@ -66,5 +71,16 @@ final class LargeRepeatsTest {
       assertThat(verdicts.getLast().version()).isEqualTo(verdicts.size());
     }
     return verdicts;
+  }
+
+  private List<Request> confirmInTheWest(IntFunction<Request> update) {
+    scenario.deploy(new Catalog(List.of(TroveType.INSTANCE)));
+    List<Request> keyed =
+        IntStream.range(0, KEYS)
+            .mapToObj(i -> update.apply(i).withIdempotencyKey("k" + i))
+            .toList();
+    keyed.forEach(it -> scenario.settled(scenario.inWest, it));
+    scenario.settled(scenario.inEast, update.apply(KEYS));
+    return keyed;
   }
 }

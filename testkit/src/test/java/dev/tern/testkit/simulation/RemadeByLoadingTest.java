@@ -40,6 +40,8 @@ final class RemadeByLoadingTest {
         it.pair().left = new LinkedHashSet<>();
         return it;
       }
+      static class Offers { final Set<String> all; Offers(Set<String> given) { all = given; } }
+      static class Book extends Offers { Book() { this(new LinkedHashSet<>()); } Book(Set<String> given) { super(given); } }
       record Either(Tags tags, Set<String> plain) {}
       record Price(int cents) { Price { cents *= 100; } public int cents() { return cents / 100; } }
       record Rounded(int n) { Rounded { n *= 3; } public int n() { return n / 2; } }
@@ -77,6 +79,7 @@ final class RemadeByLoadingTest {
           Set<Checked> | Set.of(new Checked(new TreeSet<>()))
           Mixed        | new Mixed(new Tags(Set.of()), new Checked(new TreeSet<>()))
           Rounded      | new Rounded(7)
+          Book         | new Book(new TreeSet<>())
           SortedLeft   | swapped(new SortedLeft(new Pair()))
           Set<Rank>    | Collections.synchronizedSet(EnumSet.of(Rank.B))
           Set<Rank>    | Collections.unmodifiableSet(Collections.checkedSet(EnumSet.of(Rank.B), Rank.class))

@@ -1,0 +1,13 @@
+# D162. Adding or removing `@Nullable` changed stored actors
+
+**Showed** One build added a list to a stored record, and the next changed only its `@Nullable`. An actor that had not been saved since showed `null` and then `[]`, at one version.
+
+**Found by** a tester, on real processes.
+
+**Cause** A missing component is read as null if it may be, and as empty if not. The schema recorded neither.
+
+**Fix** It records that as the component's initial value, so [D113](D113-a-new-initial-value-changed-stored-actors.md)'s check refuses the change.
+
+**Test** `ChangedByABuildTest#anAddedComponentThatIsEmptyDoesNotBecomeNull` fails without the fix.
+
+**Cost** An added collection, array or `Optional` keeps its `@Nullable`, or its lack of one. A schema of an earlier release does not say which it had.

@@ -1,0 +1,13 @@
+# E160. A task took a lost result for a failure, and refunded an applied update
+
+**Showed** A task repeated 40 keys with large results, and refunded any update that failed. It refunded four that had been applied, and was confirmed.
+
+**Found by** a tester, on real processes.
+
+**Cause** Since [M120](M120-large-repeats-got-no-verdict.md)'s fix such a repeat can be confirmed without its result. Its future then fails, and the task's code cannot tell that from a rejection.
+
+**Fix** A task is not told of a confirmation that lacks a result which its method has. It stays in doubt, and says why.
+
+**Test** `LargeRepeatsTest#aTaskIsNotToldThatSuchARepeatFailed` fails without the fix.
+
+**Cost** Such a task cannot be finished.
