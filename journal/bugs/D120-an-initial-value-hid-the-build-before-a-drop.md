@@ -13,3 +13,5 @@ In the rollout of the drop, hosts of the build that moved the gold gave up their
 **Test** `SchemaHistoryTest#aBuildThatSetsAnInitialValueBack*` and `#soIsOneThatChangesAnInitialValue*`, which failed before the fix.
 
 **Cost** The history keeps the initial values of the first build that had the latest fingerprint. A restore compares those, and not what a later build changed them to.
+
+**Attacked on real processes** Initial values were changed and set back before, at and after a drop, in one history with [D122](D122-a-build-that-moves-a-value-has-an-earlier-schema.md)'s case. Both builds from before the move were refused, and so was a new initial value of an added field. Nothing was lost. A restore was not tried.

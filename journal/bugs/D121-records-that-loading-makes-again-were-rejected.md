@@ -12,3 +12,5 @@ The count does not tell places apart. It misses a value that stops sorting if lo
 **Test** `RemadeByLoadingTest#whatAConstructorMakesAgainIsSaved`, which failed before the fix, and `#whatItDoesNotIsRejected`.
 
 **Cost** A save that needs the accessors takes two more encodings and one more load. One that cannot be read back takes at least one more encoding. A state that holds both a record that needs its accessor and a value that an accessor hides is still rejected.
+
+**Attacked on real processes** Eleven kinds of record that loading makes again were stored in both kinds of actor, beside an update that was rolled back. Their constructors scaled, encoded, checked a range, or sorted into plain, wrapped and enum collections. Ten were saved, and were the same in two regions after all nodes were killed, and the one with a comparator was rejected.

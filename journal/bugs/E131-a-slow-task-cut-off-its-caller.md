@@ -15,3 +15,5 @@ To wait longer takes a call that only waits, which the protocol lacks. That has 
 **Test** `SlowTaskTest.itWaitsForASlowTaskThatItCalls` fails without the fix. `andForOneThatTakesOverAMinute` is expected to fail.
 
 **Cost** While the inner task is slow or out of reach, the outer run stays in memory for up to 55 s, and makes a call about every 1.5 s.
+
+**Attacked on real processes** With no fault, 61 chains of two to four tasks with no key all finished, and did their work once. They mixed both kinds of actor and two regions, and their work took 1.4 to 50 s. Through a cut, a kill, a stop and a pause, all 120 chains with a key finished on a retry, 34 of 120 with none stopped part-way, and no update was applied twice.

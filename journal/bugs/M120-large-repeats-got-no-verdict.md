@@ -18,3 +18,5 @@ Or the copy could ask again, but the key may have expired by then, and would be 
 **Cost** One more batch for every 16 updates with a key, or over HTTP, to which the view objects. Its speed was not measured. No format has changed.
 
 **Attacked on real processes** Forty keys with results of 500 KB were repeated together through a region that was cut off, and then both nodes were killed. In the one run, all receipts and all further repeats had the first version and result, and nothing was applied twice. The open case was not tried.
+
+**Attacked again** A task repeated 40 keys with results of 500 KB through another region. Where the view objected to them, it got every result. In the open case, up to four futures failed for want of a result, and the task refunded those applied updates and was confirmed, where before this fix it stayed in doubt.

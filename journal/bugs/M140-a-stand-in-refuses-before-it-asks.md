@@ -14,3 +14,5 @@ If the shard found that out first, the stand-in refused without having asked.
 **Test** `ColdCopyTest#noReadIsRefusedAsTheStallIsFoundOut` fails without the fix, with the same refusal.
 
 **Cost** Such a stand-in asks up to 0.9 s sooner.
+
+**Attacked on real processes** The case that first showed it, on PostgreSQL, now had all 160 reads served. So were 223 first reads of cold copies, sent every 0.1 s into and through a stall of a Raft store's syncs.

@@ -34,3 +34,5 @@ The new write changes the path of seed 221. With the note passed in memory inste
 **Cost** At a planned move, each shard that has a stored copy makes a small write where it only checked its fence. The key is new in disk format 5.
 
 **Found by** The simulator's seeds, run by a developer.
+
+**Attacked on real processes** Forty copies were read through planned moves, with 0.6 s more on the link, syncs of 0.15 to 6 s, a cut, and a crash just before a move. No view went back in over 190,000 reads. With syncs of up to 0.15 s none was refused in a move, and with 0.6 s ten of 23,563 timed out.

@@ -11,3 +11,5 @@
 **Test** Three cases of `BuildCheckTest.aBuildThatLacksALibraryIsNotFit` failed before.
 
 **Cost** Such a build is refused.
+
+**Attacked** With `tern check` alone. It refused builds whose missing class was caught, or was bound in a pattern of a switch. It passed one that named the class only in `case Gone _`, and one in which it was a lambda's interface.

@@ -11,3 +11,5 @@
 **Test** `OlderCallTest.evenIfItsValueIsFalseZeroOrEmpty` failed before, in all five cases. The tester's script now passes.
 
 **Cost** Such a letter is rejected. So is one that removes an object whose class has the new field, whatever that holds.
+
+**Attacked on real processes** Letters and JSON calls left out a component that held false, 0, an empty list or empty text. It was kept in the record itself, in a field of the actor and in another record. But a false or a 0 that the update had copied into a map's value was erased, by a call too, where true and 7 were kept.
