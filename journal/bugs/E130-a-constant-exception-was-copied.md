@@ -17,4 +17,4 @@ Work that makes an exception and keeps it in a field cannot be told from work th
 **Cost** The work is also done again if the exception or a cause has no stack trace, or was made on another thread, as an asynchronous client's is.
 If that leads to other calls, the task stays in doubt and says why.
 
-**Attacked on real processes** Work failed in eleven ways. Every first run knew its constant, and after a cut a retry did such work again. But a reset connection of `java.net.http.HttpClient` has a cause from another thread, so once the service had recovered, each retry called it again and stayed in doubt, where before this fix the task finished. And a constant that is thrown with `fillInStackTrace()` was still copied, so its retry went the other way and was confirmed.
+**Attacked on real processes** Work failed in eleven ways. Every first run knew its constant, and after a cut a retry did such work again. But a reset connection of `java.net.http.HttpClient` has a cause from another thread, so once the service had recovered, each retry called it again and stayed in doubt, where before this fix the task finished. And a constant that is thrown with `fillInStackTrace()` was still copied, so its retry went the other way and was confirmed. Those are [E151](E151-a-failed-http-call-stranded-its-task.md) and [E161](E161-a-refilled-constant-was-copied.md).

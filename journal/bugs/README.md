@@ -58,6 +58,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E7](E7-a-ban-rejects-a-half-done-task.md) | A ban, or a host that lacked a new type, had a half-done task rejected for good. | fixed | |
 | [E110](E110-a-retry-heard-another-failure.md) | A task's retry was told another exception than its blocking work had thrown, and was confirmed with a wrong result. | fixed | |
 | [E130](E130-a-constant-exception-was-copied.md) | After E110's fix, a task did not know a constant exception of its blocking work, and was confirmed with a wrong result. | fixed | |
+| [E161](E161-a-refilled-constant-was-copied.md) | A constant exception with a new stack trace was copied, and its task was confirmed with a wrong result. | fixed | |
 | [E160](E160-a-task-refunded-an-applied-update.md) | A task took a confirmation without a result for a failure, and refunded an applied update. | fixed | |
 | [E111](E111-a-later-task-cut-off-a-slow-one.md) | A slow task with no key was cut off half-way by its caller's next. | fixed | |
 | [E112](E112-a-half-done-task-was-invalid.md) | A half-done task was answered *invalid* if an update had taken its key. | fixed | |

@@ -12,4 +12,4 @@
 
 **Cost** If such a method changes anything, no query of that actor is proved, and each costs a load.
 
-**Attacked on real processes** Reading found no other callback of the JDK. But a query that called `reverse` by a static import was proved, because a record had a component of that name. Equal queries at one version then gave two answers by turns, and with the component renamed they did not.
+**Attacked on real processes** Reading found no other callback of the JDK. But a query that called `reverse` by a static import was proved, because a record had a component of that name. Equal queries at one version then gave two answers by turns, and with the component renamed they did not. That is [U162](U162-a-proved-query-called-an-imported-method.md).

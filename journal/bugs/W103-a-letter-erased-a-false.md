@@ -12,4 +12,4 @@
 
 **Cost** Such a letter is rejected. So is one that removes an object whose class has the new field, whatever that holds.
 
-**Attacked on real processes** Letters and JSON calls left out a component that held false, 0, an empty list or empty text. It was kept in the record itself, in a field of the actor and in another record. But a false or a 0 that the update had copied into a map's value was erased, by a call too, where true and 7 were kept.
+**Attacked on real processes** Letters and JSON calls left out a component that held false, 0, an empty list or empty text. It was kept in the record itself, in a field of the actor and in another record. But a false or a 0 that the update had copied into a map's value was erased, by a call too, where true and 7 were kept. That is [W160](W160-an-old-caller-erased-a-false-in-a-map.md).

@@ -1,5 +1,9 @@
 package dev.tern.api.spi;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Arrays;
 import java.util.concurrent.Callable;
 
@@ -37,6 +41,24 @@ public final class WorkOrigin {
       }
     }
     return frames.length > 0 && Arrays.stream(frames).allMatch(WorkOrigin::isOfJdk);
+  }
+
+  /**
+   * Whether the stack trace may be a later one than the exception was made with. It then begins in
+   * a class that asks for one, and only that class's file shows it.
+   */
+  public static boolean mayBeRefilled(Throwable thrown, ClassLoader application) {
+    StackTraceElement[] frames = thrown.getStackTrace();
+    if (frames.length == 0 || isOfJdk(frames[0])) {
+      return false;
+    }
+    String name = frames[0].getClassName().replace('.', '/') + ".class";
+    try (InputStream file = application.getResourceAsStream(name)) {
+      return file != null
+          && new String(file.readAllBytes(), ISO_8859_1).contains("fillInStackTrace");
+    } catch (IOException _) {
+      return true;
+    }
   }
 
   private static boolean isOfJdk(StackTraceElement frame) {

@@ -58,7 +58,7 @@ final class BlockingCall<T> {
                   then.accept(new Answer.Confirmed(0, null));
                 });
           } catch (Throwable e) {
-            failed(e, WorkOrigin::madeInWork, then);
+            failed(e, this::isNew, then);
           }
         };
     if (!loop.offload(errand)) {
@@ -101,6 +101,10 @@ final class BlockingCall<T> {
     } else {
       future.completeExceptionally(it.thrown());
     }
+  }
+
+  private boolean isNew(Throwable thrown) {
+    return WorkOrigin.madeInWork(thrown) && !WorkOrigin.mayBeRefilled(thrown, application);
   }
 
   private void failed(Throwable cause, Predicate<Throwable> isNew, Consumer<Answer> then) {

@@ -63,6 +63,16 @@ final class BlockingReplayTest {
     static final IOException CLOSED = new IOException("closed");
   }
 
+  private static final class Refilling implements Bank {
+    @SuppressWarnings("StaticAssignmentOfThrowable") // Applications do keep such constants.
+    static final IOException DECLINED = new IOException("declined");
+
+    @Override
+    public String ask() throws IOException {
+      throw (IOException) DECLINED.fillInStackTrace();
+    }
+  }
+
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private Bank bank = () -> "paid";
 
@@ -146,6 +156,14 @@ final class BlockingReplayTest {
         };
 
     assertThat(heardByRetry(bank)).contains("closed");
+    assertThat(scenario.cluster.count(Stats.Event.TASK_WORK_REDONE)).isPositive();
+  }
+
+  @Test
+  void andWorkThatGivesAConstantANewStackTrace() {
+    bank = new Refilling();
+
+    assertThat(heardByRetry(bank)).contains("declined");
     assertThat(scenario.cluster.count(Stats.Event.TASK_WORK_REDONE)).isPositive();
   }
 

@@ -1,0 +1,13 @@
+# E161. A constant exception with a new stack trace was copied
+
+**Showed** Blocking work threw `DECLINED.fillInStackTrace()`, and the task looked for it with `==`. After a cut its retry was told a copy, and a declined payment was confirmed as paid.
+
+**Found by** a tester, on real processes.
+
+**Cause** [E130](E130-a-constant-exception-was-copied.md)'s fix tells a new exception by its stack trace, and this one looks new.
+
+**Fix** Such a trace begins in the class that asked for it. If that class names `fillInStackTrace` at all, the exception is not copied.
+
+**Test** `BlockingReplayTest#andWorkThatGivesAConstantANewStackTrace` fails without the fix.
+
+**Cost** Each failure of blocking work reads one class file. Work that fails in such a class is done again by a retry.
