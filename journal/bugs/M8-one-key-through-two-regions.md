@@ -18,3 +18,5 @@ A repeat gets no result if the verdicts before it in its batch pass 8 MiB ([M120
 **Attacked** By reading: stops, handovers, failovers, restores and open lookups leave a key one verdict, and a player's name is part of the id before a copy sees it. A sequencer moves only in a leave, and only one region leaves at a time, so its keys have neither G10 nor O4. A key that an older build journaled, and not only ordered, is still known to its own region alone. A withdrawal could outlive its key: [L20](L20-an-applied-key-was-called-lost.md).
 
 **Found by** The reviewers of `675720e5`.
+
+**Old keys** A tester repeated keys of `675720e5` through another region after the upgrade, and 514 of 844 were applied again. That release kept them only in the region that took them. [The guide](../../docs/operating/upgrades.md#versions-of-tern) says to repeat them there. To pass them to the sequencer at the upgrade was not tried, and no test shows this, since it takes the old release.

@@ -35,6 +35,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [U3](U3-old-handover-stood-in-for-an-actor.md) | A backup that was called whole held an old handover in place of an actor. | fixed | |
 | [U120](U120-a-backup-lacked-actors-bound-for-a-leaver.md) | A backup that was called whole lacked actors whose handover was addressed to a region that had left. | fixed | |
 | [U121](U121-a-restore-from-before-a-drop-gave-zeros.md) | A restore from a backup that was older than a moved and dropped field gave zeros, and said nothing. | fixed | |
+| [U163](U163-an-old-backup-passed-for-whole.md) | A backup of format 2 was restored without a word, though it can lose or double letters. | fixed | |
 | [U161](U161-a-restore-from-before-a-dropped-constant.md) | A restore from before a constant was dropped stranded the actors that held it. | fixed | |
 | [U160](U160-a-namesakes-backup-stood-for-a-lost-region.md) | A restore gave up a region's actors, if its name had joined again and been backed up before they were put back. | fixed | |
 | [O160](O160-a-restore-chose-a-history-that-was-given-up.md) | After an accepted loss, a restore preferred an older backup, and dropped what had been confirmed since. | fixed | |

@@ -12,4 +12,4 @@
 
 **Cost** Such a build is refused.
 
-**Attacked** With `tern check` alone. It refused builds whose missing class was caught, or was bound in a pattern of a switch. It passed one that named the class only in `case Gone _`, and one in which it was a lambda's interface.
+**Attacked** With `tern check` alone. It refused builds whose missing class was caught, or was bound in a pattern of a switch. It passed one that named the class only in `case Gone _`, and one in which it was a lambda's interface. It now reads those too, and two more cases of that test failed before.

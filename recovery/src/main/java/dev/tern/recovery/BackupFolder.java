@@ -28,6 +28,7 @@ import java.util.zip.GZIPOutputStream;
 public record BackupFolder(Path path, BackupFiles files) {
   private static final String MANIFEST = "manifest";
   private static final int DIGEST_CHARS = 64;
+  private static final int FIRST_TO_HOLD_LETTERS = 3;
 
   public BackupFolder(Path path) {
     this(path, new DiskBackupFiles(path));
@@ -40,11 +41,7 @@ public record BackupFolder(Path path, BackupFiles files) {
           path
               + " has no manifest, so it is not a backup, or one that never finished. Use another.");
     }
-    byte[] file = load(MANIFEST);
-    int split = Math.min(DIGEST_CHARS, file.length);
-    byte[] body = Arrays.copyOfRange(file, split, file.length);
-    Input in =
-        new Input(checked(MANIFEST, body, new String(file, 0, split, StandardCharsets.US_ASCII)));
+    Input in = manifest();
     int format = in.readVarInt();
     if (!Formats.BACKUP.includes(format)) {
       throw new RecoveryFailed(
@@ -54,6 +51,19 @@ public record BackupFolder(Path path, BackupFiles files) {
     Manifest manifest = Manifest.read(in);
     IntStream.range(0, Limits.SHARDS).forEach(shard -> loadShard(manifest, shard));
     return manifest;
+  }
+
+  /** Whether the release that took this backup held letters while it ran. */
+  boolean heldLetters() {
+    return manifest().readVarInt() >= FIRST_TO_HOLD_LETTERS;
+  }
+
+  private Input manifest() {
+    byte[] file = load(MANIFEST);
+    int split = Math.min(DIGEST_CHARS, file.length);
+    byte[] body = Arrays.copyOfRange(file, split, file.length);
+    return new Input(
+        checked(MANIFEST, body, new String(file, 0, split, StandardCharsets.US_ASCII)));
   }
 
   List<Snapshot> read(Manifest manifest, int shard) {

@@ -10,6 +10,7 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.constantpool.InvokeDynamicEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.ConstantInstruction.LoadConstantInstruction;
@@ -17,6 +18,7 @@ import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.NewMultiArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.lang.constant.ClassDesc;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.util.ArrayDeque;
@@ -97,11 +99,27 @@ final class MissingClasses {
         .flatMap(method -> method.code().stream())
         .flatMap(CodeModel::elementStream)
         .forEach(element -> classNamedBy(element).ifPresent(used::add));
-    return used.stream()
-        .map(it -> it.asSymbol().descriptorString())
+    return Stream.concat(used.stream().map(ClassEntry::asSymbol), linkedBy(model))
+        .map(ClassDesc::descriptorString)
         .filter(it -> it.endsWith(";"))
         .map(it -> it.substring(it.indexOf('L') + 1, it.length() - 1))
         .toList();
+  }
+
+  /** The interfaces of its lambdas, and the patterns of its switches. */
+  private static Stream<ClassDesc> linkedBy(ClassModel model) {
+    List<ClassDesc> linked = new ArrayList<>();
+    for (PoolEntry entry : model.constantPool()) {
+      if (entry instanceof InvokeDynamicEntry site) {
+        linked.add(site.typeSymbol().returnType());
+        for (PoolEntry argument : site.bootstrap().arguments()) {
+          if (argument instanceof ClassEntry it) {
+            linked.add(it.asSymbol());
+          }
+        }
+      }
+    }
+    return linked.stream();
   }
 
   private static Optional<ClassEntry> classNamedBy(CodeElement element) {

@@ -44,10 +44,14 @@ final class BuildCheckTest {
             class Library {
               static long wage() { try { return other.Dice.roll(); } catch (Caught e) { return 0; } }
               static boolean knows(Object it) { return it instanceof Tested[] || it == Named.class; }
+              static int sort(Object it) { return switch (it) { case Matched _ -> 1; default -> 0; }; }
+              static Object lend() { return (Lent) () -> {}; }
             }
             class Caught extends RuntimeException {}
             class Tested {}
             class Named {}
+            class Matched {}
+            interface Lent { void run(); }
             """);
     String[] arguments = {
       "-proc:full", "-d", app.toString(), source.toString(), library.toString()
@@ -78,7 +82,7 @@ final class BuildCheckTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Library", "Caught", "Tested", "Named"})
+  @ValueSource(strings = {"Library", "Caught", "Tested", "Named", "Matched", "Lent"})
   void aBuildThatLacksALibraryIsNotFit(String lacking) throws IOException {
     BuildCheck check = BuildCheck.after(List.of(app));
     Files.delete(app.resolve("built/" + lacking + ".class"));

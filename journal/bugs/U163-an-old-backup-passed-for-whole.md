@@ -1,0 +1,13 @@
+# U163. A backup of format 2 passed for whole, though letters had gone on
+
+**Showed** A restore took such a backup without a word, though it can lose or double what letters carry, as in [U7](U7-letter-between-two-reads-of-a-backup.md).
+
+**Found by** a tester, by reading.
+
+**Cause** A backup counted as whole if it had every region, whichever release had taken it.
+
+**Fix** If any of its actors has letters, reminders or a record of them, the restore is refused before it changes anything, and says why.
+
+**Test** `OldBackupTest` fails without the fix.
+
+**Cost** Such a restore needs `--accept-data-loss`.
