@@ -13,6 +13,7 @@ import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.RSASSASigner;
 import com.nimbusds.jose.jwk.RSAKey;
 import dev.tern.api.Identity;
+import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Answer.Flaw;
 import dev.tern.api.spi.Output;
@@ -20,6 +21,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.client.TernClient;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
+import dev.tern.lanternfall.FestivalRef;
 import dev.tern.lanternfall.GuildRef;
 import dev.tern.lanternfall.MatchRef;
 import dev.tern.lanternfall.PlayerRef;
@@ -44,6 +46,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
@@ -53,6 +56,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -285,6 +289,57 @@ class SecurityIT {
       client.renewToken(token("eve"));
       until(() -> served(client, gold), Answer.Confirmed.class::isInstance);
     }
+  }
+
+  @Test
+  void aSocketCarriesNoVerdictOnceItsTokenHasRunOut() throws Exception {
+    List<String> regions = cluster.local().regions();
+    FestivalRef far = FestivalRef.of(cluster.client(regions.getLast()), "dusk");
+    Patience.insist(() -> far.withIdempotencyKey("first").catchLantern("bo"));
+    Patience.insist(
+        FestivalRef.of(cluster.client(regions.getFirst()), "dusk").withView(View.LATEST)::scores);
+    Talk socket = new Talk();
+    cluster.run("fault cut " + String.join(" ", regions));
+    try {
+      String brief = credentials.token(Identity.of("eve"), Duration.ofSeconds(15));
+      assertThat(socket.say("'op':'hello','token':'" + brief + "'")).contains("ok");
+      String call =
+          "'op':'call','actor':'Festival','key':'dusk','method':'catchLantern','args':['eve']";
+      until(() -> socket.say(call), it -> it.contains("receipt"));
+      until(() -> served(node, GOLD, brief, "[]").statusCode(), code -> code == 401);
+    } finally {
+      cluster.mend();
+    }
+
+    assertThat(socket.heard.poll(60, TimeUnit.SECONDS)).contains("closed", "expired");
+  }
+
+  @Test
+  void aClientKeepsToItsSubject() {
+    try (TernClient client = connect(token("ana"))) {
+      assertThatThrownBy(() -> client.renewToken(token("eve")))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining("subject");
+    }
+  }
+
+  /** A generator of 64 bits mixes a count, so the unmixed draws would be evenly spaced. */
+  @Test
+  void aClientsMintedKeysDoNotForetellTheNext() {
+    try (TernClient client = connect(token("ana"))) {
+      long[] counts =
+          Stream.generate(client::mintKey).limit(3).mapToLong(SecurityIT::unmixed).toArray();
+
+      assertThat(counts[2] - counts[1]).isNotEqualTo(counts[1] - counts[0]);
+    }
+  }
+
+  /** Undoes the mixing of {@code ThreadLocalRandom}. */
+  private static long unmixed(String key) {
+    long bits = HexFormat.fromHexDigitsToLong(key, key.length() - 24, key.length() - 8);
+    bits = (bits ^ (bits >>> 33)) * 0x9cb4b2f8129337dbL;
+    bits = (bits ^ (bits >>> 33)) * 0x4f74430c22a54005L;
+    return bits ^ (bits >>> 33);
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.codec.OmittedFields;
+import dev.tern.api.spi.codec.Shape;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
@@ -152,9 +153,16 @@ final class TaskCalls implements TaskContext {
         number(
             toCopy ? Kind.REGIONAL_UPDATE : Kind.UPDATE,
             content,
-            (it, then) -> caller.call(request, id, it.floorNow(), then),
+            (it, then) -> {
+              if (toTask && it.doubtful) {
+                caller.repeatTask(request, id, it.floorNow(), then);
+              } else {
+                caller.call(request, id, it.floorNow(), then);
+              }
+            },
             watched);
     update.callsTask = toTask;
+    update.needsResult = request.method().result() != Shape.Primitive.VOID;
     update.floor = floorFor(id);
     if (id.awaited()) {
       update.awaited = new TaskCall.Awaited(callee, List.of(id));

@@ -31,11 +31,21 @@ final class TaskDoubts {
           "the task is part done, and an accepted loss may have taken the record of what it did"
               + " next; look at the actors that it calls");
 
+  static final Answer LOG_LOST =
+      new Answer.InDoubt(
+          "an accepted loss may have taken the record of a task that another has called; look at"
+              + " the actors that they call");
+
   static final Answer FORGOTTEN =
       new Answer.InDoubt(
           "this attempt made no call, because the task's actor went back in time in the last 15 minutes"
               + " and may have forgotten an earlier one; if the call is new, make it later or with"
               + " no idempotency key, and otherwise look at the actors that it calls");
+
+  static final Answer RESULT_LOST =
+      new Answer.InDoubt(
+          "the task is part done, and one of its updates was applied but its result is no longer"
+              + " kept; look at the actors that it calls");
 
   private TaskDoubts() {}
 
@@ -49,10 +59,16 @@ final class TaskDoubts {
     if (Answers.turnedAway(failure) || failure.equals(QUARANTINED)) {
       return TURNED_AWAY;
     }
+    if (failure instanceof Answer.Confirmed || failure.equals(RESULT_LOST)) {
+      return RESULT_LOST;
+    }
     if (failure.equals(Answers.OLD_POSTMARK)) {
       return STRANDED;
     }
-    return failure.equals(DIVERGED) || failure.equals(STRANDED) || failure.equals(TURNED_AWAY)
+    return failure.equals(DIVERGED)
+            || failure.equals(STRANDED)
+            || failure.equals(LOG_LOST)
+            || failure.equals(TURNED_AWAY)
         ? failure
         : INTERRUPTED;
   }

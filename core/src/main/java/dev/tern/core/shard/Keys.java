@@ -58,6 +58,11 @@ public final class Keys {
         || (key[0] == OUTBOX && roleOf(key) == Role.HOME);
   }
 
+  /** Only in a backup: how many losses the shard had accepted, if any. */
+  public static byte[] acceptedLosses() {
+    return new byte[] {'!'};
+  }
+
   /** In one shard, the key of the region's bans. A backup leaves it out. */
   public static byte[] quarantine() {
     return new byte[] {'q'};
@@ -76,6 +81,11 @@ public final class Keys {
   /** The marks that other regions have left with the shard. */
   public static byte[] othersMarks() {
     return new byte[] {'w', 'o'};
+  }
+
+  /** The names of the nodes that witness a shard of a database, which that scan finds too. */
+  public static byte[] witnessNames() {
+    return new byte[] {'w', 'n'};
   }
 
   /** The note of {@link UnsavedViews}, which that scan finds too. */
