@@ -8,13 +8,16 @@
 
 **Fix** An update is rejected if it leaves a sorted set or map, an `EnumSet` or an `EnumMap` where the declared type is not sorted. A final field keeps its collection, so it may hold one. So may an argument or a result, and a value that loading sorts again ([D121](D121-records-that-loading-makes-again-were-rejected.md)).
 
-**Still open** A wrapped `EnumSet` or `EnumMap`, and a `LinkedHashMap` in order of access, are saved and lose their way of ordering. So is one sorted value in the rare case of D121. No fix was tried.
-The JDK does not say what a wrapper holds, or how such a map orders. A save could probe a clone of each map, and the compiler could refuse the constructor of three arguments.
+The same goes for a wrapped `EnumSet` or `EnumMap`, a `LinkedHashMap` in order of access, and a subclass or reversed view of a `LinkedHashMap` or `LinkedHashSet` (`Upkeep`). The first fix missed those.
+The JDK does not say what a wrapper of `Collections` holds, but hands that to a stream that serializes it. Nor does it say how a map orders, so a save reads its first key and sees whether that moves.
+A library's own wrapper is seen through only if it says that it is sorted.
 
-**Test** `StoredAsItIsTest#whatWouldStopSortingItselfIsNotSaved`. `RemadeByLoadingTest#aWrappedEnumSet*` and `#soDoesAMapInOrderOfAccess` are expected to fail.
+**Test** `StoredAsItIsTest#whatWouldStopSortingItselfIsNotSaved` and `RemadeByLoadingTest#whatItDoesNotIsRejected`. `#aPlainValueIsSavedBehindAWrapperToo` guards the other side.
+Two cases of `UnprovedPurityTest` saved a map in order of access. One now copies it before the save, and the other holds it in a record that makes it again.
 
 **Cost** Such an update is rejected even if nothing depends on the order. Copy the value into a `LinkedHashSet` or `LinkedHashMap`.
+A save looks up one key of each map, or clones it if it has fewer than two, and opens a stream for each wrapper. That was not measured.
 
 **Attacked on real processes** A `TreeMap`, a wrapped one, a `ConcurrentSkipListMap` and an `EnumSet` were rejected. Two attacks succeeded, each twice.
-A wrapped `EnumSet` or `EnumMap`, and a `LinkedHashMap` in access order, are still saved, and then give results in another order.
+A wrapped `EnumSet` or `EnumMap`, and a `LinkedHashMap` in access order, were still saved, and then gave results in another order. That has been mended since.
 And a record whose constructor copies its `Set` into a `TreeSet` was right before, since it sorts again at each load. After the upgrade from `5699c756`, every update of an actor that holds one was rejected. Its value stayed readable. That is D121.

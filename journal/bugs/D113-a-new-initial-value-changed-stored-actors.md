@@ -6,14 +6,18 @@
 
 **Cause** A field that the bytes lack gets its initial value at each load, and the schema did not hold that value.
 
-**Fix** The schema holds a digest of each initial value, and the history lists the fields that were added later. A build that changes the initial value of such a field is refused. The compiler knows literals, and the constants of the enclosing classes and of the package. It counts all other initializers as one value.
+**Fix** The schema holds a digest of each initial value, and the history lists the fields that were added later. A build that changes the initial value of such a field is refused. The compiler spells a constant by its value, wherever it is declared.
+It spells any other value by the code that computes it, which it follows through the fields and methods of the same file, and adds what the class's blocks and its loading constructor do to the field. At first it counted all those as one value.
+The names of types, the capacity of a collection and a constructor's trailing zeros are left out, so a class can still be renamed, and a record gain components.
+The fields of an object within such an initial value count as added too, since it is made anew at each load.
 
-**Still open** A change goes unseen if both values are computed, imported, inherited constants, set by a constructor or in a library. So does one of a field that was added under an earlier release, or before a restore into a cluster that knew all of the backup's builds.
+**Still open** A change goes unseen if it lies in code of another file or a library, in a method that a constructor calls, in a condition or local variable of the constructor, or in another constructor.
+One compilation may have the source of another file and the next only its class, so to follow it would refuse builds that have not changed. A change also goes unseen in a field that was added under an earlier release, or before a restore into a cluster that knew all of the backup's builds.
 The exact value could be had by making an object when the schema is made. That was not built: it runs the application's constructors unguarded at each start, cannot make an actor that takes services, and a value that differs from run to run would have every node refused.
 
-**Test** `SchemaHistoryTest#theInitialValueOfAnAddedFieldStays`, and `ChangedByABuildTest#anAddedFieldKeeps*`. `#alsoIfThatIsComputed` is expected to fail.
+**Test** `SchemaHistoryTest#theInitialValueOfAnAddedFieldStays`, and `ChangedByABuildTest#anAddedFieldKeeps*`. `#alsoIfThatIsComputed` failed after the first fix, and `SchemaHistoryTest#soMayCodeThatLeavesItAsItWas` guards the other side. `ChangedByABuildTest#orIsHandedToAnotherConstructor` is expected to fail.
 
-**Cost** Such a field keeps its initial value for good. Who may read the schema can test a guess at an initial value.
+**Cost** Such a field keeps its initial value for good, and a build that computes the same value in another way is refused too. Who may read the schema can test a guess at an initial value.
 
 **Attacked on real processes** One attack succeeded, in all four runs, and it came from this fix: [D120](D120-an-initial-value-hid-the-build-before-a-drop.md), which is mended. A build that differed from an earlier one only in initial values could count as deployed before, so its schema did not become the latest.
 That happened if it set a value back, or if an earlier release recorded the same fields. Such a build moved a value, and the next dropped the old field. Going back to the build from before the move was then admitted, and an update that it confirmed was gone under the latest build.

@@ -6,9 +6,9 @@
 
 **Cause** The fix of [D112](D112-a-sorted-map-stopped-sorting.md) rejected a sorted value without asking whether loading sorts it again. That of [D111](D111-an-accessor-changed-what-was-saved.md) stored a field that the constructor then changed once more.
 
-**Fix** A save counts the sorted values of each declared type that does not sort, and passes if the state that is read back has as many. If the bytes of the fields do not load as the same state, those of the accessors are tried. They are stored only if they load as the very same fields.
-The count does not tell places apart. It misses a value that stops sorting if loading also sorts another of the same type, which was not sorted before.
+**Fix** A save notes the place of each sorted value whose declared type does not sort, and passes if the state that is read back sorts in the same places. If the bytes of the fields do not load as the same state, those of the accessors are tried. They are stored only if they load as the very same fields.
+At first it only counted them, and so missed a value that stopped sorting while loading sorted another of the same type.
 
-**Test** `RemadeByLoadingTest#whatAConstructorMakesAgainIsSaved`, which failed before the fix, and `#whatItDoesNotIsRejected`.
+**Test** `RemadeByLoadingTest#whatAConstructorMakesAgainIsSaved`, which failed before the fix, and `#whatItDoesNotIsRejected`, whose `SortedLeft` passed the count.
 
 **Cost** A save that needs the accessors takes two more encodings and one more load. One that cannot be read back takes at least one more encoding. A state that holds both a record that needs its accessor and a value that an accessor hides is still rejected.

@@ -12,21 +12,23 @@ decision](../resent-updates.md).
 A host that answers such an update ahead of its journal now tells two other nodes, and the shard's host in each other region within reach. They keep a hash of region, actor and key in memory for 15 minutes (`UnjournaledKeys`).
 Before a new epoch takes its first such update, it asks all the region's hosts, and those abroad, for theirs (`EarlierKeys`). A key that has a note and no outcome is withdrawn, just as if its receipt had been asked for.
 So the sequencer rejects it as lost, or gives the verdict that it already has. A note can never make an answer wrong, and a missing one leaves things as they were.
+The keys of Java clients and WebSockets are noted too, since another caller may repeat them. While one waits for the notes, the later updates of its stream wait behind it.
 
 **Left** The repeat still takes a later place if no note reaches the successor: all that were told have restarted too, or were cut off from the host or the successor. A note from abroad also misses if that shard has moved, or if it takes over 250 ms.
-So it does if the host dies between the answer and the notes, which leave in the same turn, or if a host has over 65,536 notes. A Java client's or a WebSocket's key leaves no note, so it does if another caller repeats that.
+So it does if the host dies between the answer and the notes, which leave in the same turn, or if a host has over 65,536 notes.
 
 For the worst of these no fix is possible. Take two histories. In one, the host answers the update while its store and the other regions are out of reach, as promise 5 demands, and its whole region then loses power. In the other, the update is never sent.
 The successor and the sequencer hold the same bytes in both, and then get the same two requests. In the second history the keyed one is new, and must be applied after the other. So it is in the first.
-The other cases could still be narrowed, by waiting for a neighbour's acknowledgement, or by notes for the keys of clients and sockets. Neither has been tried.
+The other cases could still be narrowed, by waiting for a neighbour's acknowledgement. That was not built: promise 5 bounds the wait, so it would close none of them.
 
 A caller that was answered has the receipt, though. Asking for it rejects the update as lost, a repeat is then told the same, and the order holds. That [works after a partition](M9-outcomes-expire-in-a-partition.md) too.
 
 **Test** Six cases of `UnjournaledKeyTest` failed before, and pass. They cover each way to an early answer, a successor that has restarted, and one whose store is away. Two more guard the other side.
 `#andThoughItsWholeRegionRestarts` fails without the notes abroad. `#evenIfTheRegionWasCutOff` is the case of the proof, and is expected to fail.
-So is `RepeatedKeyTest#anUpdateThatIsLostAndSentAgainDoesNotFollowOneThatWasSentAfterItsAnswer`, in which one Java client repeats the key of another.
+`RepeatedKeyTest#anUpdateThatIsLostAndSentAgainDoesNotFollowOneThatWasSentAfterItsAnswer`, in which one Java client repeats the key of another, failed until such keys were noted. `#aKeyThatWaitsForTheNotes*` guards the order of a stream.
+Two other cases there, and one of `ReceiptRecordTest`, need a lost key to be confirmed on its repeat. They now restart the region that has the note, and assert what they did before.
 
-**Cost** Such a repeat is now rejected, where it was applied late, so its caller must use a new key. While the store is slow, each keyed HTTP update costs two small messages and one for each other region, of a new protocol in wire format 5.
+**Cost** Such a repeat is now rejected, where it was applied late, so its caller must use a new key. While the store is slow, each keyed update costs two small messages and one for each other region, of a new protocol in wire format 5.
 After a shard has moved, its first such update waits for a round trip to the farthest region, and at most 250 ms. Notes take up to about 3 MiB on each loop.
 
 **Attacked** Only by reading, which found no wrong answer. The `store` scenario of the check then held R3.c, R3.d and R9 on real nodes, but it had shown this bug only once in seven runs.

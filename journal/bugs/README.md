@@ -163,7 +163,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W10](W10-a-watch-shows-a-lost-value.md) | After an accepted loss, a watch went on showing the lost value. | fixed | |
 | [E14](E14-a-stop-breaks-a-class.md) | A stop in a static initializer had sound calls rejected until a restart. | fixed | |
 | [K11](K11-old-caller-erased-a-component.md) | An old caller that passed a record back erased its new component. It still can by way of another actor. | **partly fixed** | `OlderCallTest` |
-| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes is applied again. | **partly fixed** | `RepeatedKeyTest` |
+| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes is applied again. | **partly fixed** | `RepeatedKeyTest`, `SuspendedNodeTest` |
 | [W20](W20-timely-repeat-sent-too-late.md) | A key that was repeated in time was sent too late, and applied twice. | fixed | |
 | [E31](E31-an-outage-makes-an-update-look-young.md) | After its region was long down, a task repeated an update that its receiver had forgotten. | fixed | |
 | [E30](E30-an-unheard-update-strands-its-task.md) | A task whose update may have been applied unheard could not be finished after 16 minutes. | fixed | |
@@ -179,7 +179,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D7](D7-a-class-that-became-a-record-lost-a-value.md) | Turning a class into a record zeroed a field that was added to it earlier. | fixed | |
 | [D110](D110-a-record-became-a-class.md) | A build that made a record a class, or a list a deque, changed or stranded stored values. | fixed | |
 | [D111](D111-an-accessor-changed-what-was-saved.md) | A record whose accessor clamps a component was saved with another value. | fixed | |
-| [D112](D112-a-sorted-map-stopped-sorting.md) | A sorted map or set that was declared as a plain one stopped sorting once it was loaded. | **partly fixed** | `RemadeByLoadingTest` |
+| [D112](D112-a-sorted-map-stopped-sorting.md) | A sorted map or set that was declared as a plain one stopped sorting once it was loaded. | fixed | |
 | [D113](D113-a-new-initial-value-changed-stored-actors.md) | A new initial value of an added field changed the actors that were stored without it. | **partly fixed** | `ChangedByABuildTest` |
 | [D120](D120-an-initial-value-hid-the-build-before-a-drop.md) | A changed initial value hid which build came before a drop, and a confirmed update was lost. | fixed | |
 | [D122](D122-a-build-that-moves-a-value-has-an-earlier-schema.md) | If the build that moves a value has an earlier schema, the wrong build outlasts the drop. | fixed | |
@@ -315,7 +315,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [L63](L63-the-hot-lobby-refuses-millions.md) | The hot lobby refuses millions of updates that it used to take. | **partly fixed** | `LongBacklogTest` |
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view showed an update as tentative whose caller had been told its verdict. | fixed | |
 | [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | fixed | |
-| [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. That is still so if no other host remembers it. | **partly fixed** | `UnjournaledKeyTest`, `RepeatedKeyTest` |
+| [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. That is still so if no other host remembers it. | **partly fixed** | `UnjournaledKeyTest` |
 | [M18](M18-backlog-of-letters-was-rejected.md) | Sound updates were rejected because their letters had to wait. One batch whose own letters pass 1 MiB still has its last updates rejected. | **partly fixed** | `SharedOutboxTest` |
 | [M36](M36-one-failing-letter-had-a-backlog-rejected.md) | One failing letter had a partition's backlog rejected. | fixed | |
 | [M37](M37-a-backlog-outruns-the-next-delivery.md) | After a partition, a backlog was rejected if its letters were for a receiver that had been failing. | fixed | |

@@ -26,8 +26,9 @@ import dev.tern.api.spi.codec.Field;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import javax.annotation.processing.ProcessingEnvironment;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * follows no code into another file, whose source one compilation may have and the next may not.
  */
 final class InitialValues {
+  private static final String ITSELF = "itself";
   private static final Set<String> ZEROS = Set.of("0", "false", "null");
   private static final Set<String> EMPTIES =
       Set.of("new()", "of()", "empty()", "emptyList()", "emptySet()", "emptyMap()");
@@ -49,13 +51,15 @@ final class InitialValues {
   private final Trees trees;
   private final SourceNames names;
   private final Element field;
-  private final Set<Element> following = new HashSet<>();
+
+  /** The members that have been spelled, or are being spelled. */
+  private final Map<Element, String> followed = new HashMap<>();
 
   private InitialValues(Trees trees, SourceNames names, Element field) {
     this.trees = trees;
     this.names = names;
     this.field = field;
-    following.add(field);
+    followed.put(field, ITSELF);
   }
 
   /**
@@ -230,8 +234,8 @@ final class InitialValues {
   }
 
   private String follow(Element member) {
-    if (!following.add(member)) {
-      return "itself";
+    if (followed.putIfAbsent(member, ITSELF) instanceof String known) {
+      return known;
     }
     Tree code =
         switch (trees.getTree(member)) {
@@ -240,7 +244,7 @@ final class InitialValues {
           default -> null;
         };
     String spelled = code == null ? "unset" : spell(code, member);
-    following.remove(member);
+    followed.put(member, spelled);
     return spelled;
   }
 

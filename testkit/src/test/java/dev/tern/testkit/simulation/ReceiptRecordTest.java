@@ -148,6 +148,10 @@ final class ReceiptRecordTest {
     scenario.inWest.process().kill();
     // The next epoch's clock starts from before the receipt's time.
     restartWest();
+    // The east has the only note of the key, which would have its repeat rejected.
+    scenario.east.nodes().forEach(SimNode::crash);
+    scenario.east.nodes().forEach(SimNode::start);
+    world.runForMs(5000);
     SimClient again = scenario.newClientInWest();
     assertThat(scenario.settled(again, keyed)).isInstanceOf(Answer.Confirmed.class);
 

@@ -14,6 +14,7 @@ import dev.tern.testkit.world.SimProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node's machine wakes. Its steady clock has stood still, so only the wall clock shows it. */
 final class SuspendedNodeTest {
@@ -43,6 +44,23 @@ final class SuspendedNodeTest {
     scenario.west.nodes().forEach(node -> node.process().learnOfSuspension(40 * 60_000));
 
     assertThat(scenario.settled(scenario.inWest, keyed)).isEqualTo(Slumber.JUST_ENDED);
+  }
+
+  /** It must take the update before it has reached any peer (promise 5). */
+  @Test
+  @ExpectedToFail("K16")
+  void norDoesTheOnlyHostOfARegionJournalOneBeforeItLearnsOfIt() {
+    Request keyed = MultiProbeRef.Requests.append("m", 1, 0).withIdempotencyKey("k");
+    scenario.settled(scenario.inEast, keyed);
+    scenario.world.runForMs(55 * 60_000);
+
+    scenario.partition();
+    scenario.settled(scenario.inWest, keyed);
+    scenario.west.nodes().forEach(node -> node.process().learnOfSuspension(55 * 60_000));
+    scenario.heal();
+    scenario.world.runForMs(10_000);
+
+    assertThat(scenario.latestLog("m")).containsExactly(1L);
   }
 
   /** Its sender has long since gone, so nobody retries it. */

@@ -102,7 +102,20 @@ final class UnprovedPurityTest {
 
   @Test
   void aLookIntoAMapInOrderOfAccessChangesNoOtherAnswer() {
-    ActorType<?> shelf = shelf(Instances.SINGLE);
+    ActorType<?> shelf =
+        CompiledActors.type(
+            "Shelf",
+            Instances.SINGLE,
+            """
+            record Recent(Map<String, Long> all) {
+              Recent { var given = all; all = new LinkedHashMap<>(4, 1, true); all.putAll(given); }
+            }
+            byte[] ballast = new byte[5000];
+            Recent books = new Recent(Map.of());
+            @Update public void fill() { books.all().put("a", 0L); books.all().put("b", 0L); }
+            @Query public long look() { return books.all().get("a"); }
+            @Query public String order() { return books.all().keySet().toString(); }
+            """);
     scenario.deploy(new Catalog(List.of(shelf)));
 
     List<Answer> answers = together(shelf, "fill", "look", "order");
@@ -112,7 +125,7 @@ final class UnprovedPurityTest {
 
   @Test
   void norThatOfATentativeView() {
-    assertALookChangesNoTentativeView(shelf(Instances.MULTI));
+    assertALookChangesNoTentativeView(shelf());
   }
 
   @Test
@@ -171,10 +184,10 @@ final class UnprovedPurityTest {
         .isEqualTo("[a, b]");
   }
 
-  private static ActorType<?> shelf(Instances kind) {
+  private static ActorType<?> shelf() {
     return CompiledActors.type(
         "Shelf",
-        kind,
+        Instances.MULTI,
         """
         static class Recent {
           static Map<String, Long> map() { return new LinkedHashMap<>(4, 1, true); }
@@ -217,7 +230,8 @@ final class UnprovedPurityTest {
       Client client;
       List<String> bag = new ArrayList<>();
       Map<String, Long> recent = new LinkedHashMap<>();
-      @Update public void visit() { visits++; }
+      // A map in order of access cannot be saved, so this makes it a plain one.
+      @Update public void visit() { visits++; recent = new LinkedHashMap<>(recent); }
       @Update public void prepare() {
         bag = new dev.tern.testkit.shop.Rules.Full();
         recent = new LinkedHashMap<>(4, 1, true);
