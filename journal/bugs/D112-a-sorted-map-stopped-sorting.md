@@ -13,7 +13,7 @@ The JDK does not say what a wrapper of `Collections` holds, but hands that to a 
 A library's own wrapper is seen through only if it says that it is sorted.
 
 **Test** `StoredAsItIsTest#whatWouldStopSortingItselfIsNotSaved` and `RemadeByLoadingTest#whatItDoesNotIsRejected`. `#aPlainValueIsSavedBehindAWrapperToo` guards the other side.
-Two cases of `UnprovedPurityTest` saved a map in order of access. One now copies it before the save, and the other holds it in a record that makes it again.
+Two cases of `UnprovedPurityTest` saved a map in order of access. They now hold it in a record that makes it again.
 
 **Cost** Such an update is rejected even if nothing depends on the order. Copy the value into a `LinkedHashSet` or `LinkedHashMap`.
 A save looks up one key of each map, or clones it if it has fewer than two, and opens a stream for each wrapper. That was not measured.

@@ -34,7 +34,7 @@ final class UnprovedPurityTest {
         "gold -= 30; dev.tern.testkit.shop.Rules.requireAtLeast(gold, 80);",
         // A collection is not quite the JDK's.
         "gold -= 30; bag.add(\"sword\");",
-        "if (recent.get(\"a\") == 0) throw new Rejected(\"no\");",
+        "if (recent.all().get(\"a\") == 0) throw new Rejected(\"no\");",
         // The plain case.
         "gold -= 30; throw new Rejected(\"no\");"
       })
@@ -229,17 +229,18 @@ final class UnprovedPurityTest {
       long visits;
       Client client;
       List<String> bag = new ArrayList<>();
-      Map<String, Long> recent = new LinkedHashMap<>();
-      // A map in order of access cannot be saved, so this makes it a plain one.
-      @Update public void visit() { visits++; recent = new LinkedHashMap<>(recent); }
+      record Recent(Map<String, Long> all) {
+        Recent { var given = all; all = new LinkedHashMap<>(4, 1, true); all.putAll(given); }
+      }
+      Recent recent = new Recent(Map.of());
+      @Update public void visit() { visits++; }
       @Update public void prepare() {
         bag = new dev.tern.testkit.shop.Rules.Full();
-        recent = new LinkedHashMap<>(4, 1, true);
-        recent.put("a", 0L);
-        recent.put("b", 0L);
+        recent.all().put("a", 0L);
+        recent.all().put("b", 0L);
       }
       @Update public void act() { %s }
-      @Query public String state() { return gold + " " + recent.keySet(); }
+      @Query public String state() { return gold + " " + recent.all().keySet(); }
       """
             .formatted(act));
   }
