@@ -34,7 +34,7 @@ final class UnprovedPurityTest {
         "gold -= 30; dev.tern.testkit.shop.Rules.requireAtLeast(gold, 80);",
         // A collection is not quite the JDK's.
         "gold -= 30; bag.add(\"sword\");",
-        "if (recent.get(\"a\") == 0) throw new Rejected(\"no\");",
+        "if (recent.all().get(\"a\") == 0) throw new Rejected(\"no\");",
         // The plain case.
         "gold -= 30; throw new Rejected(\"no\");"
       })
@@ -102,7 +102,20 @@ final class UnprovedPurityTest {
 
   @Test
   void aLookIntoAMapInOrderOfAccessChangesNoOtherAnswer() {
-    ActorType<?> shelf = shelf(Instances.SINGLE);
+    ActorType<?> shelf =
+        CompiledActors.type(
+            "Shelf",
+            Instances.SINGLE,
+            """
+            record Recent(Map<String, Long> all) {
+              Recent { var given = all; all = new LinkedHashMap<>(4, 1, true); all.putAll(given); }
+            }
+            byte[] ballast = new byte[5000];
+            Recent books = new Recent(Map.of());
+            @Update public void fill() { books.all().put("a", 0L); books.all().put("b", 0L); }
+            @Query public long look() { return books.all().get("a"); }
+            @Query public String order() { return books.all().keySet().toString(); }
+            """);
     scenario.deploy(new Catalog(List.of(shelf)));
 
     List<Answer> answers = together(shelf, "fill", "look", "order");
@@ -112,7 +125,7 @@ final class UnprovedPurityTest {
 
   @Test
   void norThatOfATentativeView() {
-    assertALookChangesNoTentativeView(shelf(Instances.MULTI));
+    assertALookChangesNoTentativeView(shelf());
   }
 
   @Test
@@ -171,10 +184,10 @@ final class UnprovedPurityTest {
         .isEqualTo("[a, b]");
   }
 
-  private static ActorType<?> shelf(Instances kind) {
+  private static ActorType<?> shelf() {
     return CompiledActors.type(
         "Shelf",
-        kind,
+        Instances.MULTI,
         """
         static class Recent {
           static Map<String, Long> map() { return new LinkedHashMap<>(4, 1, true); }
@@ -216,16 +229,18 @@ final class UnprovedPurityTest {
       long visits;
       Client client;
       List<String> bag = new ArrayList<>();
-      Map<String, Long> recent = new LinkedHashMap<>();
+      record Recent(Map<String, Long> all) {
+        Recent { var given = all; all = new LinkedHashMap<>(4, 1, true); all.putAll(given); }
+      }
+      Recent recent = new Recent(Map.of());
       @Update public void visit() { visits++; }
       @Update public void prepare() {
         bag = new dev.tern.testkit.shop.Rules.Full();
-        recent = new LinkedHashMap<>(4, 1, true);
-        recent.put("a", 0L);
-        recent.put("b", 0L);
+        recent.all().put("a", 0L);
+        recent.all().put("b", 0L);
       }
       @Update public void act() { %s }
-      @Query public String state() { return gold + " " + recent.keySet(); }
+      @Query public String state() { return gold + " " + recent.all().keySet(); }
       """
             .formatted(act));
   }
