@@ -16,7 +16,13 @@ Every byte that Tern can read, and the clock, is the same in both. A must serve 
 The same proof shows that a region which restarts cut off from all others [must wait](../witnesses.md#why-a-region-that-restarts-while-cut-off-must-wait). The wait for each single one [could be narrowed](S74-a-restart-waits-for-every-region.md).
 
 **What could still be mended:** Tern's own store goes back under running hosts, and lacks only the last 0.3 s of a host that died with it. That takes most of a group's disks going back to a copy of that very moment.
-The wait that [closes this for PostgreSQL](K8-postgres-goes-back.md) would close it here, for a second replication of every commit. It has not been tried on this store. `OnlyRegionGoesBackTest.anUpdateThatWasConfirmedAsItsHostDiedIsMissedToo` is expected to fail.
+`OnlyRegionGoesBackTest.anUpdateThatWasConfirmedAsItsHostDiedIsMissedToo` is expected to fail.
+
+**Tried** Each commit of Tern's own store was made to wait, [as one of PostgreSQL does](K8-postgres-goes-back.md), until most of the region's witnesses held its mark in memory. That takes about 20 lines, and the marked case then passes.
+In the simulator a lone update took 3.7 ms in place of 2.9. In a region of two nodes, a pause of either held up every update of the other: 601 ms in place of 3.
+It moves the timing of every commit. Of two thirds of the simulator's test classes, one case of `RepeatedBequestTest` failed, for it no longer reached the moment that it scripts.
+The fixed seeds, the planted bugs, the tests of real processes and the bench were not run to an end on it. So it is left out as unproved, and not as wrong.
+It helps only where most of a group's disks go back while a host that was told runs on. If all hosts restart, the proof above holds.
 
 **Test** `StoreGoesBackTest`, `OldStoreIT`, and the seeds of `./tern sim --kind rollbacks`. With the checks switched off, 7 of the first's 8 cases fail, and 61 of 100 seeds. In the first case, on real processes, the read is now refused, with the reason.
 `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState` is expected to fail. It shows the cluster of one region, whose read lacks a confirmed update.

@@ -11,4 +11,4 @@ After a longer pause, three sleepers of five answered each other, and did the sa
 
 **Test** `WitnessSetTest`: `aHostThatWasAwayOnlyLongEnoughToBeReplacedConfirmsNoOldRead` and both cases of `threeSleepersOfFive…` failed before.
 
-**Cost** **With PostgreSQL, each confirmed read waits for one more round trip within the region,** though for no disk. It also waits while most witnesses are silent.
+**Cost** **With PostgreSQL, each confirmed read waits for one more round trip within the region,** though for no disk. In the simulator a lone read takes 2.7 ms in place of 1.9. Its cost under load was not measured. It also waits while most witnesses are silent.
