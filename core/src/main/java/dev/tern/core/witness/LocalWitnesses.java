@@ -286,7 +286,7 @@ final class LocalWitnesses {
         MarkNote.toLocalWitness(
             shard.number(),
             new Postmark(shard.epoch(), it.told),
-            it.shown,
+            ofDatabase ? it.shown : CommitMark.NONE,
             it.question,
             round,
             it.toldOfTrust,
@@ -294,7 +294,7 @@ final class LocalWitnesses {
   }
 
   private List<Neighbour> current() {
-    if (!hosts.equals(exchange.neighbours()) || (ofDatabase && !nodes.equals(exchange.nodes()))) {
+    if (!hosts.equals(exchange.neighbours()) || !nodes.equals(exchange.nodes())) {
       regroup();
     }
     return neighbours;
