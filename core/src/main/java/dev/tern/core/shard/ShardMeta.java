@@ -150,10 +150,24 @@ public final class ShardMeta {
 
   /** The time that a new epoch would start from, in a shard that holds these entries. */
   public static long clockIn(List<Store.Entry> entries) {
+    return storedIn(entries).clockS();
+  }
+
+  /** How many losses such a shard had accepted when it last wrote. */
+  public static long lossesIn(List<Store.Entry> entries) {
+    return storedIn(entries).lossWindow().losses();
+  }
+
+  /** What a backup holds of such a count. */
+  public static List<Store.Entry> rowsOf(long losses) {
+    byte[] count = new Output().writeVarLong(losses).toBytes();
+    return losses == 0 ? List.of() : List.of(new Store.Entry(Keys.acceptedLosses(), count));
+  }
+
+  private static Stored storedIn(List<Store.Entry> entries) {
     return StoppedStore.valueIn(entries, Keys.META)
         .map(value -> Stored.read(new Input(value)))
-        .orElse(Stored.FRESH)
-        .clockS();
+        .orElse(Stored.FRESH);
   }
 
   public StoredCopies storedCopies() {
@@ -219,7 +233,7 @@ public final class ShardMeta {
   }
 
   /** Whether a loss may have been accepted since then. With it, the clock went back to a save. */
-  public boolean lostSince(long timeS) {
+  boolean lostSince(long timeS) {
     return lossWindow.follows(timeS - CLOCK_SAVE_S);
   }
 
@@ -307,6 +321,9 @@ public final class ShardMeta {
     forgottenDays = found.forgottenDays();
     clock.startAt(found.clockS(), found.receiptCapS());
     lossWindow = found.lossWindow().after(shard.acceptedLosses(), clock.nowS());
+    if (!lossWindow.equals(found.lossWindow())) {
+      forgottenDays = forgottenDays.withLossAt(shard.site().loop().wallMs());
+    }
     found.backups().forEach(letterHolds::lease);
   }
 
