@@ -92,7 +92,7 @@ public final class Host implements Tenant {
             directory,
             cluster,
             links,
-            new MarkExchange(loop, network, cluster, store.mayFailOverToALateCopy()),
+            new MarkExchange(loop, network, cluster, store::mayFailOverToALateCopy),
             chores,
             new Reads(loop),
             new Silence(loop),
