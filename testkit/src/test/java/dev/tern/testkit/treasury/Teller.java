@@ -19,7 +19,7 @@ public class Teller {
   public static CompletableFuture<Long> askTwiceAndRefund(TaskContext context) {
     TreasuryRef own = TreasuryRef.of(context, context.key());
     return own.change(-1)
-        .thenCompose(_ -> CompletableFuture.allOf(ask(context), ask(context)))
+        .thenCompose(_ -> ask(context).thenCombine(ask(context), String::concat))
         .thenCompose(_ -> own.change(1));
   }
 
