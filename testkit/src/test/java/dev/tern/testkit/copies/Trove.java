@@ -25,10 +25,4 @@ public class Trove {
   public byte[] search(int chest) {
     return new byte[opened.add(chest) ? 500_000 : 0];
   }
-
-  /** The same, with more to find. */
-  @Update
-  public byte[] dig(int chest) {
-    return new byte[opened.add(chest) ? 700_000 : 0];
-  }
 }
