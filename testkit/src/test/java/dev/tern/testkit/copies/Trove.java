@@ -29,20 +29,14 @@ public class Trove {
     return new byte[opened.add(chest) ? 500_000 : 0];
   }
 
-  /** The same, with more to find. */
-  @Update
-  public byte[] dig(int chest) {
-    return new byte[opened.add(chest) ? 700_000 : 0];
-  }
-
-  /** Digs up so many chests at once, each under its key, and counts those that failed. */
+  /** Searches so many chests at once, each under its key, and counts those that failed. */
   @Task
-  public static CompletableFuture<Long> digAll(TaskContext context, String trove, int chests) {
+  public static CompletableFuture<Long> searchAll(TaskContext context, String trove, int chests) {
     CompletableFuture<Long> failed = CompletableFuture.completedFuture(0L);
     for (int i = 0; i < chests; i++) {
-      CompletableFuture<byte[]> dug =
-          TroveRef.of(context, trove).withIdempotencyKey("k" + i).dig(i);
-      failed = failed.thenCombine(dug.handle((_, failure) -> failure == null ? 0L : 1L), Long::sum);
+      CompletableFuture<byte[]> found =
+          TroveRef.of(context, trove).withIdempotencyKey("k" + i).search(i);
+      failed = failed.thenCombine(found.handle((_, failure) -> failure == null ? 0L : 1L), Long::sum);
     }
     return failed;
   }

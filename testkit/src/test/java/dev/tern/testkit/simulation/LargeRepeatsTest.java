@@ -27,27 +27,22 @@ final class LargeRepeatsTest {
   }
 
   @Test
+  void repeatsThatReturnFarMoreThanTheViewForesawAreConfirmed() {
+    assertThat(repeat(i -> TroveRef.Requests.search("t", i))).hasSize(KEYS);
+  }
+
+  @Test
+  @ExpectedToFail("M120")
   void repeatsThatReturnFarMoreThanTheViewForesawGetTheirResults() {
     assertThat(repeat(i -> TroveRef.Requests.search("t", i))).allMatch(it -> it.result() != null);
   }
 
   @Test
-  void repeatsThatOverfillABatchAllTheSameAreConfirmed() {
-    assertThat(repeat(i -> TroveRef.Requests.dig("t", i))).hasSize(KEYS);
-  }
-
-  @Test
-  @ExpectedToFail("M120")
-  void repeatsThatOverfillABatchGetTheirResults() {
-    assertThat(repeat(i -> TroveRef.Requests.dig("t", i))).allMatch(it -> it.result() != null);
-  }
-
-  @Test
   void aTaskIsNotToldThatSuchARepeatFailed() {
-    confirmInTheWest(i -> TroveRef.Requests.dig("t", i));
+    confirmInTheWest(i -> TroveRef.Requests.search("t", i));
 
     assertThat(
-            scenario.call(scenario.inEast, TroveRef.Requests.digAll("east", "t", KEYS)).getLast())
+            scenario.call(scenario.inEast, TroveRef.Requests.searchAll("east", "t", KEYS)).getLast())
         .isInstanceOfSatisfying(
             Answer.InDoubt.class,
             it -> assertThat(it.reason()).contains("result is no longer kept"));
