@@ -397,7 +397,7 @@ final class OldDirectoryTest {
     return claims(cluster, machine, ANA, region);
   }
 
-  private static List<Location> claims(
+  static List<Location> claims(
       StoreCluster cluster, StoreMachine machine, ActorId actor, int region) {
     List<Location> told = new ArrayList<>();
     for (int i = 0; i < CLAIMS; i++) {

@@ -27,14 +27,14 @@ final class EmptiedMark {
 
   /**
    * @param mayFound whether this is a founder's first disk, which has forgotten nothing
-   * @param onlyRegion whether no other region could tell that a copy of the disk is an old one
+   * @param unwitnessed whether no other region could tell that a copy of the disk is an old one
    */
-  EmptiedMark(Wire wire, Disk disk, boolean mayFound, boolean onlyRegion) throws IOException {
+  EmptiedMark(Wire wire, Disk disk, boolean mayFound, boolean unwitnessed) throws IOException {
     folder = wire.settings().folder();
     file = folder.resolve(NAME);
     boolean empty = disk.end().max(disk.damage.lost()).equals(Position.NONE);
     CopyCheck copies = new CopyCheck(folder);
-    if (onlyRegion && copies.isCopy() && !disk.roster().isOnly(wire.self())) {
+    if (unwitnessed && copies.isCopy() && !disk.roster().isOnly(wire.self())) {
       LOG.warn("{} is a copy, which may be old, so it counts as empty until it catches up", folder);
       set();
     } else if (empty && !mayFound && !Files.exists(folder.resolve(NEWCOMER))) {

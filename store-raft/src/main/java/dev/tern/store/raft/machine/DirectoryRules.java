@@ -25,6 +25,10 @@ import java.util.function.Consumer;
 public record DirectoryRules(Consumer<Topology> onInstalled) implements Rules {
   private static final byte[] TOPOLOGY_KEY = {'t'};
   private static final byte[] SPREAD_KEY = {'s'};
+
+  /** Set while the cluster has had several regions since before any loss. */
+  private static final byte[] SHARED_KEY = {'r'};
+
   private static final Kind[] KINDS = Kind.values();
   private static final Question[] QUESTIONS = Question.values();
 
@@ -60,9 +64,14 @@ public record DirectoryRules(Consumer<Topology> onInstalled) implements Rules {
         case CLAIM, OLD_CLAIM -> {
           ActorId actor = ActorId.read(entry);
           Location asked = claimed(entry);
-          raise(actor, kind == Kind.CLAIM ? grantable(asked, term) : asked, tables, writer)
+          if (regions < 0) {
+            regions = countRegions(tables);
+            if (kind == Kind.CLAIM && regions > 1) {
+              noteShared(term, tables, writer);
+            }
+          }
+          raise(actor, kind == Kind.CLAIM ? grantable(asked, term, tables) : asked, tables, writer)
               .write(answer);
-          regions = regions < 0 ? countRegions(tables) : regions;
           answer.writeVarLong(regions);
         }
         case FOLLOW -> raise(ActorId.read(entry), Location.read(entry), tables, writer);
@@ -83,10 +92,31 @@ public record DirectoryRules(Consumer<Topology> onInstalled) implements Rules {
   /**
    * A loss may have taken the claims of actors that live on. It is accepted only in a cluster of
    * one region, which is the first or its heir, so from then on only that can tell if a name is
-   * new.
+   * new. Among several regions the term tells only that a member was declared gone.
    */
-  private static Location grantable(Location asked, long term) {
-    return Guard.lossesBefore(term) == 0 ? asked : new Location(Topology.FIRST_REGION, 1);
+  private static Location grantable(Location asked, long term, Tables tables) throws IOException {
+    return Guard.lossesBefore(term) == 0 || isShared(tables)
+        ? asked
+        : new Location(Topology.FIRST_REGION, 1);
+  }
+
+  /**
+   * Only a claim of the new kind may do this, or replicas of an older release's log would differ.
+   */
+  private static void noteShared(long term, Tables tables, Tables.Writer writer)
+      throws IOException {
+    if (Guard.lossesBefore(term) == 0 && !isShared(tables) && hasSeveralRegions(topology(tables))) {
+      put(Store.SYSTEM_SHARD, SHARED_KEY, out -> out.writeBoolean(true), tables, writer);
+    }
+  }
+
+  private static boolean isShared(Tables tables) throws IOException {
+    byte[] value = tables.get(Store.SYSTEM_SHARD, SHARED_KEY);
+    return value != null && new Input(value).readBoolean();
+  }
+
+  private static boolean hasSeveralRegions(Topology topology) {
+    return topology.regions().stream().filter(it -> !it.standing().gone()).count() > 1;
   }
 
   /**
@@ -108,6 +138,9 @@ public record DirectoryRules(Consumer<Topology> onInstalled) implements Rules {
       return standing;
     }
     put(Store.SYSTEM_SHARD, TOPOLOGY_KEY, next::write, tables, writer);
+    if (isShared(tables) && !hasSeveralRegions(next)) {
+      put(Store.SYSTEM_SHARD, SHARED_KEY, out -> out.writeBoolean(false), tables, writer);
+    }
     onInstalled.accept(next);
     return next;
   }

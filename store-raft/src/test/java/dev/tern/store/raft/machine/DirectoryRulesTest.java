@@ -73,6 +73,42 @@ class DirectoryRulesTest {
   }
 
   @Test
+  void alsoOnceOtherRegionsHaveJoined() throws IOException {
+    Topology first = Topology.EMPTY.with(region(1, "eu"));
+    propose(1, first);
+    claim(2, 1, "kept");
+    propose(3, first.with(region(2, "us")));
+
+    assertThat(claim(4, TERM_AFTER_LOSS, "forgotten")).isEqualTo(Topology.FIRST_REGION);
+    assertThat(claim(5, TERM_AFTER_LOSS, "another")).isEqualTo(Topology.FIRST_REGION);
+  }
+
+  @Test
+  void aMemberThatIsDeclaredGoneAmongSeveralRegionsTiesNoNameToTheFirst() throws IOException {
+    claimAmongTwoRegions();
+
+    assertThat(claim(4, TERM_AFTER_LOSS, "new")).isEqualTo(2);
+  }
+
+  @Test
+  void butALossDoesIfTheClusterHasHadOneRegionSince() throws IOException {
+    Topology alone = claimAmongTwoRegions().with(region(2, "us").with(Topology.Standing.LEFT, 1));
+    assertThat(propose(4, alone)).isEqualTo(alone);
+    claim(5, 1, "while alone");
+    propose(6, alone.with(region(3, "as")));
+
+    assertThat(claim(7, TERM_AFTER_LOSS, "forgotten")).isEqualTo(Topology.FIRST_REGION);
+  }
+
+  private Topology claimAmongTwoRegions() throws IOException {
+    Topology first = Topology.EMPTY.with(region(1, "eu"));
+    propose(1, first);
+    Topology both = propose(2, first.with(region(2, "us")));
+    claim(3, 1, "kept");
+    return both;
+  }
+
+  @Test
   void aClaimInTheLogOfAnOlderReleaseIsAppliedAsItWasThen() throws IOException {
     Output entry = new Output();
     DirectoryRequests.addClaim(entry, ActorId.of(7, "ana"), 2);
