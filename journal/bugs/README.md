@@ -106,6 +106,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
 | [S7](S7-old-disk-beside-a-bad-one.md) | An old disk beside an empty, damaged or old one lost in silence what the laggard lacked. | **partly fixed** | `SilentLossesTest` |
+| [G160](G160-the-directory-went-back-in-silence.md) | With several regions, an old disk beside a bad one took the directory back in silence, and actors lived twice. A snapshot of a volume still does. | **partly fixed** | `DirectoryLossesTest` |
 | [S6](S6-gone-beside-an-old-disk.md) | Declaring a node gone could put a single-instance actor in two regions. | fixed | |
 | [S5](S5-old-disks-and-a-move.md) | Disks from before a move went on without the node that the group moved to, and deleted its replica. | **partly fixed** | `SilentLossesTest` |
 | [S20](S20-sighting-beyond-every-log.md) | A group went on without an entry that one of its members knew to be committed. | fixed | |
@@ -113,6 +114,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S121](S121-letters-after-an-accepted-loss-were-dropped.md) | After an accepted loss, the letters of new confirmed updates were dropped in silence. | fixed | |
 | [S122](S122-a-task-ran-again-after-an-accepted-loss.md) | After an accepted loss, the repeat of a task updated an intact actor twice. | fixed | |
 | [S150](S150-an-awaited-task-ran-again-after-a-loss.md) | After an accepted loss, a task that another awaited ran again, and paid twice. | fixed | |
+| [S181](S181-a-letter-gets-a-second-turn-after-a-loss.md) | After an accepted loss, a reminder or letter gets a second turn at an actor that lost nothing. | **open**, a fix was tried | `EffectsAfterALossTest` |
 | [S123](S123-a-loss-was-accepted-beside-a-leaver.md) | A loss was accepted while the only other region was leaving, and actors forked. It still is if every disk that is left is from before that region joined. | **partly fixed** | `KnownRegionsTest`, of which no fix is possible |
 | [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart on old disks too. | **partly fixed** | `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState`, of which no fix is possible, and `OnlyRegionGoesBackTest` |
 | [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. | fixed | |
@@ -300,6 +302,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M11](M11-no-store-no-cold-copies.md) | A region whose own store was away refused every copy that was not in memory. It still refuses new actors if it cannot tell that they are new. | **partly fixed** | `StandInTest` |
 | [M120](M120-large-repeats-got-no-verdict.md) | Repeats of keys with large results got no verdict in another region. Some can still be confirmed there without their results. | **partly fixed** | `LargeRepeatsTest` |
 | [M121](M121-a-receipt-after-two-leaves.md) | A receipt was invalid once its region had left and joined twice. That of a lost update still is. | **partly fixed** | `RejoinTest` |
+| [S180](S180-a-gone-member-counts-as-a-loss.md) | A member that was declared gone tied new names to one region, and still leaves tasks in doubt. | **partly fixed** | `AcceptedLossTest` |
 | [M73](M73-a-copy-falls-dormant-without-its-store.md) | A copy fell dormant while its store was known to be away, and was then refused. | fixed | |
 | [M74](M74-a-stand-in-refuses-a-recent-client.md) | Without its store, a cold copy refused a client that had lately updated it. It still does just after its shard has moved. | **partly fixed** | `StandInTest` |
 | [M38](M38-a-cut-off-region-misses-a-few-calls.md) | A cut-off region failed a few calls that it should have served. | fixed | |

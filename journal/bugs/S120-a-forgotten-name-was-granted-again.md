@@ -8,6 +8,7 @@ A region joined later, and 15 of 24 actors then lived twice. Both instances conf
 **Cause** A loss may be accepted in a cluster of one region, because no other can claim a name. But the cluster can grow, and an actor that exists never claims its name again.
 
 **Fix** A directory that has accepted a loss grants each name that it lacks to the first region, whoever asks. That region or its heir was the only one, so it has the actor if anybody does. A restore into a new cluster reserves names in the same way.
+A member that is declared gone among several regions [is no such loss](S180-a-gone-member-counts-as-a-loss.md).
 Such a claim is a new kind of entry, so that the log of an older release is applied again as it was.
 
 **Test** `DirectoryRulesTest.afterAnAcceptedLossANameThatItLacksStaysWithTheFirstRegion` failed before. The tester's script now passes.

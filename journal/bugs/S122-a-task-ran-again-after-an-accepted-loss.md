@@ -19,7 +19,7 @@ A task with a step from before the loss, or from the 30 s after it, is now given
 Each record that leaves such a shard now says whether it is from before the loss, and says so through any later move. No times of two regions are compared. `norOnceItsActorHasMoved` failed before.
 
 **Letters and reminders** An actor that went back fires again a reminder that it had fired, and may send again a letter that had been delivered. That is part of the loss, as it is of [a restore](../../docs/operating/lost-region.md).
-The disk that is left is the same whether or not the lost ones saw the reminder fire, and a receiver forgets a sender once all is acknowledged. So Tern could only drop every such letter, and with them some that never went. This was reasoned, and not run.
+The disk that is left is the same whether or not the lost ones saw the reminder fire, and a receiver forgets a sender once all is acknowledged. So Tern could only drop every such letter, and with them some that never went. It has since been shown, and is [S181](S181-a-letter-gets-a-second-turn-after-a-loss.md).
 
 **Cost** A task that was unfinished at the loss stays so. For those 15 minutes the group's keyed tasks are in doubt, new ones too, and moves and a leave wait. So they do after the upgrade to disk format 5, in a group that has ever accepted a loss. A shard's record has two more numbers, and a record from before a loss one more byte once it has moved.
 

@@ -8,6 +8,7 @@
 
 A copy that is newer than the last sighting looks sound, and the group goes on from it. In a cluster of several regions its shards are then [checked against their marks](../witnesses.md), and the region stops if it lacks one.
 If it can ask no other region, it waits for an operator. So the strict rule holds there, with the marks standing for the operator's word, and one bad disk beside restarts still heals by itself.
+That holds for groups of shards. The directory has no marks, so in any cluster it is guarded, and open, as a cluster of one region is below: see [G160](G160-the-directory-went-back-in-silence.md).
 
 **In a cluster of one region, a copy of a disk's files is known for one,** however recent it is. Each replica notes when an empty file of its own was created, and a copy of that file is created later (`CopyCheck`). Such a replica counts as emptied until it has caught up.
 So one copy heals by itself, and a copy beside an empty, damaged, gone or copied disk waits.

@@ -1,0 +1,17 @@
+# S181. After an accepted loss, a reminder or letter gets a second turn at an actor that lost nothing
+
+**Shows** One region had two groups. 40 actors each set a reminder for another, and all fired. One group then accepted a loss, and 6 receivers had a second turn. The operator had agreed to lose updates, and not to have others applied twice.
+
+**Found by** A tester, on real processes.
+
+**Cause** The sender goes back to before its reminder fired, or before its letter was acknowledged. The reminder then fires again, under [a new number](S121-letters-after-an-accepted-loss-were-dropped.md).
+The letter keeps its number, but a receiver forgets a sender once all is acknowledged. The fixes of [S122](S122-a-task-ran-again-after-an-accepted-loss.md) and [S150](S150-an-awaited-task-ran-again-after-a-loss.md) are of tasks alone.
+
+**Tried** To keep as dead letters the reminders that are overdue when a shard opens after a loss. That must include an actor's reminders to itself, since their updates send letters.
+Both marked cases of reminders then passed, and that of the letter did not: every letter that waits would have to be set aside too.
+But a member that is declared gone [counts as a loss too](S180-a-gone-member-counts-as-a-loss.md). So after a power cut and one dead machine, with nothing lost, no reminder that had come due meanwhile fired, and `aReminderThatCameDueMeanwhile…` failed.
+That fault is far more common, and an operator cannot tell which dead letters to send again. The attempt was taken out.
+
+**Left to try** A group could tell its shards which of the two words it was given, and they could set effects aside only after `tern accept-loss`. The sender's disk is the same whether or not the effect had its turn, so Tern cannot decide that for the operator.
+
+**Test** Three cases of `EffectsAfterALossTest` are marked.
