@@ -114,7 +114,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S121](S121-letters-after-an-accepted-loss-were-dropped.md) | After an accepted loss, the letters of new confirmed updates were dropped in silence. | fixed | |
 | [S122](S122-a-task-ran-again-after-an-accepted-loss.md) | After an accepted loss, the repeat of a task updated an intact actor twice. | fixed | |
 | [S150](S150-an-awaited-task-ran-again-after-a-loss.md) | After an accepted loss, a task that another awaited ran again, and paid twice. | fixed | |
-| [S181](S181-a-letter-gets-a-second-turn-after-a-loss.md) | After an accepted loss, a reminder or letter gets a second turn at an actor that lost nothing. | **open**, a fix was tried | `EffectsAfterALossTest` |
+| [S181](S181-a-letter-gets-a-second-turn-after-a-loss.md) | After an accepted loss, a reminder or letter gets a second turn at an actor that lost nothing. | **open, tried** | `EffectsAfterALossTest` |
 | [S123](S123-a-loss-was-accepted-beside-a-leaver.md) | A loss was accepted while the only other region was leaving, and actors forked. It still is if every disk that is left is from before that region joined. | **partly fixed** | `KnownRegionsTest`, of which no fix is possible |
 | [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart on old disks too. | **partly fixed** | `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState`, of which no fix is possible, and `OnlyRegionGoesBackTest` |
 | [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. | fixed | |
