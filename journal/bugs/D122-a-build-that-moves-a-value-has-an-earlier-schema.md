@@ -13,6 +13,6 @@ As in [D120](D120-an-initial-value-hid-the-build-before-a-drop.md), what the for
 
 **Cost** None.
 
-The case's second field is now called `opals`, where it was `gems`, since the refusal names only the first dropped field and the case asks for `gold`. Nobody else has checked that.
+The case's second field is now called `opals`, where it was `gems`, since the refusal names only the first dropped field and the case asks for `gold`. Another has checked that by reading: the builds and both assertions are as they were, and without the fix the build before the move meets no objection, whatever its field is called.
 
 **Attacked on real processes** Its own case holds, but two other histories lost a confirmed update. If the move was taken back with old code built again, and then rolled forward from its own jar, the drop spared the old code and stopped the hosts of the move; before this fix it did neither. And if the drop was the first build on this release of Tern, code from before the move was admitted once it was compiled again. Those are [D160](D160-a-drop-after-going-back-spared-the-wrong-build.md) and [D161](D161-old-code-was-admitted-after-an-upgrade-of-tern.md).

@@ -11,3 +11,5 @@
 **Test** `ChangedByABuildTest#anAddedComponentThatIsEmptyDoesNotBecomeNull` fails without the fix.
 
 **Cost** An added collection, array or `Optional` keeps its `@Nullable`, or its lack of one. A schema of an earlier release does not say which it had.
+
+**Attacked on real processes** The first script passed. Seven components were added as `@Nullable`, and later builds took that away. It was refused for a map, a set, an `Optional` and two kinds of array, and admitted for a `String` and an `Integer`, which stayed null. A history from an earlier release was not tried.

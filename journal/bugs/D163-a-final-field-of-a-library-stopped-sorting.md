@@ -11,3 +11,5 @@
 **Test** The `Book` case of `RemadeByLoadingTest#whatItDoesNotIsRejected`, an inherited field, fails without the fix.
 
 **Cost** Such an update is rejected.
+
+**Attacked on real processes** The first script passed. Final maps that do keep their class were still accepted, and gave the right first key after a rejected update: an inherited `SortedMap`, and a library's `TreeMap` and `HashMap` that are made in their initializers.

@@ -14,3 +14,5 @@ To tell the code a copy after the work has succeeded would confirm a refund of w
 **Test** `BlockingReplayTest#andOneWhoseCauseAThreadOfTheJdkMade` fails without the fix, and the tester's script passed afterwards. `#andOneWhoseCauseAThreadOfALibraryMade` is expected to fail.
 
 **Cost** None.
+
+**Attacked on real processes** Work failed in `java.net.http` by a reset, a refusal, a timeout, `sendAsync` and `orTimeout`, and a cut delayed the task's next update. Once the service was well again, all five retries ended as a run with no cut does, and none called the service again.

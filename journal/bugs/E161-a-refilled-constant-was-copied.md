@@ -11,3 +11,5 @@
 **Test** `BlockingReplayTest#andWorkThatGivesAConstantANewStackTrace` fails without the fix.
 
 **Cost** Each failure of blocking work reads one class file. Work that fails in such a class is done again by a retry.
+
+**Attacked on real processes** The first script passed, and so did a constant that a helper class refills. But after a cut, a declined payment was still confirmed as paid if the constant got its trace from `orElseThrow(DECLINED::fillInStackTrace)` or from `setStackTrace`, in two runs of two.

@@ -11,3 +11,5 @@
 **Test** `UnsavedViewTest#aClientThatWasToldItsVersionTentativelyIsRefusedAnOlderView` and "a tentative answer's version is remembered too" in `scripted.test.ts` fail without the fix.
 
 **Cost** Such a read is now refused while the sequencer is out of reach.
+
+**Attacked on real processes** The first script was run again, with a stalled disk, a cut and a loss of power. Both clients had been told version 13 tentatively, and were refused the older view. That a restore still lowers the remembered version was checked only by reading.

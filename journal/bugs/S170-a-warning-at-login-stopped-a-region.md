@@ -11,3 +11,5 @@
 **Test** `PostgresOpenConnectionsIT#aWarningAtLoginIsNotTakenForOneOfACommit` fails without the fix.
 
 **Cost** None.
+
+**Attacked on real processes** Each login was greeted with the warning about collations, and the role also had an unknown text search configuration and `client_min_messages = debug5`. The database was restarted, and its sessions were ended twice. The region served again each time, and held every update once.

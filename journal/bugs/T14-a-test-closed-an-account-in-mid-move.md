@@ -14,3 +14,5 @@ To send the actor by way of a third region would end the wait. But it could then
 **Test** With 48 accounts to close in place of 4, the new case passed 8 runs of 8, in which 8 closings waited. `MoveBesideACutTest` shows the wait at will, and that moves to and from the third region go on.
 
 **Cost** None.
+
+**Checked by another** By reading only. The old test was wrong: it healed the cut only after a call that the protocol lets wait for the healing. The new one keeps the load, the faults, the sleeps and the checks of gold, and excuses only that wait, after which the closing must still be served. No way was found for it to fail now and then. Its excuse is a little wider than it reads, since a region's generation may be a hint: a stuck move from Frankfurt would pass too, if the far end of the cut had heard of it.

@@ -11,3 +11,5 @@
 **Test** `DoubtsTest`, and in `scripted.test.ts` "and when its repeat is turned away…" and "a key that is null…", fail without the fix.
 
 **Cost** In TypeScript, a malformed repeat of a key in doubt is in doubt too, with its reason.
+
+**Attacked on real processes** In a cut, a keyed update of each client went unanswered, and was repeated, plainly and tentatively, after the token had expired. Both clients said in doubt, never invalid. With a new token both had the result, and the update was applied once. A key of `null` was checked only by reading.

@@ -11,3 +11,5 @@
 **Test** `SecurityIT#aClientKeepsToItsSubject` and "a client keeps to the subject…" in `scripted.test.ts` fail without the fix.
 
 **Cost** A player who signs in needs a new client.
+
+**Attacked on real processes** Java refused a token for `Ana` in place of `ana`, and one that was no token, and went on serving. TypeScript, given `Ana`'s, kept its doubtful key in doubt, applied nothing, and went on once it had `ana`'s again.

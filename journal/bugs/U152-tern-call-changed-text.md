@@ -11,3 +11,5 @@
 **Test** The three cases of `ArgumentsTest` fail without the fix.
 
 **Cost** `tern call` cannot repeat a key that is not ASCII. Use HTTP for that.
+
+**Attacked on real processes** Arguments with `@`, `${HOME}` or an emoji were stored as given, and a key with `é`, or `zoë` under `LC_ALL=C`, was refused. But an idempotency key lost the blanks at its ends, so an update with `"k "` after one with `"k"` was confirmed and never ran.

@@ -11,3 +11,5 @@
 **Test** `QueryProofTest#norIfItCallsAnImportedMethodThatBearsTheNameOfAComponent` fails without the fix.
 
 **Cost** Such a query costs a load.
+
+**Attacked on real processes** Six queries changed a list by a method that bears a component's name: imported with a star, qualified, by a method reference, in a lambda, in a helper, and in a nested record. Each gave the same answer three times.

@@ -11,3 +11,5 @@
 **Test** The three cases of `OlderCallTest#orLiesInAMap` fail without the fix.
 
 **Cost** Such a call is rejected.
+
+**Attacked on real processes** A JSON caller left out a component whose `false` lay in a map, a list, a set, an `Optional`, a list in a map, or a record in a map, or whose absence removed the entry. All seven calls were rejected, and the `false` stayed.

@@ -11,3 +11,5 @@
 **Test** `SecurityIT#aClientsMintedKeysDoNotForetellTheNext` fails without the fix.
 
 **Cost** Minting is slower. That was not measured.
+
+**Attacked** A Java client minted 100,000 keys, all different, and a real node served one of them. That they cannot be foretold was checked only by reading: all that is random in them comes from the `SecureRandom`.

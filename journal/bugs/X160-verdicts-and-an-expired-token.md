@@ -11,3 +11,5 @@
 **Test** `AccessTest#aKeyedUpdateGetsItsVerdictThoughItsTokenLapsedForAWhile` and `SecurityIT#aSocketCarriesNoVerdictOnceItsTokenHasRunOut` fail without the fix.
 
 **Cost** A call that is under way as a socket's token expires is answered only on the next socket.
+
+**Attacked on real processes** The first script passed. A TypeScript client with tokens of 3 s then made 551 updates, some tentatively, through a cut of 6 s, and each had the right result and was applied once. A keyed Java update whose token had lapsed was still waiting after 30 s of a cut, and a repeat under a new token had its result.
