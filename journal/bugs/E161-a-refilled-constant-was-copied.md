@@ -13,3 +13,5 @@
 **Cost** Each failure of blocking work reads one class file. Work that fails in such a class is done again by a retry.
 
 **Attacked on real processes** The first script passed, and so did a constant that a helper class refills. But after a cut, a declined payment was still confirmed as paid if the constant got its trace from `orElseThrow(DECLINED::fillInStackTrace)` or from `setStackTrace`, in two runs of two.
+
+Both are mended: the check reads the first class of the trace that is not the JDK's, and looks for both names. The two new cases of that test failed before.

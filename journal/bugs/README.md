@@ -380,6 +380,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [P-16](P-16-the-hostile-player-spoke-an-old-format.md) | The check's hostile player spoke an old wire format, so his attacks were not made. | fixed | |
 | [T13](T13-no-seed-caught-a-stale-read.md) | After a change of timing, no seed caught the planted read without a fence check. | fixed | |
 | [T14](T14-a-test-closed-an-account-in-mid-move.md) | `EffectsIT` sometimes closed an account that a cut had caught in mid-move. | fixed | |
+| [T15](T15-two-tests-failed-on-busy-cores.md) | Two tests failed or hung on busy cores. | fixed | |
 | [T7](T7-a-full-disk-was-only-slow-at-first.md) | The test of full disks sometimes gave them slow ones first. | fixed | |
 | [T11](T11-a-test-damaged-a-snapshot-that-was-being-written.md) | `DiskFaultsIT` looked for a file to damage while a snapshot was still being written. | fixed | |
 | [E26](E26-the-audits-bad-code-miscounts.md) | The audit's `bad-code` miscounted, and never ran half of its poisons. The scenario then showed [E34](E34-a-leak-costs-a-second-node.md). It has since passed once. | fixed | |

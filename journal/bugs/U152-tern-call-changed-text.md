@@ -13,3 +13,5 @@
 **Cost** `tern call` cannot repeat a key that is not ASCII. Use HTTP for that.
 
 **Attacked on real processes** Arguments with `@`, `${HOME}` or an emoji were stored as given, and a key with `é`, or `zoë` under `LC_ALL=C`, was refused. But an idempotency key lost the blanks at its ends, so an update with `"k "` after one with `"k"` was confirmed and never ran.
+
+Such a key is now refused too, and the new cases of `ArgumentsTest` failed before.

@@ -1,6 +1,5 @@
 package dev.tern.cli;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -154,9 +153,11 @@ final class CallCommand implements Callable<Integer> {
       request.header("Authorization", "Bearer " + token);
     }
     if (idempotencyKey != null) {
-      // The JDK's client would send a question mark for any other character.
-      if (!US_ASCII.newEncoder().canEncode(idempotencyKey)) {
-        throw new ParameterException(command.commandLine(), "Give an idempotency key in ASCII.");
+      // The JDK's client would trim blanks, and send a question mark for any other character.
+      if (!idempotencyKey.matches("[!-~]([ -~]*[!-~])?")) {
+        throw new ParameterException(
+            command.commandLine(),
+            "Give an idempotency key in printable ASCII, with no blank at an end.");
       }
       request.header("Idempotency-Key", idempotencyKey);
     }

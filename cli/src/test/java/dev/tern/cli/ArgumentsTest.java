@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Text on the command line arrives as it was typed, or the command is refused. */
 final class ArgumentsTest {
   private static final String NOWHERE = "--url=http://127.0.0.1:1";
 
-  @Test
-  void anIdempotencyKeyThatAHeaderWouldChangeIsRefused() {
-    assertThat(refusalOf("call", NOWHERE, "--idempotency-key=gift-ren\u00e9", "Player/ana/login"))
+  @ParameterizedTest
+  @ValueSource(strings = {"gift-ren\u00e9", "k ", " k", "k\tk", ""})
+  void anIdempotencyKeyThatAHeaderWouldChangeIsRefused(String key) {
+    assertThat(refusalOf("call", NOWHERE, "--idempotency-key", key, "Player/ana/login"))
         .contains("ASCII");
   }
 

@@ -48,14 +48,18 @@ public final class WorkOrigin {
    * a class that asks for one, and only that class's file shows it.
    */
   public static boolean mayBeRefilled(Throwable thrown, ClassLoader application) {
-    StackTraceElement[] frames = thrown.getStackTrace();
-    if (frames.length == 0 || isOfJdk(frames[0])) {
+    String origin =
+        Arrays.stream(thrown.getStackTrace())
+            .filter(it -> !isOfJdk(it))
+            .map(StackTraceElement::getClassName)
+            .findFirst()
+            .orElse(null);
+    if (origin == null || origin.equals(WorkOrigin.class.getName())) {
       return false;
     }
-    String name = frames[0].getClassName().replace('.', '/') + ".class";
-    try (InputStream file = application.getResourceAsStream(name)) {
-      return file != null
-          && new String(file.readAllBytes(), ISO_8859_1).contains("fillInStackTrace");
+    try (InputStream file = application.getResourceAsStream(origin.replace('.', '/') + ".class")) {
+      String text = file == null ? "" : new String(file.readAllBytes(), ISO_8859_1);
+      return text.contains("fillInStackTrace") || text.contains("setStackTrace");
     } catch (IOException _) {
       return true;
     }

@@ -8,9 +8,11 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.server.Loopback;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -105,13 +107,7 @@ class HostileClientTest {
   void theResponsesOfAConnectionThatHasGoneAreLetGoThoughOneOfItsCallsRunsOn() throws Exception {
     node.answer = new Answer.Rejected("x".repeat(1 << 20), false);
     long before = heapBytes();
-    String call = "POST " + APPEND + " HTTP/1.1\r\nContent-Length: 5\r\n\r\n[\"x\"]";
-    Socket socket = send(call.replace("/k/", "/silent/"));
-    for (int i = 0; i < 50; i++) {
-      socket.getOutputStream().write(call.getBytes(ISO_8859_1));
-      node.calls.take();
-    }
-    awaitHeap(bytes -> bytes > before + (45 << 20));
+    Socket socket = holdResponsesUntilTheHeapPasses(before + (45 << 20));
 
     socket.setSoLinger(true, 0);
     socket.close();
@@ -163,6 +159,30 @@ class HostileClientTest {
     socket
         .getOutputStream()
         .write(Frames.text(singleQuoted.replace('\'', '"').getBytes(ISO_8859_1)));
+  }
+
+  /**
+   * A cold or late loop gives the silent call up after 1.6 s, and nothing then waits behind it. So
+   * on a busy machine it can take several connections to get that far.
+   */
+  private Socket holdResponsesUntilTheHeapPasses(long bytes) throws Exception {
+    String call = "POST " + APPEND + " HTTP/1.1\r\nContent-Length: 5\r\n\r\n[\"x\"]";
+    for (int tries = 0; tries < 20; tries++) {
+      node.calls.clear();
+      Socket socket = send(call.replace("/k/", "/silent/"));
+      InputStream responses = socket.getInputStream();
+      for (int i = 0; i < 50 && node.calls.poll(2, TimeUnit.SECONDS) != null; i++) {
+        socket.getOutputStream().write(call.getBytes(ISO_8859_1));
+      }
+      for (int looks = 0; looks < 100 && responses.available() == 0; looks++) {
+        if (heapBytes() > bytes && responses.available() == 0) {
+          return socket;
+        }
+        Thread.sleep(100);
+      }
+      socket.close();
+    }
+    throw new AssertionError("no responses were ever held");
   }
 
   private static void awaitHeap(LongPredicate expected) throws InterruptedException {

@@ -36,7 +36,8 @@ public class Trove {
     for (int i = 0; i < chests; i++) {
       CompletableFuture<byte[]> found =
           TroveRef.of(context, trove).withIdempotencyKey("k" + i).search(i);
-      failed = failed.thenCombine(found.handle((_, failure) -> failure == null ? 0L : 1L), Long::sum);
+      failed =
+          failed.thenCombine(found.handle((_, failure) -> failure == null ? 0L : 1L), Long::sum);
     }
     return failed;
   }

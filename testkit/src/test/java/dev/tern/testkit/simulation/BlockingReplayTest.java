@@ -73,6 +73,25 @@ final class BlockingReplayTest {
     }
   }
 
+  private static final class RefillingByReference implements Bank {
+    @Override
+    public String ask() throws IOException {
+      try {
+        return Optional.<String>empty().orElseThrow(Refilling.DECLINED::fillInStackTrace);
+      } catch (Throwable thrown) {
+        throw (IOException) thrown;
+      }
+    }
+  }
+
+  private static final class Retracing implements Bank {
+    @Override
+    public String ask() throws IOException {
+      Refilling.DECLINED.setStackTrace(Thread.currentThread().getStackTrace());
+      throw Refilling.DECLINED;
+    }
+  }
+
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private Bank bank = () -> "paid";
 
@@ -159,9 +178,14 @@ final class BlockingReplayTest {
     assertThat(scenario.cluster.count(Stats.Event.TASK_WORK_REDONE)).isPositive();
   }
 
-  @Test
-  void andWorkThatGivesAConstantANewStackTrace() {
-    bank = new Refilling();
+  static Stream<Bank> banksThatRefill() {
+    return Stream.of(new Refilling(), new RefillingByReference(), new Retracing());
+  }
+
+  @ParameterizedTest
+  @MethodSource("banksThatRefill")
+  void andWorkThatGivesAConstantANewStackTrace(Bank refilling) {
+    bank = refilling;
 
     assertThat(heardByRetry(bank)).contains("declined");
     assertThat(scenario.cluster.count(Stats.Event.TASK_WORK_REDONE)).isPositive();

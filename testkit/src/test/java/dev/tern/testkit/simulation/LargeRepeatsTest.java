@@ -42,7 +42,9 @@ final class LargeRepeatsTest {
     confirmInTheWest(i -> TroveRef.Requests.search("t", i));
 
     assertThat(
-            scenario.call(scenario.inEast, TroveRef.Requests.searchAll("east", "t", KEYS)).getLast())
+            scenario
+                .call(scenario.inEast, TroveRef.Requests.searchAll("east", "t", KEYS))
+                .getLast())
         .isInstanceOfSatisfying(
             Answer.InDoubt.class,
             it -> assertThat(it.reason()).contains("result is no longer kept"));

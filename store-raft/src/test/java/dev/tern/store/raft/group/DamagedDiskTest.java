@@ -283,6 +283,7 @@ class DamagedDiskTest {
     fillSnapshots(true);
     Node victim = node(0);
     Ledger serving = victim.ledger;
+    awaitLastSnapshot(victim);
     Path snapshot = victim.folder.snapshot();
     for (Path file :
         List.of(
@@ -450,6 +451,19 @@ class DamagedDiskTest {
     long passes = disk(node).scrubPasses();
     group.await(() -> disk(node).scrubPasses() >= passes + 2);
     Await.ms(1200);
+  }
+
+  /** One that is still being written would replace the files that a test is about to damage. */
+  private void awaitLastSnapshot(Node node) throws IOException {
+    Path all = node.folder.path().resolve("snapshots");
+    for (int tries = 0; tries < 30; tries++) {
+      List<Path> before = Folders.list(all);
+      awaitWholePass(node);
+      if (before.size() == 1 && before.equals(Folders.list(all))) {
+        return;
+      }
+    }
+    throw new AssertionError("the snapshots keep changing: " + Folders.list(all));
   }
 
   private static boolean hasDamage(Node node) {
