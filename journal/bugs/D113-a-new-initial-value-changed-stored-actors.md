@@ -8,10 +8,10 @@
 
 **Fix** The schema holds a digest of each initial value, and the history lists the fields that were added later. A build that changes the initial value of such a field is refused. The compiler spells a constant by its value, wherever it is declared.
 It spells any other value by the code that computes it, which it follows through the fields and methods of the same file, and adds what the class's blocks and its loading constructor do to the field. At first it counted all those as one value.
-The names of types, the capacity of a collection and a constructor's trailing zeros are left out, so a class can still be renamed, and a record gain components.
+The names of types, the capacity of a collection and a record's trailing zeros are left out, so a class can still be renamed, and a record gain components.
 The fields of an object within such an initial value count as added too, since it is made anew at each load.
 
-**Still open** A change goes unseen if it lies in code of another file or a library, in a method that a constructor calls, in a condition or local variable of the constructor, or in another constructor.
+**Still open** A change goes unseen if it lies in code of another file or a library, in a method that a constructor calls, in a condition or local variable of the constructor, or in another constructor. So does a new constant of an enum whose `values()` the initial value uses. To refuse that would bar new constants for good.
 One compilation may have the source of another file and the next only its class, so to follow it would refuse builds that have not changed. A change also goes unseen in a field that was added under an earlier release, or before a restore into a cluster that knew all of the backup's builds.
 The exact value could be had by making an object when the schema is made. That was not built: it runs the application's constructors unguarded at each start, cannot make an actor that takes services, and a value that differs from run to run would have every node refused.
 

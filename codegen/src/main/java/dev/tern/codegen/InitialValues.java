@@ -16,6 +16,7 @@ import com.sun.source.tree.MethodInvocationTree;
 import com.sun.source.tree.MethodTree;
 import com.sun.source.tree.NewArrayTree;
 import com.sun.source.tree.NewClassTree;
+import com.sun.source.tree.ParameterizedTypeTree;
 import com.sun.source.tree.ParenthesizedTree;
 import com.sun.source.tree.Tree;
 import com.sun.source.tree.UnaryTree;
@@ -34,6 +35,7 @@ import java.util.UUID;
 import javax.annotation.processing.ProcessingEnvironment;
 import javax.lang.model.element.Element;
 import javax.lang.model.element.ElementKind;
+import javax.lang.model.element.TypeElement;
 import javax.lang.model.element.VariableElement;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class InitialValues {
   private static final String ITSELF = "itself";
-  private static final Set<String> ZEROS = Set.of("0", "false", "null");
+  private static final Set<String> ZEROS = Set.of("0", "false");
   private static final Set<String> EMPTIES =
       Set.of("new()", "of()", "empty()", "emptyList()", "emptySet()", "emptyMap()");
 
@@ -217,8 +219,19 @@ final class InitialValues {
   /** A record may gain components, which are zero in what was stored before. */
   private String spellCreation(NewClassTree creation, Element within) {
     List<Tree> arguments = new ArrayList<>(creation.getArguments());
-    while (!arguments.isEmpty() && ZEROS.contains(spell(arguments.getLast(), within))) {
-      arguments.removeLast();
+    Tree named =
+        creation.getIdentifier() instanceof ParameterizedTypeTree it
+            ? it.getType()
+            : creation.getIdentifier();
+    if (names.find(named, within) instanceof TypeElement type
+        && type.getRecordComponents().size() == arguments.size()) {
+      for (Element component : type.getRecordComponents().reversed()) {
+        Set<String> zeros = component.asType().getKind().isPrimitive() ? ZEROS : Set.of(Field.NULL);
+        if (!zeros.contains(spell(arguments.getLast(), within))) {
+          break;
+        }
+        arguments.removeLast();
+      }
     }
     return "new" + spell(arguments, within);
   }

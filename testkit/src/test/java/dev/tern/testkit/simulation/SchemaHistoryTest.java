@@ -99,6 +99,7 @@ final class SchemaHistoryTest {
           static final int START = 1; int gems = START; | static final int START = 2; int gems = START;
           enum R { A, B } R r = R.A; | enum R { A, B } R r = R.B;
           int gems = 2 * 3; | int gems = 2 + 3;
+          record Cap(Integer most) {} Cap cap = new Cap(null); | record Cap(Integer most) {} Cap cap = new Cap(0);
           int[] runes = {1}; | int[] runes = {2};
           int gems = Integer.MAX_VALUE; | int gems = Byte.MAX_VALUE;
           Duration rest = Duration.ofDays(1); | Duration rest = Duration.ofHours(1);
