@@ -21,3 +21,5 @@ A save looks up one key of each map, or clones it if it has fewer than two, and 
 **Attacked on real processes** A `TreeMap`, a wrapped one, a `ConcurrentSkipListMap` and an `EnumSet` were rejected. Two attacks succeeded, each twice.
 A wrapped `EnumSet` or `EnumMap`, and a `LinkedHashMap` in access order, were still saved, and then gave results in another order. That has been mended since.
 And a record whose constructor copies its `Set` into a `TreeSet` was right before, since it sorts again at each load. After the upgrade from `5699c756`, every update of an actor that holds one was rejected. Its value stayed readable. That is D121.
+
+**Attacked again** On real processes, 28 plain sets and maps were stored in both kinds of actor: wrapped, doubly wrapped, empty, immutable, and views of keys. All were saved, and were the same after the node was killed. Six that were reversed, sorted or in order of access were rejected, wrapped or not.

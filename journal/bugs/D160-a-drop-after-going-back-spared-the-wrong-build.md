@@ -13,3 +13,5 @@
 **Test** `LongAbsentBuildTest#aDropWaitsAtANodeThatHadGoneBackToABuildWhichIsNotTheLast` fails without the fix. `#andAtOneThatDoesNotRememberItsBuild` is expected to fail.
 
 **Cost** Such a drop waits for one more rollout.
+
+**Attacked** On real processes, the drop of the first case waited, and `/readyz` said why. `tern check` does not foresee that wait, and `tern upgrade` stopped the only node and failed after three minutes. In another run, a new build of the mover after going back let the drop through, and going back across it and forward again lost nothing.

@@ -11,3 +11,5 @@
 **Test** `SchemaHistoryTest#codeFromBeforeADropIsRefusedThoughAnEarlierReleaseRecordedItsSchema` fails without the fix.
 
 **Cost** Every build must be compiled again for this release, so none can go back across a drop if it ran only under an earlier one.
+
+**Attacked** Both first cases were run again on real processes, from clusters of `5699c756`, and the old code was refused in each. The upgrade to a build that drops the field was still admitted, with the value intact.

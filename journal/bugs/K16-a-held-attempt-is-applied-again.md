@@ -43,4 +43,6 @@ A developer then showed, in the simulator, that a slow node outlasted the half s
 **Attacked on real processes** Under 9,726 keyed updates and tasks, the wall clocks of two regions' nodes were set ahead by minutes, four times, and one node was paused for 63 s. No call that was refused had been applied, and after their repeats all were applied once.
 No call that was sent more than 2 s after the node woke was refused. No machine was really suspended, and no attempt was held until its outcome had been forgotten.
 
+**Attacked again** The comparison of clocks was attacked by reading, which found only the needless refusals that are listed as its cost. On real processes, two regions were cut apart for 70 s with their clocks right. Neither node logged a suspension, and all 6,000 updates of the backlog were confirmed once; no suspension was staged.
+
 **Found by** The reviewers of `675720e5`, among the limits that its documents admitted.

@@ -36,4 +36,6 @@ After a shard has moved, its first such update waits for a round trip to the far
 **Attacked on real processes** All three nodes of a region lost power, once with their disks stalled and once with them slow, after 106 keyed updates had been answered as tentative. Each key was then repeated through both regions, after a later update.
 82 were rejected as lost and were absent, and 24 were confirmed in their first place. None came after the later update, and both regions gave the same verdict.
 
+**Attacked again** The notes for keys of Java clients and WebSockets were attacked only by reading. No way was found for a stream's later update to pass one that waits for the notes, or for a note to reject a key that has a verdict.
+
 **Found by** The reviewers of `675720e5`, among the limits that its documents admitted.

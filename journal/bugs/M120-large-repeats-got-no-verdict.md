@@ -22,3 +22,5 @@ In the simulator, a partition's backlog of 8,000 keyed updates of one actor drai
 
 **Attacked again** A task repeated 40 keys with results of 500 KB through another region. Where the view objected to them, it got every result. In the open case, up to four futures failed for want of a result, and the task refunded those applied updates and was confirmed, where before this fix it stayed in doubt. That is [E160](E160-a-task-refunded-an-applied-update.md).
 **Attacked on real processes** Forty keys with results of 500 KB were repeated together through a region that was cut off, and then both nodes were killed. In the one run, all receipts and all further repeats had the first version and result, and nothing was applied twice. A view that foresees small results was not tried.
+
+**Attacked once more** On real processes, a region that was cut off repeated 40 keys for which its view foresaw one character, and whose true results had 500 KB. After the cut, all had their first result and version. A backlog of 6,000 keyed updates of one actor drained within 0.7 s of the healing, and each was applied once.

@@ -11,3 +11,5 @@
 **Test** Both cases of `GivenUpHistoryTest` fail without the fix.
 
 **Cost** One more row in the backup of such a shard. Backups of earlier releases lack it.
+
+**Attacked** On real processes, the first case was repeated with the second backup taken from stopped disks, and the restore had the three later updates. A history that was given up could win by generation if the actor had moved in it, but `tern accept-loss` refused that cluster of two regions.

@@ -11,3 +11,5 @@
 **Test** `CoverageTest#aNamesakesBackupHoldsALostRegionsActorsOnlyIfItWasTakenAfterTheirRestore` fails without the fix.
 
 **Cost** Such a restore needs an earlier backup too, or `--without-backup`.
+
+**Attacked** The first case was run again on real processes, and the second restore was refused and named the region. Reading found no way past the check, and no refusal of a backup that was taken after the namesake's restore.

@@ -11,3 +11,5 @@
 **Test** `SchemaHistoryTest#aBackupFromBeforeAConstantWasDroppedIsSaidToHoldIt` fails without the fix.
 
 **Cost** Any backup from before such a drop needs `--accept-data-loss`.
+
+**Attacked** The first case was run again on real processes, and the restore was refused and named the constant. By reading, constants within collections, records and the parameters of updates are named too, and a backup from after the drop is not refused.

@@ -11,3 +11,5 @@
 **Test** `OldBackupTest` fails without the fix.
 
 **Cost** Such a restore needs `--accept-data-loss`.
+
+**Attacked** On real processes, two backups of `675720e5` were restored into new clusters. One without letters was taken as before. One with a letter between multi-instance actors was refused, and with `--accept-data-loss` it was restored with that letter applied once.
