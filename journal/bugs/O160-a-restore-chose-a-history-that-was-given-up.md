@@ -8,7 +8,7 @@
 
 **Fix** A backup notes for each shard how many losses it had accepted, and that counts before the version. Deleting the file `marks` counts no loss, so the runbook says to put aside the backups from before that.
 
-**Test** Both cases of `GivenUpHistoryTest` fail without the fix.
+**Test** Both cases of `GivenUpHistoryTest` fail without the fix. The tester's script passed afterwards.
 
 **Cost** One more row in the backup of such a shard. Backups of earlier releases lack it.
 

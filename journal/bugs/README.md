@@ -206,7 +206,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D120](D120-an-initial-value-hid-the-build-before-a-drop.md) | A changed initial value hid which build came before a drop, and a confirmed update was lost. | fixed | |
 | [D122](D122-a-build-that-moves-a-value-has-an-earlier-schema.md) | If the build that moves a value has an earlier schema, the wrong build outlasts the drop. | fixed | |
 | [D161](D161-old-code-was-admitted-after-an-upgrade-of-tern.md) | After an upgrade of Tern, code from before a drop was admitted again, and what it confirmed was lost. | fixed | |
-| [D160](D160-a-drop-after-going-back-spared-the-wrong-build.md) | After going back, a drop spared the wrong build. It still does if its first node has an empty data folder. | **partly fixed** | `LongAbsentBuildTest` |
+| [D160](D160-a-drop-after-going-back-spared-the-wrong-build.md) | After going back, a drop spared the wrong build, and what that confirmed was lost. | fixed | |
 | [D8](D8-a-new-field-took-a-dropped-ones-value.md) | A new field whose id equalled that of a dropped field took over its value. | fixed | |
 
 ## 4. Other security holes, crashes and hangs

@@ -14,4 +14,4 @@
 
 **Attacked** With `tern check` alone. It refused builds whose missing class was caught, or was bound in a pattern of a switch. It passed one that named the class only in `case Gone _`, and one in which it was a lambda's interface. It now reads those too, and two more cases of that test failed before.
 
-**Attacked again** `tern check` refused a missing class that was a lambda's interface or marker, a pattern, or an array's pattern, and passed a sound build with lambdas and patterns. It passed one whose missing class was only the type of a lambda's or method reference's parameter. On real processes the build with that lambda was rolled out, and its update was rejected.
+**Attacked again** `tern check` refused a missing class that was a lambda's interface or marker, a pattern, or an array's pattern, and passed a sound build with lambdas and patterns. It passed one whose missing class was only the type of a lambda's or method reference's parameter. On real processes the build with that lambda was rolled out, and its update was rejected. A lambda's signature is now read too, and that case failed before.

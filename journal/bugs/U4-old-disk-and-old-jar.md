@@ -16,7 +16,7 @@ A build that drops a field is not recorded, and so does not serve, until every r
 through the release that the east had skipped, and the earning is kept.
 
 **Cost** Tern cannot see whether a value really moved. Nodes that are two schemas behind stop hosting even if the dropped field and the new one are unrelated.
-With several regions, a node on a build that drops a field waits, and says for which regions, until the last rollout is finished everywhere. Each rollout changes the topology once more for each region.
+A node on a build that drops a field waits, and says for which regions, until the last rollout is finished everywhere. Each rollout changes the topology once more for each region.
 Disk format 5 and backup format 4 hold the list of those regions, and a heartbeat has one more byte. Tern still cannot see whether the release before has visited every actor.
 
 **Attacked** A build was stopped only if it also lacked a field of the same class, so one whose value had moved to another actor served on. Now it is enough that it uses a dropped field and is two schemas behind, and going back to such a build is refused.

@@ -8,7 +8,7 @@
 
 **Fix** It draws from a `SecureRandom`.
 
-**Test** `SecurityIT#aClientsMintedKeysDoNotForetellTheNext` fails without the fix.
+**Test** `SecurityIT#aClientsMintedKeysDoNotForetellTheNext` fails without the fix. The tester's script passed afterwards.
 
 **Cost** Minting is slower. That was not measured.
 

@@ -12,6 +12,7 @@ import java.lang.classfile.CodeModel;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.InvokeDynamicEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.MethodTypeEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.ConstantInstruction.LoadConstantInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
@@ -106,7 +107,7 @@ final class MissingClasses {
         .toList();
   }
 
-  /** The interfaces of its lambdas, and the patterns of its switches. */
+  /** The interfaces and signatures of its lambdas, and the patterns of its switches. */
   private static Stream<ClassDesc> linkedBy(ClassModel model) {
     List<ClassDesc> linked = new ArrayList<>();
     for (PoolEntry entry : model.constantPool()) {
@@ -115,6 +116,9 @@ final class MissingClasses {
         for (PoolEntry argument : site.bootstrap().arguments()) {
           if (argument instanceof ClassEntry it) {
             linked.add(it.asSymbol());
+          } else if (argument instanceof MethodTypeEntry it) {
+            linked.addAll(it.asSymbol().parameterList());
+            linked.add(it.asSymbol().returnType());
           }
         }
       }

@@ -46,11 +46,13 @@ final class BuildCheckTest {
               static boolean knows(Object it) { return it instanceof Tested[] || it == Named.class; }
               static int sort(Object it) { return switch (it) { case Matched _ -> 1; default -> 0; }; }
               static Object lend() { return (Lent) () -> {}; }
+              static Object take() { return (java.util.function.Consumer<Taken>) _ -> {}; }
             }
             class Caught extends RuntimeException {}
             class Tested {}
             class Named {}
             class Matched {}
+            class Taken {}
             interface Lent { void run(); }
             """);
     String[] arguments = {
@@ -82,7 +84,7 @@ final class BuildCheckTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Library", "Caught", "Tested", "Named", "Matched", "Lent"})
+  @ValueSource(strings = {"Library", "Caught", "Tested", "Named", "Matched", "Lent", "Taken"})
   void aBuildThatLacksALibraryIsNotFit(String lacking) throws IOException {
     BuildCheck check = BuildCheck.after(List.of(app));
     Files.delete(app.resolve("built/" + lacking + ".class"));

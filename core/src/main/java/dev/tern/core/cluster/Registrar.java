@@ -125,7 +125,7 @@ final class Registrar {
   private @Nullable Topology withRollout(Topology topology, @Nullable Region own) {
     if (own == null
         || own.standing().gone()
-        || !topology.tracksRollouts()
+        || !topology.schemas().upgraded()
         || !roll.entries().stream().allMatch(it -> it.topology == topology.version())) {
       return null;
     }

@@ -151,14 +151,6 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
     return regions.stream().mapToInt(Region::id).filter(it -> it != id && !gone(it)).toArray();
   }
 
-  /**
-   * Whether it matters which regions are {@linkplain SchemaHistory#upToDate up to date}. The hosts
-   * of a cluster's only region get their shards from one who knows of each release.
-   */
-  public boolean tracksRollouts() {
-    return schemas.upgraded() && regions.stream().filter(it -> !it.standing().gone()).count() > 1;
-  }
-
   public boolean lost(int id) {
     return region(id) instanceof Region it && it.standing().lost();
   }

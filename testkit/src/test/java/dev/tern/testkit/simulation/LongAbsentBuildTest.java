@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine that was down for two releases comes back as it was, with its old disk and jar. */
 final class LongAbsentBuildTest {
@@ -212,7 +211,6 @@ final class LongAbsentBuildTest {
   }
 
   @Test
-  @ExpectedToFail("D160")
   void andAtOneThatDoesNotRememberItsBuild() {
     assertThat(cluster.awaitReady(20_000)).isTrue();
     List.of(MOVING, UNMOVED, MOVING).forEach(it -> restart(it, west.nodes()));
