@@ -8,7 +8,7 @@
 
 **Fix** It is rejected, like a task that throws after its updates, and the reason says that they stand.
 
-**Test** `HalfDoneTaskTest#aResultThatIsTooLargeRejectsTheTaskAndSaysThatItsUpdatesStand` fails without the fix. The first tester's script passed afterwards.
+**Test** `HalfDoneTaskTest#aResultThatIsTooLargeRejectsTheTaskAndSaysThatItsUpdatesStand` fails without the fix. The first tester's script passed afterwards. `WaywardActorTest#aTaskWhoseResultIsTooLargeIsToldSo` expected *invalid*, and now expects the rejection and its reason.
 
 **Cost** Over HTTP such a task is no longer a 413.
 

@@ -108,7 +108,8 @@ final class WaywardActorTest {
   void aTaskWhoseResultIsTooLargeIsToldSo() {
     deploy(Instances.SINGLE);
     assertThat(end(scenario.inWest, Requests.produce(key, 9 * MIB).withIdempotencyKey("k")))
-        .isInstanceOf(Answer.Invalid.class);
+        .isInstanceOfSatisfying(
+            Answer.Rejected.class, it -> assertThat(it.reason()).contains("return less"));
   }
 
   @Test
