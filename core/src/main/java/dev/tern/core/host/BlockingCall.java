@@ -7,6 +7,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Utf8;
 import dev.tern.api.spi.WorkOrigin;
+import dev.tern.core.Limits;
 import dev.tern.core.port.Loop;
 import dev.tern.core.state.ActorFailures;
 import java.util.Objects;
@@ -54,7 +55,7 @@ final class BlockingCall<T> {
             T result = WorkOrigin.call(work);
             loop.execute(
                 () -> {
-                  ending = new Ending(result, null, encode(result));
+                  ending = new Ending(result, null, encodeResult(result));
                   then.accept(new Answer.Confirmed(0, null));
                 });
           } catch (Throwable e) {
@@ -133,9 +134,19 @@ final class BlockingCall<T> {
     };
   }
 
+  /** Null for a type that the log cannot hold, and for more than one of its steps may. */
+  private static byte @Nullable [] encodeResult(@Nullable Object result) {
+    return encode(result) instanceof byte[] bytes && bytes.length <= Limits.RESULT_BYTES
+        ? bytes
+        : null;
+  }
+
   private static byte @Nullable [] encode(@Nullable Object result) {
     Output out = new Output();
     return switch (result) {
+      // These are not even copied, since the copy alone could fill the heap.
+      case String it when it.length() > Limits.RESULT_BYTES -> null;
+      case byte[] it when it.length > Limits.RESULT_BYTES -> null;
       case null -> out.writeByte(0).toBytes();
       case Boolean it -> out.writeByte(1).writeBoolean(it).toBytes();
       case Integer it -> out.writeByte(2).writeInt(it).toBytes();

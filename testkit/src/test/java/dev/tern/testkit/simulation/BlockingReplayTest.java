@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -125,6 +126,24 @@ final class BlockingReplayTest {
     bank = () -> "no" + Character.highSurrogate(0x1F600);
 
     assertThat(heardByRetry(() -> "paid")).isEqualTo("ends in d83d");
+  }
+
+  /** The first is more than a batch holds. The second is too large only once it is encoded. */
+  @ParameterizedTest
+  @CsvSource({"a, 62000000", "€, 3000000"})
+  void workWhoseResultIsTooLargeForTheLogIsDoneAgain(char letter, int length) {
+    String statement = String.valueOf(letter).repeat(length);
+    bank = () -> statement;
+
+    assertThat(heardByRetry(bank)).isEqualTo("ends in " + Integer.toHexString(letter));
+    assertThat(scenario.cluster.count(Stats.Event.TASK_WORK_REDONE)).isPositive();
+  }
+
+  @Test
+  void aRetryIsToldALargeResultThatFits() {
+    bank = () -> "a".repeat(8_000_000);
+
+    assertThat(heardByRetry(() -> "paid")).isEqualTo("ends in 61");
   }
 
   static Stream<Supplier<Exception>> failuresThatNoLogCanHold() {

@@ -1,0 +1,13 @@
+# E170. A huge result of blocking work crashed its shard at every retry
+
+**Showed** A task made a debit, and got a `byte[]` of 62 MB from blocking work. Each attempt ended the shard's epoch with "a batch has grown too large for the store", and the task stayed half done. No fault was needed.
+
+**Found by** a tester, on real processes.
+
+**Cause** The task's log took a `byte[]` or a `String` of any size, though its steps count on no answer being over 8 MiB.
+
+**Fix** A result that takes over 8 MiB is not logged, like one of any other type. The first run is told it, and a retry does the work again. An exception was already bounded, at 64 KiB.
+
+**Test** `BlockingReplayTest#workWhoseResultIsTooLargeForTheLogIsDoneAgain` fails without the fix. `#aRetryIsToldALargeResultThatFits` guards the other side.
+
+**Cost** A result of 8 to about 58 MiB used to be kept for a retry. Now its work is done again, and the task is in doubt if that leads to other calls. No format has changed, and a larger result that is already in a log is still read.
