@@ -21,7 +21,7 @@ import java.util.List;
 /**
  * Brings a shard the {@link Estate} of the region that last bore its region's name, from that
  * region's heir. To its clients the name is one region, so its keys and receipts must hold on. With
- * them comes what that region had itself fetched, of still earlier bearers.
+ * them comes what that region had itself inherited, or fetched of still earlier bearers.
  */
 public final class EstateTransfer {
   public static final Answer PENDING =
@@ -64,7 +64,7 @@ public final class EstateTransfer {
 
   /** Whether this is one of the regions whose receipts are fetched. */
   public boolean isFrom(int region) {
-    return cluster.topology().isEarlierIncarnation(region, cluster.region());
+    return cluster.topology().passedThroughEarlierIncarnation(region, cluster.region());
   }
 
   /** The heir's part. From here on it must know that the name has a new bearer. */
@@ -119,7 +119,9 @@ public final class EstateTransfer {
     estate.removeIf(
         it ->
             Keys.isMemoryOfRegion(it.key())
-                || !cluster.topology().isEarlierIncarnation(Keys.regionOfMemory(it.key()), asker));
+                || !cluster
+                    .topology()
+                    .passedThroughEarlierIncarnation(Keys.regionOfMemory(it.key()), asker));
     if (page.more()) {
       byte[] next = Keys.after(page.entries().getLast().key());
       shard.send(asker, new EstatePage(request.ticket(), estate, next));

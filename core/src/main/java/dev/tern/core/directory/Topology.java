@@ -126,6 +126,14 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
     return earlier >= FIRST_REGION && earlier < id && sameName(earlier, id);
   }
 
+  /** Whether an earlier bearer of a region's name was {@code issuer}, or one of its heirs. */
+  public boolean passedThroughEarlierIncarnation(int issuer, int id) {
+    return isEarlierIncarnation(issuer, id)
+        || (region(issuer) instanceof Region it
+            && it.standing().succeeded()
+            && passedThroughEarlierIncarnation(it.heir(), id));
+  }
+
   /** The last region to have joined under this one's name, which may be itself. */
   public int latestIncarnation(int id) {
     for (int later = regions.size(); later > id; later--) {

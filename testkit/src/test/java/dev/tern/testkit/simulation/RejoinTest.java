@@ -120,6 +120,33 @@ final class RejoinTest {
   }
 
   @Test
+  void aReceiptAnswersAtTheNamesakeOfItsHeir() {
+    SimRegion north = join("north");
+    List<Answer> applied = scenario.call(scenario.inWest, append(2));
+    List<Answer> keyed = scenario.call(scenario.inWest, append(3).withIdempotencyKey("k"));
+    List<Answer> declined = scenario.call(scenario.inWest, append(4).withIfVersion(0));
+    leave(scenario.west, "north");
+    leave(north, "east");
+    SimClient client = connect(join("north"));
+
+    assertThat(version(verdict(client, applied))).isEqualTo(2);
+    assertThat(version(verdict(client, keyed))).isEqualTo(3);
+    assertThat(verdict(client, declined))
+        .isInstanceOfSatisfying(Answer.Rejected.class, it -> assertThat(it.lost()).isFalse());
+  }
+
+  @Test
+  @ExpectedToFail("M170")
+  void theNamesakeOfAnHeirKnowsThatAnUpdateWasLost() {
+    SimRegion north = join("north");
+    List<Answer> lost = loseWithItsClient(append(2));
+    leave(scenario.west, "north");
+    leave(north, "east");
+
+    assertThat(verdict(connect(join("north")), lost)).isInstanceOf(Answer.Rejected.class);
+  }
+
+  @Test
   @ExpectedToFail("M121")
   void theSecondNamesakeKnowsThatAnUpdateWasLost() {
     List<Answer> lost = loseWithItsClient(append(2));
