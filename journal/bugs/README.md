@@ -217,6 +217,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [X150](X150-the-java-clients-keys-could-be-foretold.md) | A player could foretell a Java client's minted keys. | fixed | |
 | [X160](X160-verdicts-and-an-expired-token.md) | A lapsed token ended the wait for a keyed verdict, and a socket still carried a verdict after its token had expired. | fixed | |
 | [S170](S170-a-warning-at-login-stopped-a-region.md) | A warning of PostgreSQL at login stopped its region. | fixed | |
+| [E170](E170-a-huge-result-of-blocking-work.md) | A huge result of blocking work crashed its shard at every retry, and its task stayed half done. | fixed | |
 | [K41](K41-a-player-searches-for-good-draws.md) | A player could search for call ids that made `Context.random()` draw well. | fixed | |
 | [X9](X9-null-passed-the-interceptor.md) | A null name passed the sample's interceptor, and spoiled a guild. | fixed | |
 | [X2](X2-a-made-up-field-held-up-a-region.md) | One argument with a made-up field held up a region's updates of an actor for ten minutes. | fixed | |
@@ -308,11 +309,13 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M11](M11-no-store-no-cold-copies.md) | A region whose own store was away refused every copy that was not in memory. It still refuses new actors if it cannot tell that they are new. | **partly fixed** | `StandInTest` |
 | [M120](M120-large-repeats-got-no-verdict.md) | Repeats of keys with large results got no verdict in another region. Some can still be confirmed there without their results. | **partly fixed** | `LargeRepeatsTest` |
 | [M121](M121-a-receipt-after-two-leaves.md) | A receipt was invalid once its region had left and joined twice. That of a lost update still is. | **partly fixed** | `RejoinTest` |
+| [M170](M170-a-receipt-at-the-heirs-namesake.md) | A receipt was invalid at its heir, once that had left and joined again. That of a lost update still is. | **partly fixed** | `RejoinTest` |
 | [S180](S180-a-gone-member-counts-as-a-loss.md) | A member that was declared gone tied new names to one region, and still leaves tasks in doubt. | **partly fixed** | `AcceptedLossTest` |
 | [M73](M73-a-copy-falls-dormant-without-its-store.md) | A copy fell dormant while its store was known to be away, and was then refused. | fixed | |
 | [M74](M74-a-stand-in-refuses-a-recent-client.md) | Without its store, a cold copy refused a client that had lately updated it. It still does just after its shard has moved. | **partly fixed** | `StandInTest` |
 | [M38](M38-a-cut-off-region-misses-a-few-calls.md) | A cut-off region failed a few calls that it should have served. | fixed | |
 | [S74](S74-a-restart-waits-for-every-region.md) | A region that restarts while any one other is down confirms nothing. | **open, not tried** | `UnheardWitnessTest` |
+| [S190](S190-two-nodes-restart-in-turn.md) | While another region is out of reach, a region of two nodes confirms nothing once they have restarted in turn. | **open, not tried** | `AbsentRegionTest` |
 | [S73](S73-a-short-outage-counted-as-a-restart.md) | Two seconds without its own network stopped a region for as long as another was down. | fixed | |
 | [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refused every multi-instance update. In its last seconds they now wait for their verdicts, and a few are refused. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [M13](M13-a-rejoined-region-refuses-updates.md) | A region that had joined again refused updates while its heir was out of reach. | fixed | |

@@ -5,7 +5,7 @@ Before [S43](S43-the-witness-is-not-heard.md) that took a cut from all the other
 
 | while another region is down | does the region wait? |
 | --- | --- |
-| One node of several restarts, or each in turn as in an upgrade | No |
+| One node of several restarts, or each in turn as in an upgrade | No, unless there are only two and they keep the store ([S190](S190-two-nodes-restart-in-turn.md)) |
 | Its store is away for a time, or one zone of three is lost | No |
 | Any of its hosts are paused, or its own network fails, and all come back | No ([S73](S73-a-short-outage-counted-as-a-restart.md)) |
 | It loses power, or its only node restarts, even for an upgrade | **Yes** |

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While one region is down, the faults of another that are no restart must not make it wait. */
 final class AbsentRegionTest {
@@ -45,6 +46,25 @@ final class AbsentRegionTest {
     }
 
     it.assertConfirms();
+  }
+
+  @Test
+  void twoNodesRestartSlowlyInTurn() {
+    West it = new West(2);
+    it.restartInTurn((_, _) -> false);
+
+    it.assertConfirmsNow();
+  }
+
+  /** As when the two also keep the store, which then has no majority. */
+  @Test
+  @ExpectedToFail("S190")
+  void andTheStoreIsAwayWithEach() {
+    West it = new West(2);
+    SimProcess store = it.region.store().process();
+    it.restartInTurn((from, to) -> from == store || to == store);
+
+    it.assertConfirmsNow();
   }
 
   @Test
@@ -118,6 +138,16 @@ final class AbsentRegionTest {
       cluster.links().add(cut);
       world.runForMs(ms);
       cluster.links().remove(cut);
+    }
+
+    void restartInTurn(Links.Cut whileDown) {
+      for (SimNode node : nodes()) {
+        node.stop();
+        assertThat(world.runUntil(() -> !node.process().alive(), 10_000)).isTrue();
+        cutFor(6000, whileDown);
+        node.start();
+        world.runForMs(5000);
+      }
     }
 
     /** A shard that stays open asks nobody, so some are made to move. */
