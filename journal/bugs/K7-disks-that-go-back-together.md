@@ -20,8 +20,17 @@ The same proof shows that a region which restarts cut off from all others [must 
 
 **Tried** Each commit of Tern's own store was made to wait, [as one of PostgreSQL does](K8-postgres-goes-back.md), until most of the region's witnesses held its mark in memory. That takes about 20 lines, and the marked case then passes.
 In the simulator a lone update took 3.7 ms in place of 2.9. In a region of two nodes, a pause of either held up every update of the other: 601 ms in place of 3.
-It moves the timing of every commit. Of two thirds of the simulator's test classes, one case of `RepeatedBequestTest` failed, for it no longer reached the moment that it scripts.
-The fixed seeds, the planted bugs, the tests of real processes and the bench were not run to an end on it. So it is left out as unproved, and not as wrong.
+One case of `RepeatedBequestTest` then no longer reached the moment that it scripts.
+
+**Tried again,** with no wait for a host that has no other witness. The marked case, `RepeatedBequestTest` and the fixed seeds of `SimulationTest` passed, and so did the other test classes of `testkit` but for three.
+`WaywardActorTest` and `UpdateOrderTest` failed for reasons of their own. **`PlantedBugTest.isCaughtInAnAmbush` failed in two of its three cases,** which pass without the change:
+
+- `NO_FENCE` under `STRANDED_WRITER`, and `READ_WITHOUT_CHECK` under `STRANDED_READER`, broke no promise in any of their 48 seeds. Each is otherwise caught by the first.
+- Both cut a host off from the other nodes, and leave it its store. With the change such a host can confirm no commit, fence or no fence. Its reads probably wait behind those commits, but that was not traced.
+- Ordinary seeds first caught `NO_FENCE` at seed 357, in place of 36. The run was stopped before they had caught `READ_WITHOUT_CHECK`, and the two bugs after it were not tried.
+
+So no run showed a wrong answer, but the simulator could no longer show there that it notices a missing fence. The change needs new ambushes that are as strict, in which a replaced host still reaches its witnesses, and someone else to check them.
+Fresh seeds, the tests of `recovery` and `simulator`, those of real processes and the bench were not run on it. It is left out as unproved, and not as wrong.
 It helps only where most of a group's disks go back while a host that was told runs on. If all hosts restart, the proof above holds.
 
 **Test** `StoreGoesBackTest`, `OldStoreIT`, and the seeds of `./tern sim --kind rollbacks`. With the checks switched off, 7 of the first's 8 cases fail, and 61 of 100 seeds. In the first case, on real processes, the read is now refused, with the reason.
