@@ -12,6 +12,7 @@ But the marks are of shards. Nobody witnesses the directory, and an actor that e
 `tern accept-loss` is refused there, so [the ways out](../../docs/operating/runbooks.md#terndirectoryhasnoleader) are a newer disk, an operator's word that a copy is the latest, or a restore into a new cluster.
 
 **Test** In `DirectoryLossesTest`, `aCopyOfTheFilesBeside…` and `itWaitsBesideAMember…` fail without the fix. `freshCopiesWait…` takes the second way out, and `oneCopyBesideRestarts…` holds what must not wait.
+On real processes the directory now waits, beside the empty disk and beside the gone member, and no actor forks. 2,000 fresh store seeds passed.
 
 **Still open** A snapshot of the whole volume passes for the original, and so does a copy that is written over the old files. It may be of any age since the third member fell behind.
 Beside an empty, gone or second such disk, claims are then lost and actors fork. By reading, so can changes of the topology be lost, and with two regions it is enough that the one with most members goes back while the other's is behind.

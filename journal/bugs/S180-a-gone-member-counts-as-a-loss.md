@@ -12,6 +12,7 @@ The fixes of [S120](S120-a-forgotten-name-was-granted-again.md) and [S122](S122-
 To give it to the first region protected nothing there, since a forgotten name could be any region's ([G160](G160-the-directory-went-back-in-silence.md)).
 
 **Test** `DirectoryLossesTest.aNewNameGoesToWhoeverAsks…` and `DirectoryRulesTest.aMemberThatIsDeclaredGone…` fail without the fix. Two more cases there hold that S120's rule still applies.
+On real processes a new name is now served while the first region is cut off.
 
 **Still open** The tasks. If a group of shards goes on so after a restart of most of it, its unfinished keyed tasks stay in doubt for good, and new ones, moves and a leave wait for 15 minutes. No answer is wrong.
 `AcceptedLossTest.aNewKeyedTaskRunsAmongSeveralRegions…` is marked.
