@@ -217,6 +217,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [X150](X150-the-java-clients-keys-could-be-foretold.md) | A player could foretell a Java client's minted keys. | fixed | |
 | [X160](X160-verdicts-and-an-expired-token.md) | A lapsed token ended the wait for a keyed verdict, and a socket still carried a verdict after its token had expired. | fixed | |
 | [S170](S170-a-warning-at-login-stopped-a-region.md) | A warning of PostgreSQL at login stopped its region. | fixed | |
+| [S163](S163-a-failed-scan-wedged-a-host.md) | With PostgreSQL, one failed scan as a shard opened stopped its host for good. | fixed | |
 | [E170](E170-a-huge-result-of-blocking-work.md) | A huge result of blocking work crashed its shard at every retry, and its task stayed half done. | fixed | |
 | [K41](K41-a-player-searches-for-good-draws.md) | A player could search for call ids that made `Context.random()` draw well. | fixed | |
 | [X9](X9-null-passed-the-interceptor.md) | A null name passed the sample's interceptor, and spoiled a guild. | fixed | |

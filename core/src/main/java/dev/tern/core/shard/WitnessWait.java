@@ -22,7 +22,9 @@ final class WitnessWait {
   WitnessWait(List<Shard> shards, long[] written, int[] stale) {
     for (int i = 0; i < shards.size(); i++) {
       Shard shard = shards.get(i);
-      if (!shard.closed() && Arrays.stream(stale).noneMatch(it -> it == shard.number())) {
+      if (!shard.closed()
+          && shard.witnesses().consulted()
+          && Arrays.stream(stale).noneMatch(it -> it == shard.number())) {
         CommitMark mark = written[i] == 0 ? CommitMark.NONE : shard.witnesses().stored(written[i]);
         unwitnessed.add(new Batch(shard, mark, shard.witnesses().ask()));
       }

@@ -27,6 +27,16 @@ final class DatabaseGoesBackTest {
   }
 
   @Test
+  void aScanThatFailsAsAShardOpensHoldsUpNobody() {
+    DatabaseRegion it = new DatabaseRegion(3, 1);
+    it.region.store().failNextScans(20);
+    it.hostOfPurse().crash();
+    it.world.runForMs(10_000);
+
+    it.confirm(3);
+  }
+
+  @Test
   void aHostThatStartsAgainDoesNotOutvoteTheOneThatHoldsTheMark() {
     DatabaseRegion it = new DatabaseRegion(3);
     SimNode host = it.hostOfPurse();
