@@ -29,7 +29,7 @@ final class DatabaseGoesBackTest {
   @Test
   void aScanThatFailsAsAShardOpensHoldsUpNobody() {
     DatabaseRegion it = new DatabaseRegion(3, 1);
-    it.region.store().failNextScans(20);
+    it.region.store().failNextScans(500);
     it.hostOfPurse().crash();
     it.world.runForMs(10_000);
 
