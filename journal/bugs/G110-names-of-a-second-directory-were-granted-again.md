@@ -29,3 +29,5 @@ If neither is so, it does lead a second directory, and the region stops though i
 `OldDirectoryTest#norBeforeTheCutHasHealed` is expected to fail. After the healing the claims take a few seconds, and longer for millions of names. They are not made if the region's nodes are stopped first.
 
 By reading, the stop is also forgotten if the whole region restarts while every node that has the file is down or emptied. And if only nodes with no host have it, restarted hosts may serve until one of those has told them, which it does five times a second.
+
+**Attacked again** On real processes, all three nodes of a region came back cut off on disks from before two joins, and granted 20 names. After the healing each had the file and refused, none served in the 10 s after a restart, and their disks gave a backup. The claims were checked only by reading.

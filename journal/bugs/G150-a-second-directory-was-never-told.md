@@ -12,3 +12,5 @@ After the healing it joined its region's true group of shards, but led that dire
 **Test** `OldFounderTest.ifItIsCutOffTheRegionStopsOnlyIfItHasLed` failed before. It was not tried on real processes.
 
 **Cost** The region then stops, as in G110. Wire format 5 has one more kind of message.
+
+**Attacked** On real processes, the first of three nodes came back on its first disk and settings while all others were paused. It served nothing, its disk was found to be old, and the region went on. It was still a member of the directory, so the case of this page was not reached.

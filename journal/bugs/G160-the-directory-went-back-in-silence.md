@@ -23,3 +23,5 @@ S7's two runs show that the directory's own disks cannot tell this from one lost
 
 **Cost** If most of the directory's members start on copies, or one does beside a lost disk, no plain name is first used, no region joins or leaves, and no new build starts, until an operator acts.
 With two regions that is so when the nodes of the one with most members are all moved to other file systems at once. Move them one at a time.
+
+**Attacked** On real processes, with two and with three regions of one node, each node in turn was moved to a copy of its files, and new names were granted after each move. With all moved at once the directory waited, and the runbook's word ended that. `tern status` then suggests `tern accept-loss`, which is refused there. The case that first showed the bug was not run again.

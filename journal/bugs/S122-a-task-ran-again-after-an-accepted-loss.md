@@ -24,3 +24,5 @@ The disk that is left is the same whether or not the lost ones saw the reminder 
 **Cost** A task that was unfinished at the loss stays so. For those 15 minutes the group's keyed tasks are in doubt, new ones too, and moves and a leave wait. So they do after the upgrade to disk format 5, in a group that has ever accepted a loss. A shard's record has two more numbers, and a record from before a loss one more byte once it has moved.
 
 The leaving region is [S123](S123-a-loss-was-accepted-beside-a-leaver.md), and a task that another awaits is [S150](S150-an-awaited-task-ran-again-after-a-loss.md).
+
+**Attacked again** The mark that a record carries through a move was checked only by reading. Both a handover and a leave set it, and it outlasts an arrival and a stub. Nothing new was found.

@@ -23,3 +23,5 @@ If all the others are lost and that region is out of reach, nothing can tell. `K
 
 **Cost** Disk format 5 has one more file, and wire format 5 has its content in a node's answer to its neighbours.
 If no disk that is left has a sound one, as when none has yet served under this release, the loss cannot be accepted. Save the disks with `tern backup --stopped`, and restore that into a new cluster.
+
+**Attacked** On real processes, a region joined, took actors and left, and then two of three disks were emptied and all nodes restarted. The loss was accepted, as it must be, and the actors had their updates. The refusal beside a leaver was checked only by reading, which found nothing new.

@@ -20,3 +20,5 @@ Its other cases show that a region serves on without a zone, and that one word r
 
 **Cost** **With PostgreSQL, a region that loses most of its witnesses at once confirms nothing** until enough are back, or it is given `tern vouch`. That is two of three, or three of five, however many other nodes run, and even if they were drained.
 Nodes that go a few seconds apart cost nothing, down to two. Each change of the set writes two small batches in every shard. A standby that lacks only those stops the region too.
+
+**Attacked** On real processes, three of five nodes were lost one by one, and the other two confirmed updates and died with the primary. The three confirmed nothing on a late standby, and the region stopped once one of the two was back. Under load, a rolling restart, an emptied disk, growing to five, two drains and a cold start lost nothing. But three that `tern vouch` had struck off, and that returned alone on a standby from before that word, confirmed old state in both of two runs.

@@ -14,3 +14,5 @@ In the 15 minutes a first call from a keyed task is refused, where it was put in
 
 **Cost** A keyed task that began by the end of that day, in UTC and with an hour's slack, stays unfinished if its call to a task of such a shard was left in doubt and never arrived.
 That holds too for the shards to which those actors move. Disk and wire format 5 have one more number among a shard's forgotten days.
+
+**Attacked** Only by reading, since the case takes over 15 minutes on real clocks. The day of the loss is kept when a shard's forgotten days are merged or sent on, and nothing new was found.

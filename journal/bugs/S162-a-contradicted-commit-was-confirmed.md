@@ -12,3 +12,5 @@ A witness also keeps the mark of another run until the sender shows that it has 
 **Test** `WitnessSetTest.aHostThatWakesDoesNotConfirmTheCommitThatItsSuccessorLacks` failed before. `MarkNoteTest` has the witness's rule.
 
 **Cost** A host that is replaced between a commit and its witnesses' answers leaves that call to be retried.
+
+**Attacked** Only by reading, which found no way for an answer to leave a shard that is contradicted or closed. No pause was aimed between a commit and its witnesses' answers on real processes.

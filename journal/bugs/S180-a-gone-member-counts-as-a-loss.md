@@ -21,3 +21,5 @@ Names are also still tied if the member was declared gone while the cluster had 
 To let the tasks run on would trade an answer of *in doubt* for a step that may be taken twice. That was reasoned, and not tried.
 
 **Cost** The directory has one more row in disk format 5, which each claim reads.
+
+**Attacked** Only by reading. The note is set only before any loss, and is dropped by the entry that leaves one region, so no way was found for it to stand when a loss is accepted. On real processes a loss was accepted after a region had joined and left, and old and new names were served; no member was declared gone.
