@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 352 bugs, 294 are fixed and 50 are partly fixed. The other 8 are open: for 4 a fix was tried, and 4 have not been tried.
+Of 354 bugs, 295 are fixed and 50 are partly fixed. The other 9 are open: for 5 a fix was tried, and 4 have not been tried.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -123,6 +123,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. | fixed | |
 | [S130](S130-a-lone-node-spoke-for-the-database.md) | One node of three counted as most, and a late standby went unnoticed. | fixed | |
 | [S131](S131-witnesses-that-share-no-node.md) | With more than three nodes, or new ones, a late standby went unnoticed while all that saved a mark were away. | fixed | |
+| [S164](S164-witnesses-that-were-struck-off-return.md) | Witnesses that `tern vouch` had struck off can return beside an older standby, and confirm old state. | **open, tried** | `DatabaseGoesBackTest` |
 | [S132](S132-a-host-that-slept-read-an-old-database.md) | A host that had been paused confirmed old reads from a late standby. | fixed | |
 | [S160](S160-an-emptied-witness-counted.md) | A witness with an empty disk counted towards most, and a late standby went unnoticed. | fixed | |
 | [S161](S161-a-read-did-not-ask-the-witnesses.md) | A host that was away for a second, or slept with two others, confirmed old reads from a late standby. | fixed | |

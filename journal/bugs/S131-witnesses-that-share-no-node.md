@@ -8,7 +8,7 @@ So it was whenever none of the nodes that saved a mark was among those that answ
 **Cause** "Most" was counted among the nodes of the moment. Two were enough once the rest had been dropped.
 
 **Fix** Each shard of a database stores the names of its witnesses: five if the region has five nodes, or else three. It confirms nothing without most of those, whoever is a member now.
-The batch that changes the names must be saved by most of the old set and most of the new. So whatever moment the database goes back to, most of the set that it then names hold a later mark, if anything later was confirmed.
+The batch that changes the names must be saved by most of the old set and most of the new. So whatever moment the database goes back to, most of the set that it then names hold a later mark, if anything later was confirmed, unless an operator has struck them off.
 A witness that is away keeps its place until another node can take it. S130's rule for a lone node follows from this, and its code is gone.
 
 `tern vouch` strikes the absent from a set that has too few left. The node that is told passes the word to every host, and it holds until a node comes or goes.
@@ -21,4 +21,4 @@ Its other cases show that a region serves on without a zone, and that one word r
 **Cost** **With PostgreSQL, a region that loses most of its witnesses at once confirms nothing** until enough are back, or it is given `tern vouch`. That is two of three, or three of five, however many other nodes run, and even if they were drained.
 Nodes that go a few seconds apart cost nothing, down to two. Each change of the set writes two small batches in every shard. A standby that lacks only those stops the region too.
 
-**Attacked** On real processes, three of five nodes were lost one by one, and the other two confirmed updates and died with the primary. The three confirmed nothing on a late standby, and the region stopped once one of the two was back. Under load, a rolling restart, an emptied disk, growing to five, two drains and a cold start lost nothing. But three that `tern vouch` had struck off, and that returned alone on a standby from before that word, confirmed old state in both of two runs.
+**Attacked** On real processes, three of five nodes were lost one by one, and the other two confirmed updates and died with the primary. The three confirmed nothing on a late standby, and the region stopped once one of the two was back. Under load, a rolling restart, an emptied disk, growing to five, two drains and a cold start lost nothing. But three that `tern vouch` had struck off, and that returned alone on a standby from before that word, confirmed old state in both of two runs. That is [S164](S164-witnesses-that-were-struck-off-return.md).

@@ -13,4 +13,4 @@ After a longer pause, three sleepers of five answered each other, and did the sa
 
 **Cost** **With PostgreSQL, each confirmed read waits for one more round trip within the region,** though for no disk. In the simulator a lone read takes 2.7 ms in place of 1.9. Its cost under load was not measured. It also waits while most witnesses are silent.
 
-**Attacked** On real processes, a host that slept through a takeover and a late failover confirmed no old read, and the region stopped. Two of five confirmed nothing while three were paused. But the fix brought a new bug: if the scan that opens a shard fails once, its retry waits in the lane for witnesses whose answers cannot reach it yet, and the host refuses everything from then on. It took only a sound failover, or connections that had been ended earlier, and the loss of a node.
+**Attacked** On real processes, a host that slept through a takeover and a late failover confirmed no old read, and the region stopped. Two of five confirmed nothing while three were paused. But the fix brought a new bug: if the scan that opens a shard fails once, its retry waits in the lane for witnesses whose answers cannot reach it yet, and the host refuses everything from then on. It took only a sound failover, or connections that had been ended earlier, and the loss of a node. That is [S163](S163-a-failed-scan-wedged-a-host.md), which is mended.

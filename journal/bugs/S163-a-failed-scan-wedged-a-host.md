@@ -8,6 +8,6 @@
 
 **Fix** A check does not wait for a shard that has yet to consult its witnesses. Such a shard has shown nothing, and consults them before it serves.
 
-**Test** `DatabaseGoesBackTest#aScanThatFailsAsAShardOpensHoldsUpNobody` fails without the fix.
+**Test** `DatabaseGoesBackTest#aScanThatFailsAsAShardOpensHoldsUpNobody` fails without the fix. The tester's script passed afterwards. Nobody else has attacked the fix.
 
 **Cost** None.

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The database of a cluster's only region loses its last update, and hosts die with it. */
 final class DatabaseGoesBackTest {
@@ -237,5 +238,25 @@ final class DatabaseGoesBackTest {
     it.world.runForMs(10_000);
 
     assertThat(confirmed && it.look() instanceof Answer.Confirmed).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("S164")
+  void andByThreeThatAnOperatorHadStruckOff() {
+    DatabaseRegion it = new DatabaseRegion(5);
+    SimNode host = it.hostOfPurse();
+    List<SimNode> three = it.others().subList(0, 3);
+    three.forEach(SimNode::crash);
+    it.world.runForMs(10_000);
+    SimStore.Copy late = it.region.store().copy();
+    host.vouch();
+    it.world.runForMs(5000);
+    it.confirm(3);
+    it.region.nodes().forEach(SimNode::losePower);
+    it.region.store().putBack(late);
+    three.forEach(SimNode::start);
+    it.world.runForMs(10_000);
+
+    assertThat(it.look()).isNotInstanceOf(Answer.Confirmed.class);
   }
 }

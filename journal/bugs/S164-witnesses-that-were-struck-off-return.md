@@ -1,0 +1,11 @@
+# S164. Witnesses that `tern vouch` had struck off confirmed old state
+
+**Showed** Three of five nodes died, and `tern vouch` let the other two go on. Those confirmed 40 updates, and died with the primary. The three came back on their own disks, beside a standby from before the word, and confirmed old state.
+
+**Found by** a tester who was trying to break [S131](S131-witnesses-that-share-no-node.md)'s fix, on real processes.
+
+**Cause** The word changes the set of witnesses without most of the old one. That standby still names all five, and the three are most of them.
+
+**Fix** None is possible. The three disks and that standby are the same, bit for bit, as if the two had died before the word and confirmed nothing. Three of five must then go on. The word says that the absent are gone for good, and the command's help now says so too.
+
+**Test** `DatabaseGoesBackTest#andByThreeThatAnOperatorHadStruckOff` is expected to fail.
