@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 354 bugs, 295 are fixed and 50 are partly fixed. The other 9 are open: for 5 a fix was tried, and 4 have not been tried.
+Of 355 bugs, 295 are fixed and 50 are partly fixed. The other 10 are open: for 5 a fix was tried, and 5 have not been tried.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -365,6 +365,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E20](E20-letters-starve-behind-a-cut.md) | A letter to a neighbour did not leave while thousands waited for a cut-off region. | fixed | |
 | [E25](E25-a-fast-clock-fires-reminders.md) | A clock that was ahead for a minute fired reminders days early, and those set meanwhile late. | **partly fixed** | What is left is [E60](E60-a-clock-that-stays-wrong.md). |
 | [E60](E60-a-clock-that-stays-wrong.md) | A clock that stays wrong moves reminders. | **open, tried** | `SteppedClockTest` |
+| [K170](K170-a-clock-that-keeps-leaping-stops-tentative-updates.md) | A wall clock that leaps ahead several times within two seconds has tentative updates refused. | **open, not tried** | `SuspendedNodeTest` |
 | [K49](K49-ready-with-hung-disks.md) | `/readyz` passed a node whose store's disks all hung. | fixed | |
 | [M21](M21-staged-pieces-stay-on-disk.md) | The pieces of a staged state stayed on disk after a crash. | fixed | |
 | [U16](U16-the-test-kit-misses-randomness.md) | The test kit missed randomness in hooks and letters. | fixed | |

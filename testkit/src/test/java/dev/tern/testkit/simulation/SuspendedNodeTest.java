@@ -11,6 +11,8 @@ import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.SimProcess;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +46,30 @@ final class SuspendedNodeTest {
     scenario.west.nodes().forEach(node -> node.process().learnOfSuspension(40 * 60_000));
 
     assertThat(scenario.settled(scenario.inWest, keyed)).isEqualTo(Slumber.JUST_ENDED);
+  }
+
+  @Test
+  void aTentativeUpdateIsServedThoughTheClockLeaps() {
+    assertThat(firstAnswerThroughLeaps(1)).isInstanceOf(Answer.Tentative.class);
+  }
+
+  @Test
+  @ExpectedToFail("K170")
+  void andThoughItKeepsLeaping() {
+    assertThat(firstAnswerThroughLeaps(5)).isInstanceOf(Answer.Tentative.class);
+  }
+
+  private Answer firstAnswerThroughLeaps(int leaps) {
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.append("m", 1, 0));
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.append("m", 2, 0));
+    List<Answer> answers = new ArrayList<>();
+    scenario.inWest.caller().call(MultiProbeRef.Requests.append("m", 3, 0), answers::add);
+    for (int i = 0; i < leaps; i++) {
+      scenario.west.nodes().forEach(node -> node.process().stepWallClock(2 * 60_000));
+      scenario.world.runForMs(400);
+    }
+    scenario.world.runForMs(2000);
+    return answers.getFirst();
   }
 
   /** It must take the update before it has reached any peer (promise 5). */
