@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 355 bugs, 295 are fixed and 50 are partly fixed. The other 10 are open: for 5 a fix was tried, and 5 have not been tried.
+Of 356 bugs, 295 are fixed and 50 are partly fixed. The other 11 are open: for 5 a fix was tried, and 6 have not been tried.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -315,6 +315,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S180](S180-a-gone-member-counts-as-a-loss.md) | A member that was declared gone tied new names to one region, and still leaves tasks in doubt. | **partly fixed** | `AcceptedLossTest` |
 | [M73](M73-a-copy-falls-dormant-without-its-store.md) | A copy fell dormant while its store was known to be away, and was then refused. | fixed | |
 | [M74](M74-a-stand-in-refuses-a-recent-client.md) | Without its store, a cold copy refused a client that had lately updated it. It still does just after its shard has moved. | **partly fixed** | `StandInTest` |
+| [M171](M171-two-nodes-and-no-store.md) | Without its store, a region of two nodes refuses its copies once either has restarted. | **open, not tried** | `RestartWithoutStoreTest` |
 | [M38](M38-a-cut-off-region-misses-a-few-calls.md) | A cut-off region failed a few calls that it should have served. | fixed | |
 | [S74](S74-a-restart-waits-for-every-region.md) | A region that restarts while any one other is down confirms nothing. | **open, not tried** | `UnheardWitnessTest` |
 | [S190](S190-two-nodes-restart-in-turn.md) | While another region is out of reach, a region of two nodes confirms nothing once they have restarted in turn. | **open, not tried** | `AbsentRegionTest` |
@@ -443,3 +444,5 @@ P-1 to P-16 are the findings of [the check of the promises](../../audit/promises
 - A drain of large results ran at 0.35 MB/s, where it had run at 1.2 MB/s before some of these fixes.
 - Seed 913192 of `calls` broke `VisibleInTime` on `96b58818`. The simulator's stalls add up on one connection, and still held a link between two regions 21 s after the faults had ended. The view said that it was stale.
   The history records such a stall only within a region, so the judge took the link to be healthy. That is a fault of the judge, and it has not been changed.
+- Seed 640016289 of `calls` broke `CutOffRegionServes` on `be527dd3`. An update whose own code had to be stopped was retried across a move of its shard, and then met its ban. Its client said *in doubt*, which is safe.
+  The judge excuses only a refusal of such an update. That too is taken for a fault of the judge, and it has not been changed.
