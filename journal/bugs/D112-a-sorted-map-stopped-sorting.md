@@ -23,3 +23,6 @@ A wrapped `EnumSet` or `EnumMap`, and a `LinkedHashMap` in access order, were st
 And a record whose constructor copies its `Set` into a `TreeSet` was right before, since it sorts again at each load. After the upgrade from `5699c756`, every update of an actor that holds one was rejected. Its value stayed readable. That is D121.
 
 **Attacked again** On real processes, 28 plain sets and maps were stored in both kinds of actor: wrapped, doubly wrapped, empty, immutable, and views of keys. All were saved, and were the same after the node was killed. Six that were reversed, sorted or in order of access were rejected, wrapped or not.
+
+**Checked by another** By reading. The two cases of `UnprovedPurityTest` needed the change, since the update that prepared them is now rejected. They are as strict: the map is still in order of access, the answers demanded are the same, and only `KnownFields` keeps `look` from being proved.
+`#norThatOfATentativeView` is unchanged, and does not look at the verdict of its first update, which should now be a rejection too.

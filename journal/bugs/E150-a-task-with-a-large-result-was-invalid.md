@@ -13,3 +13,5 @@
 **Cost** Over HTTP such a task is no longer a 413.
 
 **Attacked on real processes** Tasks made a debit and then returned 9 MB, called a task that did, sent 9 MB of arguments, or returned a set that cannot be encoded. Each was rejected, never invalid, and a repeat through another region had the same answer and made no second debit. A result of 8 MB that grows sixfold in JSON was confirmed.
+
+**Checked by another** By reading. The case of `WaywardActorTest` demanded the very answer that was the bug, so it had to change. It is stricter now, since it checks the reason too.

@@ -11,3 +11,5 @@
 **Test** `BlockingReplayTest#workWhoseResultIsTooLargeForTheLogIsDoneAgain` fails without the fix. `#aRetryIsToldALargeResultThatFits` guards the other side.
 
 **Cost** A result of 8 to about 58 MiB used to be kept for a retry. Now its work is done again, and the task is in doubt if that leads to other calls. No format has changed, and a larger result that is already in a log is still read.
+
+**Attacked, by reading** No hole was found. The bound is on the encoded bytes, so it holds for a string that grows in UTF-8 or has lone surrogates. Several results that each fit go into separate steps, and one that is left out is redone by the path that other types already took.

@@ -38,4 +38,6 @@ After a shard has moved, its first such update waits for a round trip to the far
 
 **Attacked again** The notes for keys of Java clients and WebSockets were attacked only by reading. No way was found for a stream's later update to pass one that waits for the notes, or for a note to reject a key that has a verdict.
 
+**Checked by another** By reading. The three changed cases of `RepeatedKeyTest` and `ReceiptRecordTest` needed it, since a repeat that meets its note is now rightly rejected. They lose the note by a restart, and keep every assertion, so they are as strict; the case that was marked lost only its mark.
+
 **Found by** The reviewers of `675720e5`, among the limits that its documents admitted.

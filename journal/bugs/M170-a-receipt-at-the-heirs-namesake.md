@@ -14,3 +14,5 @@
 The marked case is `RejoinTest#theNamesakeOfAnHeirKnowsThatAnUpdateWasLost`. Handing on each clock should mend both, and has not been tried.
 
 **Cost** A region that was an heir, and joins again, may fetch more before it is ready. No format has changed.
+
+**Attacked, by reading** No wrong answer was found. No clock is fetched for an inherited issuer, and the last bearer's vouches for that bearer alone. So a fetch that is partial, skipped or served by an older release can make a receipt *invalid*, but not *lost*.

@@ -8,6 +8,8 @@
 
 **Fix** A check does not wait for a shard that has yet to consult its witnesses. Such a shard has shown nothing, and consults them before it serves.
 
-**Test** `DatabaseGoesBackTest#aScanThatFailsAsAShardOpensHoldsUpNobody` fails without the fix. The tester's script passed afterwards. Nobody else has attacked the fix.
+**Test** `DatabaseGoesBackTest#aScanThatFailsAsAShardOpensHoldsUpNobody` fails without the fix. The tester's script passed afterwards.
 
 **Cost** None.
+
+**Attacked, by reading** No hole was found. A shard has no calls and writes nothing before it consults, so only the retry of its scan passes unwitnessed. That check does start its lease, but the shard is trusted only once most witnesses have answered a later question.

@@ -11,3 +11,6 @@
 **Test** Those two.
 
 **Cost** The first takes about 2 s longer.
+
+**Checked by another** By reading. Both are as strict: the damage, the four repairs, the 50 responses and both bounds on the heap are unchanged, and only a preparation is repeated, never an assertion. `HostileClientTest` now also demands that no response has left, and fails where it hung.
+Both races can be seen in the old code, though neither was reproduced.
