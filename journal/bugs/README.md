@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 356 bugs, 295 are fixed and 50 are partly fixed. The other 11 are open: for 5 a fix was tried, and 6 have not been tried.
+Of 357 bugs, 295 are fixed and 50 are partly fixed. The other 12 are open: for 5 a fix was tried, and 7 have not been tried.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -362,6 +362,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E151](E151-a-failed-http-call-stranded-its-task.md) | A task that caught a failure of an asynchronous client stayed half done. It still can with a client that is not the JDK's. | **partly fixed** | `BlockingReplayTest` |
 | [E152](E152-two-caught-failures-stop-a-task.md) | A task that catches two failures side by side stays in doubt. | **open, not tried** | `HalfDoneTaskTest` |
 | [E153](E153-a-made-up-key-stops-a-task.md) | A task that updates a key of a region which never joined stays in doubt. | **open, not tried** | `HalfDoneTaskTest` |
+| [E154](E154-a-deleted-actors-task-runs.md) | A task of a deleted actor still runs. | **open, not tried** | None. |
 | [E19](E19-waiting-letters-close-their-sender.md) | Letters that must wait close their sender to all other receivers. They still do if they are for many receivers, or multiply. | **partly fixed** | `CloggedSenderTest` |
 | [E20](E20-letters-starve-behind-a-cut.md) | A letter to a neighbour did not leave while thousands waited for a cut-off region. | fixed | |
 | [E25](E25-a-fast-clock-fires-reminders.md) | A clock that was ahead for a minute fired reminders days early, and those set meanwhile late. | **partly fixed** | What is left is [E60](E60-a-clock-that-stays-wrong.md). |
