@@ -16,7 +16,7 @@ answers move to the gate of the open commit, which already knows how to retry an
 A query of an actor with unconfirmed writes waits for a commit, as before.
 
 The leader used to let a check ride on an append, which a follower answers only after its sync. It now always asks a
-question of its own as well (`Barriers`). A check still waits until the leader has applied what it has announced as committed.
+question of its own as well (`ReadIndex`). A check still waits until the leader has applied what it has announced as committed.
 
 Under load the checks keep the same beat as the commits, so they leave with them and share the leader's round.
 A faster beat for reads would cost messages and would not help rule 7, which judges updates by themselves.

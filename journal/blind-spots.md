@@ -11,7 +11,7 @@ The code, for its part, stated its invariants in comments only.
 | blind spot | what a seed now deals | the other option, and why not |
 | --- | --- | --- |
 | Reads always saw the latest state. | In two seeds of three, half or all of the reads see nothing newer than their mark, and a deposed host is still answered from its own epoch. The store keeps an undo log of each shard's last 256 writes. | A copy of the table for each batch is simpler, but costs the table's size for every commit. |
-| Nothing needed a second page. | In a seed of three, scans stop after at most 1 KiB. `Thresholds` holds the other sizes at which a host splits its work, and a seed draws tiny ones. | Actors of many megabytes would reach the same lines, and make each seed far dearer. |
+| Nothing needed a second page. | In a seed of three, scans stop after at most 1 KiB. `HostThresholds` holds the other sizes at which a host splits its work, and a seed draws tiny ones. | Actors of many megabytes would reach the same lines, and make each seed far dearer. |
 | Ordering beside the loop ran as one event. | It runs a batch at a step (`Loop.offloadSteps`), and the loop's turns come in between. A check fails if the loop touches the state meanwhile. | Real threads would end the exact replay of a seed. |
 | A turn took no time, so no call ever queued. | The fault `STARVE` makes each reading of a node's clock take 0.1 to 30 ms, sometimes with a rush of calls. | Charging for each kind of work would need a hook in the code that ships. The clock is read often enough. |
 | A random crash seldom falls between a message and its commit. | The fault `CRASH_AFTER_SEND` kills a node in the turn in which it sent something, and prefers kinds of message that the run has seldom seen. | `CrashPointTest` does this exhaustively, but only for four scripts. |

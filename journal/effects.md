@@ -11,7 +11,7 @@ cost nothing where it is not used. [The guide](../docs/effects.md) says what was
 | a key for each, in the shard's outbox | a long backlog is not encoded again | a handover, a leave and a backup must each learn to page through them |
 | **in the actor's header**, with one mark in the outbox and one alarm key | all of those already carry the header | the header is encoded at each save, so the backlog is bounded at megabytes |
 
-Only the second was built. Neither `Handover` nor `Departure` changed. An actor with no effects has no byte more on
+Only the second was built. Neither `Handover` nor `ShardEvacuation` changed. An actor with no effects has no byte more on
 disk: a boolean of its header became a set of flags. A host whose types have no effects never looks for alarms.
 
 ## Exactly once, without keeping every sender for ever

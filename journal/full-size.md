@@ -34,7 +34,7 @@ are not the machines' alone. **So the shorter beat is shown only by run 4,** sin
 
 In run 2 hardly anything stalled. Each node had one collection in 10 s, of about 10 ms, and over half of every machine was idle. Yet reads were as late as updates, though they wait for no sync.
 
-The cause was the network. An idle round trip took 1.0 to 1.8 ms, and the control's median was 5.5 ms. A commit took 6.2 to 7.8 ms. `Cadence` took that for a slow disk and lengthened the beat from 4 ms to 6.
+The cause was the network. An idle round trip took 1.0 to 1.8 ms, and the control's median was 5.5 ms. A commit took 6.2 to 7.8 ms. `CommitPacer` took that for a slow disk and lengthened the beat from 4 ms to 6.
 Only one fence check is in flight at a time, so a check that outlasted the beat missed the next one, and a read could wait two beats before its own check began.
 
 Run 4 tried each remedy for 20 s, between spells of the old behaviour. Each figure is the share of players' calls on time in one window of 10 s. In the other rows a check that has missed its beat leaves at once, unless reads ride on commits.

@@ -20,7 +20,7 @@ Only the last was built. The costs are estimates from profiles, in which a read 
 
 ## The choice
 
-`Clientele` keeps 128 clients in the header, since going through those costs well under one read. The `Annex` has the rest, each
+`ClientTable` keeps 128 clients in the header, since going through those costs well under one read. The `ClientTableOverflow` has the rest, each
 as one of the shard's memories, so expiry, the filter that spares a new client the read, handovers and backups needed
 nothing new. A busy actor holds 2 MB of them decoded. An actor with few clients pays one byte.
 

@@ -64,7 +64,7 @@ A profile put over 40% of the time in the kernel, about a third of that in switc
 
 ## Keys
 
-The filter of stored keys [already grew](warm-copies.md) with them, a stage at a time, and each stage adds mistakes. Three things were changed in `Memories`.
+The filter of stored keys [already grew](warm-copies.md) with them, a stage at a time, and each stage adds mistakes. Three things were changed in `OutcomeStore`.
 
 - **A sweep sizes its filter by the last one.** With 100,000 keys in a shard, it mistakes 0.2% of new keys for stored ones, where a grown filter mistook 1.9%.
   It takes 1.7 bytes a key. Each sweep's filter is thus a generation, and the one before is dropped whole.

@@ -24,7 +24,7 @@ Heartbeats go every 200 ms. Virtual, 60 seeds for the times and 100 single pause
 800 ms leaves slack on both sides. The new coordinator does not start a second 800 ms for the old one, which
 has had its time, and that is why losing it costs only 120 ms more.
 
-Silence is measured on a clock that stops while the measuring loop's own tick is overdue (`WakingClock`). With
+Silence is measured on a clock that stops while the measuring loop's own tick is overdue (`PauseAwareClock`). With
 the ordinary clock, pausing every node for about 4 s and waking them within 200 ms of each other moved shards in
 23 runs of 40. With this one it did in none.
 

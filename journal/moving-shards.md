@@ -16,7 +16,7 @@ The causes were found by reading the code, and the changes were measured in two 
 **The first group.**
 
 - **A cold read waits 1 ms at most.** It used to leave with the host's next commit, and its call then waited for the commit after that.
-- **A lost shard's memory is freed in slices**, 256 actors each millisecond. Removing an actor from the `Shelf` copies a cell, and the giver used
+- **A lost shard's memory is freed in slices**, 256 actors each millisecond. Removing an actor from the `IdleActorArena` copies a cell, and the giver used
   to remove all the actors of 29 shards in one turn, twice a second.
 - **A host says how much more it can take.** Its heartbeat carries a `Headroom`. There is none until the node's replicas have caught up, or a minute has
   passed. Then each round of half a second adds 50 calls a second or an eighth of what the host has, whichever is more. While over 2% of its calls wait for the loop, or

@@ -17,7 +17,7 @@ Refusing when the loop has had no idle moment was rejected without a trial: a lo
 healthy, and so is one that is warming up. The signal is how long calls wait, so they must wait where the
 host can see them.
 
-**`Intake`.** Calls run as they are read for 5 ms of a turn. The rest queue, and get a slice in each later
+**`AdmissionQueue`.** Calls run as they are read for 5 ms of a turn. The rest queue, and get a slice in each later
 turn, so the sockets are always read. Nothing is refused until a call has waited 750 ms, not counting pauses
 of the process. From then until the queue empties, whatever has waited 50 ms is refused. A single threshold
 would have to be long for bursts and short for retries, since a caller pays it at every attempt. The
@@ -27,10 +27,10 @@ I guessed that this was all. But the intake sees only work that is done in the c
 are not. Each still collapsed the region.
 
 **A hot actor** runs its calls together, just before the commit. Under twice the load each run was twice the
-last, the host was dropped, and the actor went on to do the same to the next. Now `Resident` runs its queue
+last, the host was dropped, and the actor went on to do the same to the next. Now `OwnedActor` runs its queue
 early once that would take 10 ms.
 
-**A cold actor** runs its call when the store answers. `Reads` multiplies the reads outstanding by what
+**A cold actor** runs its call when the store answers. `PendingReads` multiplies the reads outstanding by what
 recent ones cost the loop, and refuses cold calls from 300 ms owed, and then from 40 ms until a calm second.
 Just after it has taken a shard, a host [bears 750 ms](moving-shards.md).
 My first try had one threshold, 150 ms, and no memory. It kept the goodput, but a host was dropped, only
@@ -92,7 +92,7 @@ Light calls may be too many as well, so they are let in ahead of others only for
 A queue for each actor, served in turn, was rejected without a trial, because it does nothing against a caller that floods many actors. So was a fixed share above which
 an actor is hot, which starves a popular lobby while somebody else floods.
 
-In `IntakeTest`, at four times the capacity, all 4,000 calls of the neighbours are served, beside a hot actor and beside a hot caller.
+In `AdmissionQueueTest`, at four times the capacity, all 4,000 calls of the neighbours are served, beside a hot actor and beside a hot caller.
 These are virtual times, and the thresholds are reasoned, not tuned. The tables above were measured before this change.
 
 ## Slow calls

@@ -87,7 +87,7 @@ Each host gave up 16 pages of actors at a time, 2 MB, and calls in the heir wait
 of the 90 that it had.
 
 A fixed slower pace would have left a larger region unfinished when its machines are destroyed. So `host.leave_s` says how long
-there is, `Exodus` starts a few handovers every 3 ms to fit that, and a host that falls behind hurries. On 16 shared cores, one run each,
+there is, `EvacuationPacer` starts a few handovers every 3 ms to fit that, and a host that falls behind hurries. On 16 shared cores, one run each,
 the share on time in each 5 s of the leave was 83 to 97% before, and 98.1 to 99.8% after. The leave took 46 s instead of 26, and that run still missed rule 8,
 with 98.8% of bystanders on time over all. The pace was then lowered by another fifth.
 

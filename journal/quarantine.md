@@ -30,7 +30,7 @@ A ban that one player can bring on others either only paces them, or lapses.
 
 ## Where bans are kept
 
-A record in each actor would not see a caller who walks over many. A record in each shard would need gossip, and tombstones for releases. Instead the owner of shard 0 is the region's `BanKeeper`. It
+A record in each actor would not see a caller who walks over many. A record in each shard would need gossip, and tombstones for releases. Instead the owner of shard 0 is the region's `BanRegistry`. It
 gets its fence and its failover from the shard, and sends nothing while there is no ban. Each host also applies the rules to its own offences at once, so a burst is cut short even while the keeper is away.
 
 A ban is tested where the run would start, after the search for an earlier outcome. At the door it would have missed the calls that are already queued, and hidden the outcome of an update that was applied before.

@@ -41,7 +41,7 @@ frame on disk, every message between replicas, the ballot and every snapshot fil
 are checked whenever they are read. We did not time the CRC64; the choice came from reading the code.
 
 **`syncMeta`.** JRaft fsyncs the term and vote under the lock that heartbeats need, so a slow disk
-would stop the loop that all groups share. `Ballot` fsyncs in the background, and votes are held, in
+would stop the loop that all groups share. `HardState` fsyncs in the background, and votes are held, in
 both directions, until it has. That also lets the candidate's fsync overlap the voters'.
 
 ## What a round costs

@@ -56,7 +56,7 @@ applied, and a key that was sent to both was applied twice.
 | **The sequencer remembers the keys of heirs and namesakes** | Only it sees both. A cluster from which no region has left pays one byte a batch. |
 
 Such a region (`Topology.sharesKeys`) marks each batch that has a keyed update. The sequencer looks those keys up before it orders the batch, and saves their
-verdicts with the state (`SharedKeys`), so they move with it. The region never calls a key lost itself, whether a receipt asks or a later update has overtaken it. It journals a
+verdicts with the state (`KeyVerdicts`), so they move with it. The region never calls a key lost itself, whether a receipt asks or a later update has overtaken it. It journals a
 withdrawal, which the sequencer orders like the update. Whichever comes first decides the key. The read of the directory, the walk over all holders and the rejections
 in each estate are gone, and an heir now always gives a verdict, so the seeds demand one.
 

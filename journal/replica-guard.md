@@ -120,7 +120,7 @@ If no batch is left, it is about a second's worth, or more if the file is damage
 
 ### A newer disk after a loss that nobody noticed
 
-If a group has gone on from old disks, and a newer one is put back, that one has applied entries at indexes where the leader has others. So `Callee` compares each append and each offered
+If a group has gone on from old disks, and a newer one is put back, that one has applied entries at indexes where the leader has others. So `RaftRpcServer` compares each append and each offered
 snapshot with the last entry that the disk shows to be applied, in its snapshot, its commit mark or its machine. Terms never fall along a log, so two positions are enough to
 show a contradiction. A deposed leader proves nothing, and is not compared. Two positions show nothing if the group has used a term again, or if the leader's log begins after the disk's end.
 So a leader also sends [the terms of its log](bugs/S8-a-newer-disk-is-put-back.md), each with a random id. The guard [compares them too](bugs/O42-a-disk-of-a-later-term-takes-the-group-back.md), before it trusts the furthest log.

@@ -67,7 +67,7 @@ while a restore is under way. A region that takes actors is active when the atte
 | seeds 2388 and 5483 | Not Tern but the scenario. It lifted the cut around a region that had not yet been declared lost, or never was because its leave had just ended, and then blamed Tern for hearing it. |
 
 Seeds are those of `--kind recovery`, on the code of the time. Two precautions are beyond the seeds, and have scripted tests
-(`OneLifeTest`, `SnapshotTest`). A backup reads the topology again at its end, so that a region which joined meanwhile is counted. And a restore drops any
+(`OneLifeTest`, `ShardBackupTest`). A backup reads the topology again at its end, so that a region which joined meanwhile is counted. And a restore drops any
 outcome of a later version than the state beside it, which a handover of several pages could leave.
 
 ## The seeds

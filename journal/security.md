@@ -72,7 +72,7 @@ Development tokens are RSA, whose signatures are the cheapest to check, and a no
 
 Fixed quotas for each address would throttle a load generator or a proxy, and do nothing on loopback, where all
 clients have one address. So nobody is limited until a bound is reached, and then whoever holds most loses connections
-(`Crowd`, `Hoard`). The old rule, to refuse newcomers, let idlers lock everyone out, and 32 half-sent bodies could
+(`ConnectionLimiter`, `SlowClientBuffers`). The old rule, to refuse newcomers, let idlers lock everyone out, and 32 half-sent bodies could
 hold the whole budget for requests.
 
 The unit tests passed, and then a script killed a real node with a 512 MiB heap twice:

@@ -58,7 +58,7 @@ show the empty actor, on healthy links. We suspected that the sequencer's region
 milliseconds. The records pointed to the timer instead: an actor's first caller waited 0.9 to 1.2 s, and the quick answers went to later callers, since the wait
 is counted for the copy and not for each call. A region that starts asks for all its actors at once, over new connections, and that takes over a second.
 
-Now a copy that never had a prefix keeps its callers waiting, until they are refused if need be, during the first 10 s for which its region serves (`FirstContact`).
+Now a copy that never had a prefix keeps its callers waiting, until they are refused if need be, during the first 10 s for which its region serves (`FirstPushWait`).
 Only a link that is found down ends this sooner: one that answered and has been silent for 1 s, or one that has not answered in the region's first 3 s.
 The time was at first counted for each shard, so every failover in a remote store's outage refused unseen actors for 10 s (`ColdFailoverTest`).
 We first took the 1.5 s after which a region counts as unreachable. `WaywardActorTest` then failed, because a call made as a partition began ran out of time first.

@@ -90,7 +90,7 @@ Telling a player which node owns its actor was not built. With one loop, all sen
 A count of late calls for each fifth of a second showed that the storm begins with a stop. Netty closes a socket as soon as it sees a hang-up, which takes about 37 µs,
 so 3,250 of them held a loop for over 100 ms. A fifth of that was in Netty's table of sockets, where a removal walks all the neighbours with higher numbers.
 
-- **Pacing hang-ups** (`HangUps`) stands between epoll and the channels, and lets a loop hear of 2,000 a second. Only WebSockets wait: a peer's hang-up, or that of plain HTTP, is passed on at once.
+- **Pacing hang-ups** (`ClosePacer`) stands between epoll and the channels, and lets a loop hear of 2,000 a second. Only WebSockets wait: a peer's hang-up, or that of plain HTTP, is passed on at once.
   It is twice the pace of upgrades, so dead sockets leave faster than their successors come. Their files stay open meanwhile, within `network.max_sockets`. It cut the p99 of those who stayed by over half, and was kept.
 - **ZGC**, with paced hang-ups, kept 99.2% on time against G1's 99.3%, for 60 and 64 µs against 58 and 56. It was not kept.
 

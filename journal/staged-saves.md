@@ -43,7 +43,7 @@ loading, backups and handovers know nothing of it. If the state has changed mean
 | Cut any large commit into pieces in the store's adapter | A loop's commits are confirmed in order, so all its other shards would wait for the last piece. |
 | A group for the hot actor | Shards map to groups by number, and a group of its own needs groups that can be split. |
 
-**Updates are ordered at an even rate** (`Stint`). Staging alone did not help. Ordering must stand still while the state is staged, and the updates that gathered meanwhile then left as
+**Updates are ordered at an even rate** (`OffloadedOrdering`). Staging alone did not help. Ordering must stand still while the state is staged, and the updates that gathered meanwhile then left as
 1.3 MB of verdicts in two or three commits: the same burst in another place. Now the sequencer orders what waits at the rate that would clear it in 80 ms. A long backlog is ordered as fast as before,
 and its saves are not staged.
 

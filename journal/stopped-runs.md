@@ -12,13 +12,13 @@ A stop while saving would be reported as a state that is too large. A copy would
 
 ## The design
 
-**A stop spoils the `LiveState`.** It drops its object, records a `Stop` that says what was running, and from then on refuses to run or save anything.
+**A stop spoils the `LiveState`.** It drops its object, records a `StopCause` that says what was running, and from then on refuses to run or save anything.
 Nobody has to remember to undo, because there is no way to get bytes out of it.
 
 | Where | What follows |
 | --- | --- |
-| An owner's update, hook, query, letter, reminder or timer (`Passes`) | The state is dropped. Those before it in the turn run again from the saved state, it is rejected without running, and the rest are refused. The rejection is committed like any other outcome. A watch ends with its query's rejection. |
-| A sequencer's update, on the loop or in a stint (`Suspects`) | All unsaved verdicts are taken back, and their batches return to the inboxes. The verdict is noted by region and position. After 50 ms the ordering starts again, and saves what precedes the batch first, so that a stream of poison cannot keep anything from being saved. |
+| An owner's update, hook, query, letter, reminder or timer (`ReplayingRunner`) | The state is dropped. Those before it in the turn run again from the saved state, it is rejected without running, and the rest are refused. The rejection is committed like any other outcome. A watch ends with its query's rejection. |
+| A sequencer's update, on the loop or in a stint (`SuspectUpdates`) | All unsaved verdicts are taken back, and their batches return to the inboxes. The verdict is noted by region and position. After 50 ms the ordering starts again, and saves what precedes the batch first, so that a stream of poison cannot keep anything from being saved. |
 | A copy's first run of an update (`TentativeView`) | The update is accepted with an objection and goes to the sequencer. The view goes back to its checkpoint and redo log. The copy does not run the update again. |
 | A rebase, or a journal that is read back | The new view is given up and the old one serves on. With no old one, tentative calls are refused meanwhile. After two stops of one update, the old view stays until the sequencer has decided that update. Only a copy with no old view leaves it out. |
 | An undo | Nobody is blamed. An owner runs the updates again and saves after each, which needs no undo. A sequencer tries once more before it does that. |
@@ -39,7 +39,7 @@ One with none leaves its cause in place, so each in a row makes the pause eight 
 
 ## How it is tested
 
-A fifth of the seeds deal stops (`StopDealer`). Some updates are stopped in every run. Others are stopped by chance, as are decodings and saves.
+A fifth of the seeds deal stops (`StopInjector`). Some updates are stopped in every run. Others are stopped by chance, as are decodings and saves.
 
 Our first dealer also stopped innocent updates in the run that decides them. The owner rightly rejected them, and the `Linearizable` check failed those seeds.
 We did not teach the check an excuse. The dealer now spares that one run, so the unchanged check proves that no other stop rejects an innocent update.

@@ -11,7 +11,7 @@ seed ran a line of `store-raft`. Its tests used real threads and real disks, so 
 | --- | --- |
 | Run JRaft itself in virtual time | Its log, its machine and its queues each own a thread, and it reads the system's clock. We did not try. |
 | Simulate a whole `Replica` | The guard, the elections and the barriers would all have been below the cut, and those are what we distrust. |
-| Simulate `Engine` and `Disk` | This was the plan. It leaves out the log's recovery, the snapshots' checks and the code that sets damage aside, and every later change to them would need a twin. |
+| Simulate `RaftEngine` and `ReplicaStorage` | This was the plan. It leaves out the log's recovery, the snapshots' checks and the code that sets damage aside, and every later change to them would need a twin. |
 | **Replace only what is not ours** | Chosen. Three things are stand-ins: JRaft's node, RocksDB and the file system. |
 
 The cut turned out small, because the store already reached its files through `Path` and JRaft through a dozen methods.

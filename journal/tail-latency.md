@@ -45,7 +45,7 @@ Young collections took 20 to 60 ms and promoted about 30 MB each. An idle actor 
 actor fitted it. But each client that updates an actor adds its outcome to the header, so with seven clients
 most updates outgrew the array, and every replacement had to be copied and found through a card.
 
-Idle actors now lie in chains of 128-byte blocks inside 64 KB arrays (`Shelf`), found through a table of plain
+Idle actors now lie in chains of 128-byte blocks inside 64 KB arrays (`IdleActorArena`), found through a table of plain
 integers. Nothing there is ever garbage. Queries no longer parse the outcomes, and the young generation has a
 floor of a quarter of the heap. The price is half a block, on average, for each actor.
 

@@ -24,11 +24,11 @@ averages were 20 to 36 throughout, before and after.
 
 Going lower would refuse calls that a failover serves: after a freeze, those from other regions take up to 1.4 s.
 
-- After 3 s without a word from the directory, calls that need it are refused at once (`Silence`). Requests are still made, and the
+- After 3 s without a word from the directory, calls that need it are refused at once (`CircuitBreaker`). Requests are still made, and the
   first answer ends that. A shorter time would refuse calls during an ordinary election of the directory's leader.
 - A node that knows no region refuses at once. A gateway that is behind takes its lag off the deadline, and from 750 ms refuses
-  (`Punctuality`). The kernel can say when a socket's data came, but that is a system call for each request, and only on Linux.
-- One request is taken through HTTP and JSON before the port opens (`Rehearsal`). We did not measure this one apart.
+  (`LoadShedder`). The kernel can say when a socket's data came, but that is a system call for each request, and only on Linux.
+- One request is taken through HTTP and JSON before the port opens (`HttpWarmup`). We did not measure this one apart.
 - A local cluster with more nodes than cores runs without the optimizing compiler, as do the short commands of `./tern`.
 
 ## Results

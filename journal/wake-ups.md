@@ -25,7 +25,7 @@ We then counted what woke each loop, in the peak cut to two regions. These figur
   commits are slow. So a read again waits for other actors' syncs, which [it had ceased to do](beat.md), but for one beat at most.
 - **A beat of 6 ms,** which is a third fewer rounds of replication than at 4 ms. [It did not stay](#the-beat-went-back-to-4-ms).
 - **A timer of 10 ms or more may be 2 ms late** (`TimerSlack`), so that on a busy loop it runs in some message's turn.
-- **Cache misses overlap.** `CallPrefetch` finds the idle actors of up to 32 calls a step at a time before any of them runs. `OverlayPrefetch` does the same for a commit's writes.
+- **Cache misses overlap.** `CallPrefetch` finds the idle actors of up to 32 calls a step at a time before any of them runs. `MemtablePrefetch` does the same for a commit's writes.
 
 ## Measurements
 
@@ -65,7 +65,7 @@ The bench put the 94.80% mostly down to a lagging generator. In a second pair wi
 
 **The gain is about an eighth of the CPU and over a third of the packets, and it costs 2 to 3 ms at the 99th percentile, or 4 to 5 in `players.toml`.** On these
 crowded machines a few more calls were late, too. Most of the gain and of the cost comes from the beat, which is a setting.
-Between zones there is no time to spare, so `Cadence` shortens the beat where the replicas are distant (`b575840e`).
+Between zones there is no time to spare, so `CommitPacer` shortens the beat where the replicas are distant (`b575840e`).
 
 The whole peak at 0.2, on 32 cores, made 20,455 calls a CPU-second on `a6553e8b`, in one run. That includes other changes of the same day, and is far more than these
 pairs explain, so the machine may also have been faster. `players.toml` at 4 is in [the results](../docs/results.md).

@@ -35,8 +35,8 @@ silences everyone for a little longer than 750 ms. So with the disks stalled as 
 The doubt now also ends when the host has evidence of being in touch that is two heartbeats newer than its return. We first argued that
 one of its own heartbeats has been answered by then. That was wrong: a host that hears and is not heard gets only summonses, which carry no
 assignment, and it served a stale view for as long as that lasted. So each report names its sender's assignment, and is no evidence to a host
-that lacks it. The whole rule is one method, `Tenure.uncontested`, and
-calls wait for it in one place, the `Anteroom`. They used to wait in the `Tenancy`, where a later call could pass them.
+that lacks it. The whole rule is one method, `EpochLease.uncontested`, and
+calls wait for it in one place, the `HeldCalls`. They used to wait in the `OpenShard`, where a later call could pass them.
 
 Our first test with real processes passed on the old code. A fence check needs no disk, so it got through unless a write was stuck
 ahead of it. With a round of updates after the disks had stalled, the old code served 0 of 60.

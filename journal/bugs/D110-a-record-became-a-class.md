@@ -17,4 +17,4 @@ What an earlier release recorded lacks the marks, so make no such change in the 
 `tern check` then refused a list that became a deque, and still knew the first build. The compiler refused a final `Set` that became a `TreeSet`. A record that becomes a class was not tried.
 
 **Checked** By reading, by someone who did not change the tests. The admitted case still renames and widens, now for a record and for a class. The two cases of earlier releases are weaker in one point: they make the old schemas with `withOnly`, which is the code under test.
-So they would pass if `Marks.NONE` still marked classes, which they caught before. `#aSchemaWithoutMarks*` now asserts that a class with `NONE` equals the like record with `CLASSES`.
+So they would pass if `TypeQualifiers.NONE` still marked classes, which they caught before. `#aSchemaWithoutMarks*` now asserts that a class with `NONE` equals the like record with `CLASSES`.

@@ -6,7 +6,7 @@ It came to light with the fix of [U1](U1-rejected-update-kept-its-change.md), wh
 
 **Cause** A connection with 64 open requests was not read, and a call's deadline starts when it is read. So half of the calls lay in the socket for one deadline, and then had another.
 
-**Fix** `Pipelining`. Once a connection's oldest request has been open for 150 ms, it is read on, up to 1,024 requests. A loop that is itself behind does not do so, and refuses as before.
+**Fix** `PipelineLimit`. Once a connection's oldest request has been open for 150 ms, it is read on, up to 1,024 requests. A loop that is itself behind does not do so, and refuses as before.
 
 **Test** `LateCallsTest#requestsThatArePipelinedBehindSlowOnesStartBeforeThoseTimeOut`, which fails without the fix. The script that first showed it had 457 late answers before. With this fix and
 [L9](L9-late-answers-at-a-restart-and-in-a-flood.md)'s it had none in 1,834, and the slowest took 1.7 s.

@@ -7,7 +7,7 @@
 **Fix** Hooks are inherited, and an override takes one's place. The compiler reports two hooks of one kind, one that it cannot reach in another package,
 and a subclass of an expiring class that has no `@Expires` of its own: to guess that could delete actors.
 
-**Test** `InheritedHooksTest`, which failed before the fix, and `MistakesTest`.
+**Test** `InheritedHooksTest`, which failed before the fix, and `CompileErrorsTest`.
 
 **Cost** Those three no longer compile.
 

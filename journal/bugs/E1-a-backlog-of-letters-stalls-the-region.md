@@ -4,7 +4,7 @@
 
 **Cause** A whole delivery had its turns in one turn of the loop, which lost its shards meanwhile. The next owner did the same. So did eight letters each for 250 actors, or as many reminders.
 
-**Fix** A pass over one actor's letters ends after 20 ms, and their senders send the rest again. All the actors of a loop also share one `SharedTime`: after 20 ms of letters, reminders, timers and their saves,
+**Fix** A pass over one actor's letters ends after 20 ms, and their senders send the rest again. All the actors of a loop also share one `EffectTimeSlice`: after 20 ms of letters, reminders, timers and their saves,
 the rest wait for a later turn. A single run cannot be cut short, so after a long one they wait for as long as it overran, up to 300 ms.
 
 **Test** `LetterBacklogTest` has those three backlogs, and each fails without the fix. In the first case, run again on three nodes, all 2,000 were applied, and all 3,483 other calls were confirmed within 55 ms.

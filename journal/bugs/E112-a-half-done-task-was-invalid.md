@@ -7,7 +7,7 @@
 **Cause** A task's outcome is kept under its key, as an update's is, and an unfinished task has none. So an update could take the place, and a retry looked no further.
 A task that did finish overwrote the update's outcome, and then that update's repeat was invalid. And a retry was invalid if it came while another task, under the same key, was reading the log.
 
-**Fix** Only a task with no log is told that its key is taken. If an update has the key, or waits to run under it, the task's outcome goes to a record of its own (`OutcomePlace`).
+**Fix** Only a task with no log is told that its key is taken. If an update has the key, or waits to run under it, the task's outcome goes to a record of its own (`TaskOutcomeLocation`).
 An attempt that meets another task under its key is refused until the log has been read.
 
 **Test** Four cases of `TaskKeyTest` fail without the fix.

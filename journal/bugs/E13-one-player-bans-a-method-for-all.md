@@ -2,7 +2,7 @@
 
 **Showed** A player gave 16 actors a state on which `earn` is stopped, and 16 honest players each sent one of them gold. An hour later, every player was still refused `earn` on every actor.
 
-**Cause** `OffenceLog` blames the caller even if the state is at fault, and widened 16 such stops to the whole type. No ban ended by itself.
+**Cause** `StopReportLog` blames the caller even if the state is at fault, and widened 16 such stops to the whole type. No ban ended by itself.
 
 **Fix** A ban on many callers across a type only paces them: no such call starts within 100 ms of a stop on its loop. And bans lapse ten minutes after their last stop, but for those that guard a node against its end.
 Stops for memory still closed the method at first. They now [count as any other](E32-a-ban-for-memory-sets-sound-letters-aside.md).

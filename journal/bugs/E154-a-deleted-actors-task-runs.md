@@ -4,7 +4,7 @@
 
 **Found by** a tester, on real processes.
 
-**Cause** `Home.take` starts a task without looking at the actor.
+**Cause** `OwnershipRecord.take` starts a task without looking at the actor.
 
 **Fix** Not tried. A task that began before the deletion must still be able to finish.
 

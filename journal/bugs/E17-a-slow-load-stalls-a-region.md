@@ -7,7 +7,7 @@ never stopped, and failed 120.
 
 **Cause** A load or save had 1.6 s, which is longer than a loop may be silent, and a verdict took two such stops in one turn. So the verdict was fenced, and the next owner started again.
 
-**Fix** A state under 256 KiB has the plain limit to load. After a stopped save that took long, `Passes` refuses the updates, and seeks the culprit when they come again.
+**Fix** A state under 256 KiB has the plain limit to load. After a stopped save that took long, `ReplayingRunner` refuses the updates, and seeks the culprit when they come again.
 
 A larger state has 1.6 s only for being read. Time in which its load reads nothing, as in `@OnLoad` or a constructor that spins, counts against the plain limit.
 

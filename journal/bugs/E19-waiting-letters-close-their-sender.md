@@ -5,7 +5,7 @@ Partly fixed.
 **Showed** A lobby held 1 MiB of letters for a cut-off region, and rejected an update that rewarded a local player. Letters for a type that the build lacks did the
 same. Letters that multiply between two actors stall for good. None of these is listed anywhere.
 
-**Cause** `Affairs.limitEffects` had one room for all receivers, and the sequencer makes a rejection of the lack of room.
+**Cause** `ActorEffects.limitEffects` had one room for all receivers, and the sequencer makes a rejection of the lack of room.
 
 **Fix** A receiver is stalled if six deliveries in a row have failed, or the build lacks its type (`StalledSends`). Up to 512 KiB of what waits for such receivers no longer counts against callers' other updates.
 An update that writes to a stalled receiver has the room that it had.

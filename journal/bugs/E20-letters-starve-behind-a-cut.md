@@ -2,7 +2,7 @@
 
 **Showed** With letters for 12,000 actors of a cut-off region, a later letter within the region had not arrived after 30 s.
 
-**Cause** `Mailbag.dispatch` starts at the first channel and stops at 256 under way, and the failing ones were due again before it got further.
+**Cause** `OutgoingLetters.dispatch` starts at the first channel and stops at 256 under way, and the failing ones were due again before it got further.
 
 **Fix** A channel whose delivery fails goes to the back.
 

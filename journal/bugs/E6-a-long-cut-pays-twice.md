@@ -7,7 +7,7 @@
 **Fix** Steps are kept for a week, and the outcome deletes them. After half a week the task is given up, and that answer is its outcome, which each repeat renews. So a task that is retried never starts again.
 If the actor has moved, the outcome lasts a week too, for the old region still has steps that could come back.
 
-The log also keeps each update's `Exposure`: where and since when it may have taken effect. A run that ends with no outcome logs the answers that it had, and then an amendment.
+The log also keeps each update's `InDoubtUpdate`: where and since when it may have taken effect. A run that ends with no outcome logs the answers that it had, and then an amendment.
 That takes back the exposure of an update that was only refused, and renews that of one which is still tentative, or is a task that has not ended. The next run logs a new exposure before it sends.
 An amendment replaces the one before it within one generation of the actor, so retries do not lengthen the log, and no late copy can differ from the last.
 Each retry also saves the shard's clock, or a crash would make the exposures look young.

@@ -2,7 +2,7 @@
 
 **Showed** A confirmed `deleteAfter` fell due under a ban. An hour after the release the actor still lived, and its last letter was never sent.
 
-**Cause** `Affairs.expire` put the deletion back only if it was refused. A ban, a stop or a bug in `@OnDelete` dropped it.
+**Cause** `ActorEffects.expire` put the deletion back only if it was refused. A ban, a stop or a bug in `@OnDelete` dropped it.
 
 **Fix** It is put back unless it was made or deliberately rejected, for as long again as it is overdue: from 5 s to an hour.
 

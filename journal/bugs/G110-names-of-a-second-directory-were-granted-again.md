@@ -13,12 +13,12 @@ The region served on, since it had confirmed nothing between the snapshot and it
 That is so whenever a replica of the directory is found to be of another history, knows only members of its own region, and has heard of others. It does not matter which check found it.
 Before the replica is kept aside, the node writes the file `store/directory.ran-apart`. So the stop outlasts a restart, and the deletion of what was kept. A node with no host tells the hosts in `seeds`.
 
-Such a node then reads a copy of the replica that it has kept, and claims each of its names in the true directory (`KeptClaims`). Only the answer of a leader whose members are in several regions counts.
+Such a node then reads a copy of the replica that it has kept, and claims each of its names in the true directory (`ForkedDirectoryClaims`). Only the answer of a leader whose members are in several regions counts.
 A claim wins only over nothing, so it does so again at each start. Those actors are then out of reach with their region, and no other creates them.
 
 **Test** `OldStoreIT.aRegionThatRanASecondDirectoryStopsAndStaysStopped` and two cases of `OldDirectoryTest` fail without the fix. The tester's script passes, also with a restart after the healing.
 `aNameThatTheSecondDirectoryGrantedIsNotGrantedAgainOnceThatHasGivenWay` and its two siblings fail without the claims. `OldStoreIT.noOtherRegionCreatesItsActorsAnew` has them on real processes. In one such run the region was then restored from its stopped disk, and its actor came back with its update.
-`StoreTrustTest` has the word of a node with no host, which was not tried on real processes.
+`RollbackStateTest` has the word of a node with no host, which was not tried on real processes.
 
 **Cost** The region is down until it has its newest disks or is restored, even if the second directory granted nothing. Disk format 5 has one more file, and wire format 5 one more message. Each such node needs room for a copy of the kept replica, and sends all its names to the true directory, 128 KiB at a time.
 

@@ -2,7 +2,7 @@
 
 **Showed.** After the moves, one call as a new client ended `tern-loop-0` of each host in turn. No process ended, so none was replaced.
 
-**Cause.** `Annex.search` called itself once for each recent move, and overflowed the stack. Logging that at the deepest frame seems to have broken
+**Cause.** `ClientTableOverflow.search` called itself once for each recent move, and overflowed the stack. Logging that at the deepest frame seems to have broken
 a class of the logger for good, so the next attempt to log threw out of the loop. Netty and the handler of uncaught exceptions only tried to log that.
 
 **Fix.** The search is a loop. The logger's classes for exceptions are initialized at start. And whatever the cause, a node now halts with code 5

@@ -8,7 +8,7 @@ Partly fixed. One whose id bears no day that has passed still stays.
 
 **Cause** The receiver cannot tell a task that is dead from one whose clocks stand still. To drop a stub after a fixed time would bring [E31](E31-an-outage-makes-an-update-look-young.md) back for longer outages.
 
-**Fix** An awaited id, and a postmark, now bear the day on which their task began. After a week a sweep deletes the outcome, and in the same batch the shard notes its day, in one bit (`ForgottenDays`).
+**Fix** An awaited id, and a postmark, now bear the day on which their task began. After a week a sweep deletes the outcome, and in the same batch the shard notes its day, in one bit (`ExpiredTaskDays`).
 An id of such a day that has no outcome is in doubt. That rests on no clock. The days go along with a handover, to an heir, and on to a region that joins again.
 A backup needs none, since a restore leaves every earlier task in doubt.
 

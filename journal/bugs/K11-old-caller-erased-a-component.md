@@ -12,7 +12,7 @@ An old host writes them into its queries' results.
 A caller that makes a new record from the old one still sends none. Its update is now rejected if the actor holds a value of the missing component (`OmittedFields`).
 A copy and a sequencer judge it alike, so an old copy is no way round.
 
-The update is also tried on an object of its own (`OlderCall`). If that takes a value from any field, it is tried again with the component filled in. A field that then keeps more values
+The update is also tried on an object of its own (`OlderBuildUpdate`). If that takes a value from any field, it is tried again with the component filled in. A field that then keeps more values
 was given a copy of the component, and the update is rejected. A letter, of an old build too, is judged by these trials alone, so a reminder from before the upgrade fails only if it would erase something.
 
 The calls of a task, and the letters of an update, leave the component out again wherever it is still zero, or for a class still has its initial value. So their receivers judge them alike.

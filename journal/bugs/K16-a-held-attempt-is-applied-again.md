@@ -10,7 +10,7 @@
 A node whose wall clock leaps a minute ahead takes that for a suspension, and for two seconds refuses the tasks and single-instance updates that may have lain in its sockets.
 It turns multi-instance updates away for half a second, with a cause for which a caller that is still there sends them again, in order. An old attempt has no such caller.
 Both spans are counted in rounds of 50 ms, between which the loop reads its sockets, so a node that wakes slowly drains them all the same.
-A write that the host had admitted before the suspension is checked again before it is forwarded or run (`Attempt.stillWanted`).
+A write that the host had admitted before the suspension is checked again before it is forwarded or run (`CallAttempt.stillWanted`).
 An attempt that is held within a connection was safe already, since nodes close one that is silent for minutes.
 
 A machine that was suspended with both its clocks finds its connections closed. So each welcome now tells the time, by a clock that is never set, and the loop that dialled compares it with the last that it heard (`PeerClocks`).

@@ -10,7 +10,7 @@ decision](../resent-updates.md).
 
 **Fix** This page used to say that none is possible. Its proof has the whole region lose power, and so never covered the case that was seen.
 A host that answers such an update ahead of its journal now tells two other nodes, and the shard's host in each other region within reach. They keep a hash of region, actor and key in memory for 15 minutes (`UnjournaledKeys`).
-Before a new epoch takes its first such update, it asks all the region's hosts, and those abroad, for theirs (`EarlierKeys`). A key that has a note and no outcome is withdrawn, just as if its receipt had been asked for.
+Before a new epoch takes its first such update, it asks all the region's hosts, and those abroad, for theirs (`UnjournaledKeyWait`). A key that has a note and no outcome is withdrawn, just as if its receipt had been asked for.
 So the sequencer rejects it as lost, or gives the verdict that it already has. A note can never make an answer wrong, and a missing one leaves things as they were.
 The keys of Java clients and WebSockets are noted too, since another caller may repeat them. While one waits for the notes, the later updates of its stream wait behind it.
 

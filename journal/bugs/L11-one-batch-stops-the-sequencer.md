@@ -5,7 +5,7 @@
 **Cause** With under 512 updates waiting, a batch was ordered on the loop, whole, whatever it cost. The host was replaced before it had saved, and the copy sent the same batch to the next.
 Keyed batches, batches after a stop, and the second ordering of all that was unsaved also ran on the loop.
 
-**Fix** There is one way to order: a `Stint`, which reads the clock after each update. One that begins on the loop carries on beside it after 2 ms, from the update that it had reached.
+**Fix** There is one way to order: a `OffloadedOrdering`, which reads the clock after each update. One that begins on the loop carries on beside it after 2 ms, from the update that it had reached.
 An undo runs again all that is unsaved, so with over 50 ms of work unsaved a stint does not begin on the loop at all. `orderAgain` is gone: at a handover, an unknown method or a state
 that is too large, the unsaved batches go back to their inboxes, as after a stop. So a turn holds at most a few milliseconds, one update and its undo.
 

@@ -6,10 +6,10 @@ failed for 40 s, and the slowest took 19.8 s.
 **Cause** A rebase looked at the clock only between batches, and each rejection decodes the state. Reading found four more ways to a long turn: the rebase of a short queue on demand,
 the open batch at the end of a rebase, many copies that began a rebase in one round of chores, and an undo, which ran again up to thousands of updates whatever they cost.
 
-**Fix** A `Rebase` looks at the clock after each update, and goes on from that position in a later turn. All the slices of a host take turns in `Chores`, a millisecond in each turn of the loop.
+**Fix** A `Rebase` looks at the clock after each update, and goes on from that position in a later turn. All the slices of a host take turns in `PendingWork`, a millisecond in each turn of the loop.
 A rebase on demand gets 5 ms, and then goes on in the background, while the calls wait for up to a second. (At first the old view served them. On a busy machine the check of the promises then saw it show, as tentative, an update whose caller had its verdict. `CostlyJournalTest#callsWait*` is that case.)
 A slice is longer by twice what new updates took since the last, so it always gains on them.
-A `Draft` takes a checkpoint once an undo would take over 20 ms, or 100 ms for the largest state.
+A `TentativeState` takes a checkpoint once an undo would take over 20 ms, or 100 ms for the largest state.
 
 **Test** `CostlyJournalTest`, whose four other cases all failed before.
 With real processes, the 5,676 updates were now all rejected within 32 s. No other call failed, and the slowest took 193 ms.

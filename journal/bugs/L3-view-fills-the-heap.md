@@ -4,7 +4,7 @@
 
 **Cause** The view kept every batch since its last checkpoint, and checkpoints went by the count of updates, so spilling freed nothing. And the view's state had no limit, though none over 8 MiB can be confirmed.
 
-**Fix** A `Draft` takes a checkpoint also when the arguments that it holds pass 1 MiB and half its state. While the view is over 8 MiB, updates are refused with that reason.
+**Fix** A `TentativeState` takes a checkpoint also when the arguments that it holds pass 1 MiB and half its state. While the view is over 8 MiB, updates are refused with that reason.
 Updates that were harmless on one prefix may be huge on the next, so a rebase that passes 24 MiB is dropped, and the old view serves until the prefix grows again.
 The view is charged to the host's [budget for copies](M4-many-copies-fill-the-heap.md).
 

@@ -4,11 +4,11 @@
 
 **Cause** A journal refused only at 2 GiB. Credit limited what was sent, and not what was accepted.
 
-**Fix** `Throttle`. While over 256 updates wait, the oldest for over 2.5 s, and the sequencer is at work, a copy accepts one update for every two that are resolved. The sequencer counts as at work for 3 s after a verdict.
+**Fix** `BacklogThrottle`. While over 256 updates wait, the oldest for over 2.5 s, and the sequencer is at work, a copy accepts one update for every two that are resolved. The sequencer counts as at work for 3 s after a verdict.
 That alone failed when one batch took longer than 3 s: the backlog reached 9,705, against at most 600 now. So during long stints the sequencer says each second, from behind its commit gate, that it is at work.
 A region that is cut off, or whose own store or sequencer's store has stopped, serves on. The regions take turns by updates, and not by batches (`Turns`), so that one with small batches does not starve.
 
-**Test** `LongBacklogTest#aPartitionsBacklogDrainsWhileTheCallsGoOn`, and in `CostlyOrderingTest` `aBacklogStaysSmallThoughVerdictsComeSeldom` and `aRegionThatWasBeingSlowed*`. All failed before, and pass. `TurnsTest` has the turns.
+**Test** `LongBacklogTest#aPartitionsBacklogDrainsWhileTheCallsGoOn`, and in `CostlyOrderingTest` `aBacklogStaysSmallThoughVerdictsComeSeldom` and `aRegionThatWasBeingSlowed*`. All failed before, and pass. `FairBatchSchedulerTest` has the turns.
 
 With real processes, the first case kept its backlog under 15,000, refused 46% on a busy machine, and had all confirmed 3 s after the last call. `lobby.toml` ran once, at scale 0.03 on eight cores of an overloaded machine. No rule of safety broke, and every receipt was resolved,
 in time after each fault, from a backlog of 1.1 million. 60,292 of its updates, about 1%, were refused by this rule. Rules 6 to 8, of time, were missed, and the run is void because its generator fell behind. It was not run at full size.

@@ -7,7 +7,7 @@ So did a node with no `host.loops`, on eight cores or more.
 
 **Fix** Both defaults are lowered to what the heap has room for.
 
-**Test** `MachineTest`, which fails without the fix. The node's own default uses the same rule, and has no test.
+**Test** `MachineResourcesTest`, which fails without the fix. The node's own default uses the same rule, and has no test.
 
 **Cost** None. A number that somebody has set is still refused if it does not fit.
 

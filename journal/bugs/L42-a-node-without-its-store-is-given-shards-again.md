@@ -5,12 +5,12 @@ A node that lost its store while it ran caused no such failures.
 
 **Cause** Once its shards were taken, the node asked the store nothing more, and so said that it was well. One that ran still has its unanswered commits.
 
-**Fix** A host that loses a shard which it could not fence stays stalled until the store answers an empty commit of its own (`StoreDoubt`).
+**Fix** A host that loses a shard which it could not fence stays stalled until the store answers an empty commit of its own (`FenceFailureLatch`).
 
 **Test** `StuckShardsTest.suchANodeIsGivenNoShardsAgainUntilItReachesItsStore`, which failed before the fix. It was not tried with real processes.
 
 **Cost** Such a host sends up to five empty commits a second.
 
-**Attacked** By reading only. The empty commit is the one with which `StallJudge` already probes the stores.
+**Attacked** By reading only. The empty commit is the one with which `StallDetector` already probes the stores.
 
 **Found by** A reviewer who was trying to break the fix of [G4](G4-a-node-without-its-store-keeps-shards.md).

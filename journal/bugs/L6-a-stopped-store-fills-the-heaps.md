@@ -6,7 +6,7 @@ each hold 250 MiB. All the updates were confirmed after a restart.
 **Cause** A sequencer grants 30 MiB of credit for each actor and region, and no budget of the host counts its inboxes. A copy keeps what it has sent in memory
 until the verdict.
 
-**Fix** A host's inboxes share a budget, an eighth of its memory and at least 32 MiB (`InboxRoom`). A queue may grow into half of it, and the rest is for sequencers that hold under 512 KiB. What finds no room is dropped, and its copy sends it again.
+**Fix** A host's inboxes share a budget, an eighth of its memory and at least 32 MiB (`InboxBudget`). A queue may grow into half of it, and the rest is for sequencers that hold under 512 KiB. What finds no room is dropped, and its copy sends it again.
 While its host is past the budget for queued updates, a copy drops a batch from memory as it sends it.
 A sibling: an actor whose load was stuck counted as in memory, so calls and batches piled up behind it. While the store is in trouble it no longer does.
 

@@ -4,7 +4,7 @@ It came with the fix of [L4](L4-backlogs-grew-on-healthy-links.md).
 
 **Showed** `lobby.toml` at 0.05 missed rule 8 in three runs of three. About 40,000 of sydney's updates failed while virginia's disks were slow (promise 5).
 
-**Cause** A verdict waits for several commits in a row. With syncs of up to 3 s, verdicts kept coming, each over 2.5 s old, which is what `Throttle` takes for a sequencer that cannot keep up.
+**Cause** A verdict waits for several commits in a row. With syncs of up to 3 s, verdicts kept coming, each over 2.5 s old, which is what `BacklogThrottle` takes for a sequencer that cannot keep up.
 
 **Fix** Each push says how long its sequencer's commits take. A backlog may be older by 16 times what they take beyond half a second, and by 16 s at most. That runs out at half the speed of time.
 The first half second excuses nothing, since an overloaded sequencer can cause as much. The region's own store now counts in the same way, where any commits of over 100 ms had switched the throttle off.

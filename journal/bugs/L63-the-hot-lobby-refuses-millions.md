@@ -7,7 +7,7 @@ Mended in part: its hosts shed far fewer calls, but its sequencer is **still too
 **Cause** A query of a tentative view that is not proved only to read has the view encoded before it, and decoded after it. The lobby's `read` was not proved, because it spins on the clock, asks a helper class for padding, and copies into an array.
 So each region's busiest loop handled a megabyte twice, a thousand times a second. In a profile of two regions at that rate, that was about 40% of the loop's samples.
 
-**Fix** `QueryProof` now knows `System.nanoTime`, `Thread.onSpinWait`, `System.arraycopy` into an array of the query's own, and static methods of the same package that take only primitives (`Helpers`).
+**Fix** `QueryProof` now knows `System.nanoTime`, `Thread.onSpinWait`, `System.arraycopy` into an array of the query's own, and static methods of the same package that take only primitives (`PureHelpers`).
 Such a method could reach the state only through a static field, as any other actor's code already could. The workload and its actors are unchanged.
 
 **Test** `BenchMultiTest`, and `QueryProofTest` for what must stay unproved. The first was not run without the fix.

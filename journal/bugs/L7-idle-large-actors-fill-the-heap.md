@@ -6,7 +6,7 @@
 
 **Fix** The shelf counts a cell of 256 KiB or more with the part of its regions that no other such cell can use: 1.5 MB count as 2 MiB, and 4.2 MB as 8.
 
-**Test** `ShelfTest.aLargerItemIsCountedWithThePartOfItsRegionsThatNoOtherCanUse`. The older test, that a cell counts at most a sixteenth more than its item, asserted the bug for large items, and now ends at 240 KiB. The new one fails without the fix.
+**Test** `IdleActorArenaTest.aLargerItemIsCountedWithThePartOfItsRegionsThatNoOtherCanUse`. The older test, that a cell counts at most a sixteenth more than its item, asserted the bug for large items, and now ends at 240 KiB. The new one fails without the fix.
 The first case, rerun: the node stored all 200 actors, and lived.
 
 **Cost** Fewer large actors stay in memory. The size of a region is that of the recommended JVM options.

@@ -8,7 +8,7 @@ connections made 40 of 1,589 other answers late. None was wrong. P-8 is the same
 **Cause** Every connection went to a host loop at once, and only that loop could refuse. A node took calls while it opened its shards with cold code.
 And calls over a WebSocket took no account of the time that they had lain unread: they were 82% of the late answers in the check's `restarts`.
 
-**Fix** Socket calls pass `Punctuality`, as others do. `WarmUp` refuses calls and hellos until the node is ready, or has kept up for 3 s, or 20 s have passed since it learned its region.
+**Fix** Socket calls pass `LoadShedder`, as others do. `WarmUp` refuses calls and hellos until the node is ready, or has kept up for 3 s, or 20 s have passed since it learned its region.
 A loop takes 16 new connections a turn from its `AcceptQueue`, and the accepting thread refuses a call that has waited there for 750 ms.
 A loop that is behind writes a lone answer at once, and ends connections that have eight requests open.
 HTTP and WebSockets are now served by a loop of their own beside each host loop, with `MirroredRoutes`. It runs no actor and opens no shard, so it can refuse what its host is too busy to answer.

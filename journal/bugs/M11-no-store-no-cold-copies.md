@@ -5,14 +5,14 @@ Partly fixed. It still refuses new actors if it cannot tell that they are new. `
 **Showed** A region's disks stalled, and its links were healthy. Copies in memory served 40 of 40 calls, and actors that it had not used served none (promise 5). Soon
 after a failover, a copy in memory also refused 99 of 100 updates over HTTP. P-7 is the same bug.
 
-**Cause** `Tenancy` refused whatever had to be loaded, and a new owner looked up every named id until it had read its keys.
+**Cause** `OpenShard` refused whatever had to be loaded, and a new owner looked up every named id until it had read its keys.
 
-**Fix** The shard's outbox says which copies have a journal. For any other, a `StandIn` gets the sequencer's state from whichever region has it, and holds updates in memory.
+**Fix** The shard's outbox says which copies have a journal. For any other, a `StorelessCopy` gets the sequencer's state from whichever region has it, and holds updates in memory.
 Once the copy is loaded it takes that state, drops repeats and overtaken updates, and journals the rest. So nothing durable rests on a guess.
 An id that a node draws now bears a mark, and its first attempt needs no stored keys.
 
 Seed 686367787226 broke the first version: a late first attempt of an update that had been confirmed before its copy was evicted was shown twice. `RecentClients` now has such updates refused.
-Seed 351171585524 broke it too: a delta that followed the glimpsed state was saved as if it followed the stored one, and the copy could not be loaded again. `PrefixTest` holds that.
+Seed 351171585524 broke it too: a delta that followed the glimpsed state was saved as if it followed the stored one, and the copy could not be loaded again. `ConfirmedPrefixTest` holds that.
 
 **Test** `StoreAwayTest`, whose three cases failed before and pass, and `StandInTest`. The `store` scenario of the check then served all of 757 calls (R5.b).
 

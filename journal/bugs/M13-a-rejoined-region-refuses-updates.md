@@ -2,7 +2,7 @@
 
 **Showed** Ten minutes after joining, it still refused updates that had a key or came over HTTP, since it was "fetching its idempotency keys" (promise 5).
 
-**Cause** `Tenancy` refused every named id until the heir had sent back the keys of the region's earlier life.
+**Cause** `OpenShard` refused every named id until the heir had sent back the keys of the region's earlier life.
 
 **Fix** That case is gone. Since [M8](M8-one-key-through-two-regions.md) the sequencer knows every key, so only receipts wait for the heir.
 

@@ -7,7 +7,7 @@ P-4 and P-5 are the same bug.
 
 **Cause** A stored subscription and a live link were taken as proof that nothing had been missed.
 
-**Fix** A subscription's number is a ticket of its shard, so it tells when the copy last heard from its sequencer on request. `Lapses` has the tickets of the moments at which pushes may have been missed:
+**Fix** A subscription's number is a ticket of its shard, so it tells when the copy last heard from its sequencer on request. `MissedPushes` has the tickets of the moments at which pushes may have been missed:
 the start of the epoch, the end of an outage, and a push that was dropped because its copy could not be loaded. A load that took 1.5 s counts too.
 A copy whose number is older is in doubt. It counts `staleMs` from when it was last known to be current, and when it is next used it subscribes under a new number.
 The doubt ends when the push that bears that number is shown. After a failover, calls wait for that as for a cold copy, so views do not go back while links are healthy.

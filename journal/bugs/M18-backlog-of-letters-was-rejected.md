@@ -5,7 +5,7 @@ Once [letters waited for backups](U7-letter-between-two-reads-of-a-backup.md), a
 
 **Cause** A sequencer turned that refusal into a rejection, although the room was about to come free.
 
-**Fix** It takes the batch back, saves those before it, and orders nothing until the letters ahead have left (`RoomWait`). It rejects as before
+**Fix** It takes the batch back, saves those before it, and orders nothing until the letters ahead have left (`LetterBudgetWait`). It rejects as before
 if one of their receivers has failed six times in a row, or if the batch does not fit even after them.
 
 **Test** `LongBackupTest.aSharedActorsUpdatesWaitForRoomThatItsHeldLettersTakeUp` and the first case of `SharedOutboxTest` failed without the fix. Its other two show that the wait ends.

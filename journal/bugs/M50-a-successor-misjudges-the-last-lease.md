@@ -10,6 +10,6 @@
 
 **Cost** One byte in a heartbeat (wire 4). After a coordinator's pause, its copies wait longer by as much as another node heard it later.
 
-**Attacked** By reading only, which found nothing. `DeputyTest` now also demands that a host keeps its shards until it doubts itself.
+**Attacked** By reading only, which found nothing. `HeartbeatRelayTest` now also demands that a host keeps its shards until it doubts itself.
 
 **Found by** A reviewer who was trying to break the fix of [M10](M10-two-hosts-serve-one-copy.md).

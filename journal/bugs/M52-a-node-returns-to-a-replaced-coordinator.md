@@ -9,9 +9,9 @@ The successor accepts updates for 0.7 s. The old host then shows views without t
 Hosts acknowledge an assignment at once. The coordinator says the rest in its reports, and any host passes it on.
 
 Reading found a sibling. Two of five nodes are most of an assignment of three, and the other three, which never got it, could take their shards.
-So `Voters` now keeps the nodes of every assignment that has not been cleared, and needs half of each.
+So `LeaseQuorums` now keeps the nodes of every assignment that has not been cleared, and needs half of each.
 
-**Test** `TwoCopiesInOneRegionTest#aNodeReturnsToTheReplacedCoordinator`, the first case, failed before and passes. `VotersTest` fails if only one group of voters is kept.
+**Test** `TwoCopiesInOneRegionTest#aNodeReturnsToTheReplacedCoordinator`, the first case, failed before and passes. `LeaseQuorumsTest` fails if only one group of voters is kept.
 
 **Cost** One more heartbeat and report for each host and assignment. A moved copy waits for that round, which mostly ends while its shard opens, and takes up to 100 ms more through a deputy.
 If the coordinator dies within the round, the copy waits for a successor that has the store. A report has one more byte (wire 5). The charter has format 3 (disk 5), and 1 and 2 are read.

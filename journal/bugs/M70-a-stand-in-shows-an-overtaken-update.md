@@ -3,7 +3,7 @@
 **Showed** Seeds 280939667114 and 280939675916 of `calls`, on `5699c756`, broke `SubmissionOrder`. A keyed update was refused, or left in doubt, and a later one of its client was confirmed.
 The client sent the key again while the region's store was away. It was answered as tentative, with a view that had it behind the later update (promise 3). When the store came back it was rejected as overtaken, so the confirmed order was right.
 
-**Cause** The copy was not in memory, so a `StandIn` answered. The stream's mark was in the stored header, and the stand-in went by its own marks alone. It checked that the update was no repeat, and not that it had not been overtaken.
+**Cause** The copy was not in memory, so a `StorelessCopy` answered. The stream's mark was in the stored header, and the stand-in went by its own marks alone. It checked that the update was no repeat, and not that it had not been overtaken.
 
 **Fix** A mark now has a note among the shard's memories, written in the same batch or an earlier one, and renewed every five minutes. Their filter so knows, in any epoch and without the store, whether a copy may have a mark of a stream.
 A stand-in takes an update only from a stream that surely has none, with or without a key. Its sender's word would not do, since an attempt can be held up until after a later update has been sent.

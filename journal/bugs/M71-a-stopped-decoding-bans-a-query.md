@@ -2,7 +2,7 @@
 
 **Showed** Seed 280939677639 of `calls`, on `5699c756`, broke `WatchesAdvance`. All watches of a single-instance actor's query ended as quarantined, though no run of that query had ever been stopped.
 
-**Cause** A query that follows another has the state decoded again. Three such decodings were stopped by chance, and `Resident` convicted the query for any stop within its call. Queries that wait with updates, and those at copies, were already blamed only for their own method.
+**Cause** A query that follows another has the state decoded again. Three such decodings were stopped by chance, and `OwnedActor` convicted the query for any stop within its call. Queries that wait with updates, and those at copies, were already blamed only for their own method.
 
 **Fix** A query is convicted only if its own method was stopped. After a stop of the codec it is refused, and the actor pauses as it does for any other such stop.
 

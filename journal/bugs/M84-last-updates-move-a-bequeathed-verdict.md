@@ -7,7 +7,7 @@ The heir called an earlier update lost that the sequencer had rejected. By readi
 
 **Cause** The heir may keep a header from one owner and the pages of the archive from another. That was safe because a drained copy moved no verdict from the one to the other. The new updates made it do so again.
 
-**Fix** Once a shard's copies are closed for good, the verdicts that are in a header stay there (`Account.pin`). Later ones have no receipts, and go to the archive as ever, so the header stays small.
+**Fix** Once a shard's copies are closed for good, the verdicts that are in a header stay there (`ClientVerdicts.pin`). Later ones have no receipts, and go to the archive as ever, so the header stays small.
 
 **Test** `RepeatedBequestTest#soItDoesIfTheAccountOverflowsWithUpdatesThatCameAfterTheFirst` failed before, and passes.
 

@@ -5,7 +5,7 @@ A mere move of the actor did the same to a task that awaited a verdict.
 
 **Cause** An update of a multi-instance actor has its id in the region whose copy took it. A run in any other region gave the update up, even at the heir, which holds those ids.
 
-**Fix** Such an update is always repeated through the region that may have taken it, or that region's successor. If that is another region, `Relays` has the same shard there make the call.
+**Fix** Such an update is always repeated through the region that may have taken it, or that region's successor. If that is another region, `TaskUpdateRelay` has the same shard there make the call.
 Only a lost region strands it. At first an update that had only been refused was made where the task now ran. Seed 419 then showed it in another region's view than it was first sent to, so it keeps its region too.
 
 **Test** `MovedTaskTest#aLeaveLeavesNoTaskHalfDoneForGood`, the first case, which now finishes every task, and `TaskReplayTest#aTaskThatAwaitsAVerdictGoesOnAfterItsActorHasMoved`. Both fail without the fix.

@@ -2,7 +2,7 @@
 
 **Showed** A task's update was applied unheard. Its actor moved after 12 minutes, and after 24 the update was repeated at a receiver that had forgotten it.
 
-**Cause** `Memories.inherit` dated every memory that arrived at the present.
+**Cause** `OutcomeStore.inherit` dated every memory that arrived at the present.
 
 **Fix** A handover restates each outcome with its age, and the next shard counts on from that. The time that a page spends on its way is not counted; see [E31](E31-an-outage-makes-an-update-look-young.md).
 

@@ -13,7 +13,7 @@ In one history that cannot be. If a majority runs without it, it keeps itself as
 
 The guard is the place for this, since it hears every member, while the one voter that a candidate needs may be a laggard. A vote request carries its lineage too, for what is committed after the guard's answers.
 
-**Test** In `NewerDiskPutBackTest`, `…WithALongerLogDoesNotTakeTheGroupBack`, `norDoesItWithTheVoteOfALaggard` and `aGroupThatRestartsWithSuchADisk…` fail without the fix and pass. `HistoryTest`.
+**Test** In `NewerDiskPutBackTest`, `…WithALongerLogDoesNotTakeTheGroupBack`, `norDoesItWithTheVoteOfALaggard` and `aGroupThatRestartsWithSuchADisk…` fail without the fix and pass. `ReplicaHistoryTest`.
 
 **Cost** Each answer and vote request carries up to 256 terms of about 12 bytes. Wire format 5. A group that restarts with two histories now waits for an operator whichever is the further, and so does one in which two newer disks are put back beside a third that went on.
 

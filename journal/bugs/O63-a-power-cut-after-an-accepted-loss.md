@@ -7,7 +7,7 @@ Every member then said that the survivor "is of another history than" itself, an
 
 **Fix** An entry that was committed before an accepted loss binds no later log (`History.wouldUndo`).
 
-**Test** `EmptiedMajorityGapsTest.aPowerCutJustAfterAnAcceptedLossNeedsNoOperator` and `HistoryTest.norDoesItWhileTheNoteOfItOutlivesTheLoss` fail without the fix, and pass with it.
+**Test** `EmptiedMajorityGapsTest.aPowerCutJustAfterAnAcceptedLossNeedsNoOperator` and `ReplicaHistoryTest.norDoesItWhileTheNoteOfItOutlivesTheLoss` fail without the fix, and pass with it.
 
 **Cost** None.
 

@@ -5,10 +5,10 @@
 **Cause** Nodes that stop one after another hand the lead on, so the first to stop misses the last terms. Its damaged log was then mended from the others, into those terms, while its lineage still ended before them.
 A lineage's last term was taken to go on for ever, so it contradicted the others' committed entries.
 
-**Fix** If a log ends in a later term than its lineage, the lineage's last term may have ended anywhere (`Lineage.nearest`). What it says of earlier terms still counts.
+**Fix** If a log ends in a later term than its lineage, the lineage's last term may have ended anywhere (`TermHistory.nearest`). What it says of earlier terms still counts.
 Of replicas that end alike, one whose lineage covers that end stands for the history, so that a real fork is judged by the fullest lineage.
 
-**Test** `StoppedReplicaTest.aLogThatIsMendedIntoATermItNeverHeardOfIsNoOtherHistory` fails without the fix, and passes with it. `LineageTest` has the rule. `StoppedReplicasIT` is as it was.
+**Test** `StoppedReplicaTest.aLogThatIsMendedIntoATermItNeverHeardOfIsNoOtherHistory` fails without the fix, and passes with it. `TermHistoryTest` has the rule. `StoppedReplicasIT` is as it was.
 In a loop on busy cores it failed 24 of 27 runs before the fix, and none of 32 after it.
 
 **Cost** None. No format changed.

@@ -2,7 +2,7 @@
 
 **Showed** The shard failed 1,071 times in five minutes, and its region never left.
 
-**Cause** `Feed.adopt` deleted a page whose state had never been saved, and then stored it. Nothing tracked it, so it outlived the actor.
+**Cause** `CopyReplicator.adopt` deleted a page whose state had never been saved, and then stored it. Nothing tracked it, so it outlived the actor.
 
 **Fix** The page is stored first, and then judged.
 

@@ -7,7 +7,7 @@ a task with `move=here` was refused after 1.40 s. Two more such calls were `in_d
 were confirmed meanwhile. No answer was wrong or later than 2 s. A node was stopping during the first, and its part in that one was not traced.
 
 **Cause** `MoveDelay` put a move off for up to 1 s while tasks that update a multi-instance actor are running, which is meant to leave the mover time.
-But `Search` asks again only every 600 ms, so the handover starts after 1.2 s at best. A call over HTTP has 1.5 s for that, the handover and its own work.
+But `ActorLocator` asks again only every 600 ms, so the handover starts after 1.2 s at best. A call over HTTP has 1.5 s for that, the handover and its own work.
 
 **Fix** The delay is now 500 ms, so the second request starts the handover. Since [O2](O2-a-leave-strands-tasks.md) was mended, a task that a move overtakes is finished by its retry.
 

@@ -12,6 +12,6 @@ Netty asked epoll to change an entry that was not there. That failed the write, 
 
 **Cost** None. A half-closed client that does not read now holds its responses as any slow reader does, within the same limits.
 
-**Attacked** By reading, with Netty's compiled code: a reset while the socket waits for nothing, a socket that has yet to connect, and a hang-up that `HangUps` holds back. None spins the loop or loses an event.
+**Attacked** By reading, with Netty's compiled code: a reset while the socket waits for nothing, a socket that has yet to connect, and a hang-up that `ClosePacer` holds back. None spins the loop or loses an event.
 
 **Found by** A test that failed now and then, which the tester who ran the check of the promises counted as a breach.

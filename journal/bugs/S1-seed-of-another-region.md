@@ -4,7 +4,7 @@
 
 **Cause** Nothing checked that a dialled node was in the region that its address named. Every region has a `shards-0`, so oregon's nodes followed virginia's leader, and obeyed its plans, which left them out.
 
-**Fix** A welcome to a node names its region, and that node hangs up on any other than it dialled (`Dial.requireRegion`), before a message of any protocol is sent. `Holdings` also ignores a plan that puts one of the region's groups on another region's nodes. Since [S5](S5-old-disks-and-a-move.md), a replica is deleted only if its own log shows its removal.
+**Fix** A welcome to a node names its region, and that node hangs up on any other than it dialled (`ConnectAttempt.requireRegion`), before a message of any protocol is sent. `Holdings` also ignores a plan that puts one of the region's groups on another region's nodes. Since [S5](S5-old-disks-and-a-move.md), a replica is deleted only if its own log shows its removal.
 
 **Test** `TransportTest.aNodeSendsNothingToANodeOfAnotherRegionThanItDialled`, `OtherRegionsStoreIT` and `ForeignPlanTest` each fail without the fix. Rerun on real processes, the first case deleted nothing, and every actor was served once the setting was corrected.
 

@@ -4,7 +4,7 @@
 
 **Cause** A read that timed out marked nothing. The node answers probes from memory, so it still ranked first.
 
-**Fix** A replica that has left a read unanswered ranks behind those that answer, for a minute (`Contact.leftAReadUnanswered`). That `/readyz` did not report disks that hang was [K49](K49-ready-with-hung-disks.md).
+**Fix** A replica that has left a read unanswered ranks behind those that answer, for a minute (`ReplicaLiveness.leftAReadUnanswered`). That `/readyz` did not report disks that hang was [K49](K49-ready-with-hung-disks.md).
 
 **Test** `HungReplicaReadsTest`, the case that showed it, fails without the fix. Its replicas are stubs; no real disk was made to hang.
 

@@ -12,7 +12,7 @@ Hosts that drop most of their region hand no actor over for 4.4 s.
 
 **Test** `UnheardWitnessTest.norTwoThatWereCutOffTogetherFromTheStore`, which failed without it.
 
-**Cost** If a node dies while the store has been away for over 4 s, the region counts as restarted. That [matters only while another region is out of reach](S74-a-restart-waits-for-every-region.md). `Office` has one more field.
+**Cost** If a node dies while the store has been away for over 4 s, the region counts as restarted. That [matters only while another region is out of reach](S74-a-restart-waits-for-every-region.md). `CoordinatorInfo` has one more field.
 
 **Attacked on real processes** Only a near case, once, with PostgreSQL: the two hosts were paused, and not cut off. The third handed an actor east and was killed, the tables were put back, and the east was cut off.
 The two confirmed nothing for 20 s, and stopped once the east answered. The doubt after 4 s without the store was not tried by itself. A cluster of one region has no such doubt: see [K8](K8-postgres-goes-back.md).

@@ -2,7 +2,7 @@
 
 **Showed** The heap ran out between two writes of a batch, and a fold followed. The replay then skipped the batch as a repeat.
 
-**Cause** `FoldedTables.apply` noted a half applied entry only after an exception, and not after an `Error`.
+**Cause** `BufferedTables.apply` noted a half applied entry only after an exception, and not after an `Error`.
 
 **Fix** It notes it in a `finally`, and then refuses further entries as well as folds. JRaft was suspected of applying on after an `Error`. It does not: it halts the machine and reports that, which ends the run.
 

@@ -9,7 +9,7 @@
 **Fix** They go on waiting. The fence is checked beside the lane, and the shard ends whatever the check says.
 A witness also keeps the mark of another run until the sender shows that it has seen it. So an answer that is lost on its way does not take the evidence with it.
 
-**Test** `WitnessSetTest.aHostThatWakesDoesNotConfirmTheCommitThatItsSuccessorLacks` failed before. `MarkNoteTest` has the witness's rule.
+**Test** `WitnessSetTest.aHostThatWakesDoesNotConfirmTheCommitThatItsSuccessorLacks` failed before. `CommitMarkMessageTest` has the witness's rule.
 
 **Cost** A host that is replaced between a commit and its witnesses' answers leaves that call to be retried.
 

@@ -2,7 +2,7 @@
 
 **Showed** A leader logged the first step of a move, restarted and was elected again. The two that never saw that step elected one of themselves and confirmed an entry. One of them came back empty, was admitted without hearing from the other, and the group went on without the entry.
 
-**Cause** `Leadership.roster` knew the former members only of a change that this leader had begun. In an inherited one, its standing named only the new members, and the guard believes the best log.
+**Cause** `LeaderOperations.roster` knew the former members only of a change that this leader had begun. In an inherited one, its standing named only the new members, and the guard believes the best log.
 
 **Fix** Until it serves, a leader takes the former members from its log. Once it serves, the first step is committed, and the former members alone can elect nobody.
 

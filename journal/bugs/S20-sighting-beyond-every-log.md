@@ -4,9 +4,9 @@
 
 **Cause** A sighting was held only against the member that it was of. But it names a committed entry, which some log must have.
 
-**Fix** Sightings count as the commit mark does (`Standing.knownCommitted`): if no log reaches one, the members salvage, and then wait for an operator. They also count when the terms after an accepted loss are chosen.
+**Fix** Sightings count as the commit mark does (`ReplicaStatus.knownCommitted`): if no log reaches one, the members salvage, and then wait for an operator. They also count when the terms after an accepted loss are chosen.
 
-**Test** `GuardTest.anEntryThatWasSeenCommittedMustBeInSomeLog` fails without the fix. No whole cluster was made to show it.
+**Test** `RejoinGuardTest.anEntryThatWasSeenCommittedMustBeInSomeLog` fails without the fix. No whole cluster was made to show it.
 
 **Cost** None: the wait comes only where a confirmed entry is in no log.
 

@@ -4,7 +4,7 @@
 
 **Cause** A JRaft follower holds in memory all that it has not applied, and refuses more past 252 MiB. A restarted leader announced no commit index until a follower had its last entry. Each waited for the other.
 
-**Fix** A leader announces at least what its disk knows to be committed (`Disk.committedIndex`): the newer of its commit mark and the notes in its log's batches, so a damaged mark does not bring the hang back.
+**Fix** A leader announces at least what its disk knows to be committed (`ReplicaStorage.committedIndex`): the newer of its commit mark and the notes in its log's batches, so a damaged mark does not bring the hang back.
 
 **Test** `LongBacklogAfterPowerCutTest` has the case that showed it, and a small one in which the commit mark is deleted. Both fail without the fix and pass with it. The first one's control, with 200 MiB, is gone.
 

@@ -4,7 +4,7 @@
 
 **Cause** A member was its address alone. Admitting the new node took nothing away from the old one.
 
-**Fix** Each replica numbers itself, and stamps its messages (`Occupants`). A member heeds only the highest number that it has heard at an address, and acknowledges nothing more to a lower one. The guard already has a new replica heard by both others, so that shuts the old one out. One that hears of a higher number at its own address takes a higher one still, and passes the guard anew, so no clock is trusted: the simulator now steps it at each start. Two live nodes at one address can thus depose each other again and again, but never both count. The log says to stop one. A number is not the disk's id, since a cloned machine has the same disk.
+**Fix** Each replica numbers itself, and stamps its messages (`ReplicaIncarnations`). A member heeds only the highest number that it has heard at an address, and acknowledges nothing more to a lower one. The guard already has a new replica heard by both others, so that shuts the old one out. One that hears of a higher number at its own address takes a higher one still, and passes the guard anew, so no clock is trusted: the simulator now steps it at each start. Two live nodes at one address can thus depose each other again and again, but never both count. The log says to stop one. A number is not the disk's id, since a cloned machine has the same disk.
 
 The numbers are only in memory, since a disk may be old. So restarts forgot them, and both sides still confirmed if both others restarted, or if one restarted between two answers to the new A. Two rules end that.
 

@@ -8,7 +8,7 @@
 their handovers. Virginia lacks one, and stops. Since [S43](S43-the-witness-is-not-heard.md) it confirms nothing while oregon is out of reach, unless its own hosts hold that mark. A cluster of one region cannot fork, and what it can still lose is under S7.
 
 **Test** `StoreGoesBackTest.anActorThatLeftAnInstantBeforeDoesNotLiveTwice`, which fails without the marks; `SilentLossesTest.aLaggardStopsADiskThatIsOlderThanItselfThoughTheThirdMemberIsDeclaredGone`; and
-`GuardTest.aDiskThatIsShownToBeOldCountsAsAnEmptyOne`. In the first case, on real processes, virginia now refuses the append and says that its store has gone back, while oregon confirms its own.
+`RejoinGuardTest.aDiskThatIsShownToBeOldCountsAsAnEmptyOne`. In the first case, on real processes, virginia now refuses the append and says that its store has gone back, while oregon confirms its own.
 
 **Cost** That of S7 and [K7](K7-disks-that-go-back-together.md).
 

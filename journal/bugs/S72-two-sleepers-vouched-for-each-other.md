@@ -4,7 +4,7 @@
 
 **Cause** After a pause, a host's word counted again once it had heard most of the witnesses. But a region does not need most of its hosts to serve. By reading, a message that had waited in a buffer also counted as a sign of life.
 
-**Fix** A host that has been paused calls the roll (`RollCall`). Every node that was a member must answer that very question, in the same run, and be a member again. The word of a host that stayed awake still does instead, if it is such an answer.
+**Fix** A host that has been paused calls the roll (`RestartCheck`). Every node that was a member must answer that very question, in the same run, and be a member again. The word of a host that stayed awake still does instead, if it is such an answer.
 
 **Test** `UnheardWitnessTest.norDoTwoThatSleptThroughItVouchForEachOther`, which failed without it.
 

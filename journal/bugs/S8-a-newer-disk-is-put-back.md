@@ -5,12 +5,12 @@ Partly fixed. That can still be so where the terms of a log are unknown, as when
 **Showed** After a loss such as [S7](S7-old-disk-beside-a-bad-one.md)'s, the right disk came back. If the group had used the same term again, that replica
 served `5, 6, 7` where its leader had `5, 26, 27`. If the leader's log began after the disk's end, a snapshot replaced the last copy of 20 confirmed entries.
 
-**Cause** `Callee.endIfDiverged` compared just two positions. It saw nothing if their terms were equal, or if the leader's was later in both term and index.
+**Cause** `RaftRpcServer.endIfDiverged` compared just two positions. It saw nothing if their terms were equal, or if the leader's was later in both term and index.
 
-**Fix** A leader sends the last 256 terms of its log, each with its first index and a random id (`Lineage`), and every replica saves them. A replica whose last applied
+**Fix** A leader sends the last 256 terms of its log, each with its first index and a random id (`TermHistory`), and every replica saves them. A replica whose last applied
 entry does not fit that list, or whose log has a term that the leader knows under another id, is kept aside and copied afresh. It takes no entry from a leader before that check.
 
-**Test** Both cases of `NewerDiskPutBackTest`, which were the first to show it, failed without the fix and pass. `LineageTest`.
+**Test** Both cases of `NewerDiskPutBackTest`, which were the first to show it, failed without the fix and pass. `TermHistoryTest`.
 
 **Cost** About 12 bytes in each append, the list in each heartbeat, and one more small fsync for each new leader, which nothing waits for. Wire and disk format 4 changed.
 

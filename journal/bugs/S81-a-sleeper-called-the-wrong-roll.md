@@ -9,12 +9,12 @@ Had that node handed an actor over and the store gone back, the actor would have
 
 **Fix** A host looks for a pause before it takes an assignment, as it does before it takes another host's word.
 
-**Test** `StoreTrustTest` failed before, and passes.
+**Test** `RollbackStateTest` failed before, and passes.
 
 **Cost** None.
 
 **Attacked** By reading. A second lapse in the same turn adds to the roll and drops nobody from it. A host that has never opened a shard looked for no pause, yet passed on what it was told.
-A second case of `StoreTrustTest` showed such a host vouching after a pause of 10 s. Now a host looks for pauses and cuts from the moment that it vouches for anything. No fork was run.
+A second case of `RollbackStateTest` showed such a host vouching after a pause of 10 s. Now a host looks for pauses and cuts from the moment that it vouches for anything. No fork was run.
 
 **Attacked on real processes** The order of the timer and the assignment was only read, and no gap was found. The sleepers in the runs of [S71](S71-a-host-dropped-for-a-moment.md) and [S110](S110-most-hosts-without-the-store.md) confirmed no old state, but nothing forced that order on them.
 

@@ -5,7 +5,7 @@ run of three on very busy cores.
 
 **Cause** The quarantine was told only some ticks after the run's limit, but a shard moves by the clock. So the heir ran the letter before its ban was stored.
 
-**Fix** The game's own monitors [can now be stopped at](E23-synchronized-ends-a-node.md). For a monitor or a native call that no stop can reach, `Condemnation` tells the quarantine after 300 ms by the clock, whatever the limit.
+**Fix** The game's own monitors [can now be stopped at](E23-synchronized-ends-a-node.md). For a monitor or a native call that no stop can reach, `StuckRunAlarm` tells the quarantine after 300 ms by the clock, whatever the limit.
 It takes that back if the run ends unstopped, or after less than 800 ms of such waiting. A node that exits leaves the actor and method in `stuck-runs` in its data folder, and bans them as it starts.
 
 **Test** `MonitorWaitTest#elsewhereItIsBannedBeforeItsShardsMoveWhateverItsLimit` and `#itIsPardoned*` fail without the fix. `StuckRunsTest` covers the note. On real processes, with a limit of 3000, one node ran the letter and exited. A region of one node exited once, and after its restart did not run the letter. No real node was tried with a pardon.

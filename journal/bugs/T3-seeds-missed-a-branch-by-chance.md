@@ -4,7 +4,7 @@
 
 **Cause** The tests demanded that fixed seeds reach every branch, but any change sends each seed down a new path.
 
-**Fix** `Campaign.runUntil` runs the same first seeds, and then as many again, up to four rounds, while a branch is missing. It stops after a round in which any seed failed.
+**Fix** `SeedBatch.runUntil` runs the same first seeds, and then as many again, up to four rounds, while a branch is missing. It stops after a round in which any seed failed.
 
 **Test** `SimulationTest`, `StoreSimulationTest`, `RecoverySimulationTest` and `UpgradeSimulationTest`.
 

@@ -3,7 +3,7 @@
 **Showed** One seed is given by name and is down, and the name server takes 5 s. Of 740 calls, 60 took over 2 s and 99 failed (promise 2). It recurs whenever the
 JVM's cache of names runs out.
 
-**Cause** `Dial` lets Netty resolve the name, which it does on the loop.
+**Cause** `ConnectAttempt` lets Netty resolve the name, which it does on the loop.
 
 **Fix** `NameLookups` resolves a name on a thread of its own, one at a time for each name, and the dial then goes on in its loop. The proxy's name goes the same way, and so do the dials of the store and of the Java client.
 

@@ -3,7 +3,7 @@
 **Showed.** A call with a null key had no answer. Once an `AttemptObserver` had thrown, no call of that client timed out
 again.
 
-**Cause.** Both threw on the client's loop, which only logs. The observer did so inside `Courier.tick`, before the next tick
+**Cause.** Both threw on the client's loop, which only logs. The observer did so inside `RequestTracker.tick`, before the next tick
 was scheduled.
 
 **Fix.** `Request` throws for null on the caller's thread. The observer is guarded as a listener is, and the next tick is

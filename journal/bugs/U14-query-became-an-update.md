@@ -5,7 +5,7 @@
 **Cause.** A query is sent under `CallId.NONE`. The host remembered the update's outcome under that id, and took each later
 call for a repeat.
 
-**Fix.** An update or a task with that id is `Invalid`, in `Door`, and in `Visit` before the id is hashed with a player's
+**Fix.** An update or a task with that id is `Invalid`, in `HostDispatcher`, and in `Visit` before the id is hashed with a player's
 subject.
 
 **Test.** `QuietChangeOfMeaningTest.anOldClient…`, the case that first showed it, and

@@ -5,7 +5,7 @@ more, and neither ended.
 
 **Cause.** The guards around listeners caught only `RuntimeException`.
 
-**Fix.** `TypedWatch` ends its watch with whatever was thrown. `Submission.tell` logs all but `OutOfMemoryError` and
+**Fix.** `TypedWatch` ends its watch with whatever was thrown. `PendingCall.tell` logs all but `OutOfMemoryError` and
 `RunStopped`, which a node's own guards must get.
 
 **Test.** `WatchTest.aListenerThatThrowsAnError…` and `CallerTest.deadlinesOutliveAListenerThatThrowsAnError` failed without

@@ -5,7 +5,7 @@ version 2.
 
 **Cause.** W3 gave a basis to a copy's rejections only. The sequencer's had none, so the caller learned no version from it.
 
-**Fix.** `Resident` gives a multi-instance actor's rejection of a query its version, and `Envelope` carries that between
+**Fix.** `OwnedActor` gives a multi-instance actor's rejection of a query its version, and `Envelope` carries that between
 regions.
 
 **Test.** `RejectingQueryTest.aLatestQueryThatThrewIsNotFollowedByAnOlderView` failed without the fix.

@@ -6,9 +6,9 @@ for good on that view, and another ended on a tentative deletion that was later 
 **Cause.** A rejection did not say which view had thrown, so nothing could judge it.
 
 **Fix.** A copy's rejection of a query has a `Basis`: its view's version, staleness and tentativeness. `MonotonicQuery` and
-`SeenVersions` treat it as they do a result, and HTTP shows it. When a watch's tentative view throws, its `Topic` asks the
+`SeenVersions` treat it as they do a result, and HTTP shows it. When a watch's tentative view throws, its `StandingQuery` asks the
 confirmed view, and ends only if that throws too; waiting for the tentative updates alone would never end on a busy actor.
-The ending has its view's mark, and `Watches` keeps each listener that is ahead of it, asking again every second. That is
+The ending has its view's mark, and `ClientWatches` keeps each listener that is ahead of it, asking again every second. That is
 judged at the caller, because listeners with different marks share one watch.
 
 **Test.** Three tests of `RejectingQueryTest` failed without the fix; the fourth guards the busy actor. The script that

@@ -8,9 +8,9 @@ gateways checked for that.
 
 **Fix.** `Request`, which every call of a client or a task is, throws for such a key or idempotency key. `TurnContext`
 rejects an update that gives one to a letter, a reminder or a timer. Two siblings: a token's subject, which is hashed into
-call ids, must be whole too, and `Door` serves no key whose bytes are not UTF-8, which a hand-made client could send.
+call ids, must be whole too, and `HostDispatcher` serves no key whose bytes are not UTF-8, which a hand-made client could send.
 
-**Test.** `KeyTextTest` and `TokensTest.aSubjectWithHalfAnEmoji…` failed without the fix. The script that showed it passes.
+**Test.** `KeyTextTest` and `TokenVerifierTest.aSubjectWithHalfAnEmoji…` failed without the fix. The script that showed it passes.
 
 **Cost.** Such names are refused: a Java reference throws `IllegalArgumentException` at the call. A host scans each call's
 key once more; that was not measured. A reminder that was set under such a name before is now named with its `?`.

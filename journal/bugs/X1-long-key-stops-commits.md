@@ -2,10 +2,10 @@
 
 **Showed.** A player sent three nodes one `Track` each. No other player's login was confirmed again, and nothing was logged.
 
-**Cause.** `Door` checked the size of a key only for calls and inquiries. The copy was saved under the long key, the store refused the whole
+**Cause.** `HostDispatcher` checked the size of a key only for calls and inquiries. The copy was saved under the long key, the store refused the whole
 commit as malformed, and the `Lane` sent it again for ever.
 
-**Fix.** All four messages that a client may send are now a `CallMessage.Ask`. `Visit` judges and charges each in one sequence, and `Door`
+**Fix.** All four messages that a client may send are now a `CallMessage.Ask`. `Visit` judges and charges each in one sequence, and `HostDispatcher`
 checks the size of each before it looks at its kind. Second, the replicated store says when no repeat of a request can succeed
 (`Result.Failed.forGood`). The lane then fails the shards of that commit, which logs the store's reason, and goes on. The PostgreSQL store
 does not tell such failures apart. We know of no message that could cause one there.

@@ -6,7 +6,7 @@
 Real updates could do the same, more slowly.
 
 **Fix.** Such a copy rests and is evicted like any other, and has no mark. Every two minutes a shard that has pages finds their copies in the store, and
-wakes them one by one to tidy (`ArchiveSweep`). A mark from an earlier build is deleted when its copy is resumed.
+wakes them one by one to tidy (`VerdictArchiveSweep`). A mark from an earlier build is deleted when its copy is resumed.
 
 **Test.** `RogueTracksTest.copiesThatHaveArchivesAreEvictedStayAsleepAtARestartAndAreStillSwept`, which fails without the fix. No test opens a disk with old marks.
 The first case, rerun: after 132,000 tracks no copy is awake, and the live heap is 87 MiB.

@@ -4,7 +4,7 @@
 
 **Cause.** A verdict of *lost* must be stored before it is told, so tracks and inquiries saved at once, and skipped the pause after a large header.
 
-**Fix.** They wait for the next ordinary save, and until then the copy tells no verdict, not to a repeat of the update either (`Saves.beforeTelling`). By reading, a repeat of an
+**Fix.** They wait for the next ordinary save, and until then the copy tells no verdict, not to a repeat of the update either (`CopyCheckpointer.beforeTelling`). By reading, a repeat of an
 overtaken update could be told its rejection before that was saved. It now waits in the same way. [M5](M5-players-use-up-accounts.md) keeps one player from opening so many accounts.
 
 **Test.** `RogueTracksTest.tracksDoNotHaveALargeHeaderSavedEachTime`, which fails without the fix. `aLossIsToldOnlyOnceItIsSavedThoughTheSavePauses` guards what the old saves ensured.

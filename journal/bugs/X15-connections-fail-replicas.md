@@ -9,13 +9,13 @@ tables. No confirmed update was missing afterwards. Once, a sound replica set it
 and is taken neither for damaged nor for missing. Nor is RocksDB's "Too many open files" taken for damage.
 A node does not start if `network.max_sockets` passes the room that the files have for sockets, and says what limit it needs.
 
-**Test** `OpenFilesTest` and `SyncMarkTest`. The second failed without the fix in an earlier form; the first tests new code. `SocketLimitTest#noSettingGivesSocketsTheFilesOfTheStore` failed until the setting was checked.
+**Test** `OpenFilesTest` and `SyncedIndexFileTest`. The second failed without the fix in an earlier form; the first tests new code. `SocketLimitTest#noSettingGivesSocketsTheFilesOfTheStore` failed until the setting was checked.
 The first case, rerun: after 224,400 connections no replica had failed, and no update was missing.
 
 **Cost** Under 40,960 files a node holds fewer connections: with 20,000, about 4,300 over HTTP and 2,600 at Tern's port. A node that ran with too high a `network.max_sockets` no longer starts.
-A `NoteFile` or an identity file that cannot be opened still counts as missing.
+A `AdvisoryFile` or an identity file that cannot be opened still counts as missing.
 
-**Attacked** The first case was run again with 1,024 files: after 192,600 connections no replica had failed, and no update was missing. `OpenFilesTest` fails with the old fixed rooms, and `SyncMarkTest` without the look at the folder.
+**Attacked** The first case was run again with 1,024 files: after 192,600 connections no replica had failed, and no update was missing. `OpenFilesTest` fails with the old fixed rooms, and `SyncedIndexFileTest` without the look at the folder.
 Connections that waited for a stalled loop counted in no room, and a test left over 5,000 of them open. Now they have what the HTTP port's room leaves, and as many more as may wait for their turn. One beyond that is closed unanswered.
 `AcceptQueueTest.thoseThatWaitForItLeaveTheStoreItsFiles` failed before that, with the real rooms; it now uses small ones. In a secured cluster, those extra ones come out of the store's quarter.
 

@@ -1,7 +1,7 @@
 package dev.tern.cli;
 
-import dev.tern.server.security.Authority;
-import dev.tern.server.security.Mint;
+import dev.tern.server.security.CertificateAuthority;
+import dev.tern.server.security.TokenIssuer;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -75,8 +75,8 @@ final class CertsCommand implements Runnable {
   }
 
   private void make(PrintWriter out) {
-    Authority authority = new Authority(dir, cluster);
-    Mint mint = new Mint(dir);
+    CertificateAuthority authority = new CertificateAuthority(dir, cluster);
+    TokenIssuer mint = new TokenIssuer(dir);
     if (rotate || !mint.hasKey()) {
       mint.rotate();
     }

@@ -6,8 +6,8 @@ import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
 import dev.tern.local.NodeState;
 import dev.tern.server.json.JsonCalls;
-import dev.tern.server.sight.Json;
-import dev.tern.server.sight.LetterSurvey;
+import dev.tern.server.sight.DeadLetterScan;
+import dev.tern.server.sight.StatusJson;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -89,12 +89,12 @@ final class LettersCommand implements Callable<Integer> {
     String after = "";
     while (true) {
       byte[] body = ask(http, "GET", PATH + "?after=" + escape(after));
-      LetterSurvey.Page page = Json.read(body, LetterSurvey.Page.class);
+      DeadLetterScan.Page page = StatusJson.read(body, DeadLetterScan.Page.class);
       unheard.addAll(page.unheard());
       if (page.senders().isEmpty()) {
         return;
       }
-      for (LetterSurvey.Holder holder : page.senders()) {
+      for (DeadLetterScan.Holder holder : page.senders()) {
         after = holder.sender();
         try {
           visit(http, after);

@@ -4,8 +4,8 @@ import dev.tern.core.access.Role;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalNode;
 import dev.tern.local.NodeState;
-import dev.tern.server.sight.Json;
-import dev.tern.server.sight.Overview;
+import dev.tern.server.sight.ClusterOverview;
+import dev.tern.server.sight.StatusJson;
 import java.io.PrintWriter;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -58,10 +58,11 @@ final class QuarantineCommand {
       command.commandLine().getErr().println("No node runs. Start the cluster with 'tern up'.");
       return 1;
     }
-    Overview overview =
-        Json.read(StatusCommand.fetch(nodes.getFirst(), "/v1/cluster"), Overview.class);
-    for (Overview.Region region : overview.regions()) {
-      if (region.report() instanceof Overview.Report report) {
+    ClusterOverview overview =
+        StatusJson.read(
+            StatusCommand.fetch(nodes.getFirst(), "/v1/cluster"), ClusterOverview.class);
+    for (ClusterOverview.Region region : overview.regions()) {
+      if (region.report() instanceof ClusterOverview.Report report) {
         out.println(region.name() + (report.bans().isEmpty() ? ": nothing is quarantined." : ":"));
         report
             .bans()

@@ -2,9 +2,9 @@ package dev.tern.cli;
 
 import dev.tern.simulator.SeedKind;
 import dev.tern.testkit.invariant.Violation;
-import dev.tern.testkit.simulation.Campaign;
 import dev.tern.testkit.simulation.IdleTraffic;
-import dev.tern.testkit.simulation.Report;
+import dev.tern.testkit.simulation.SeedBatch;
+import dev.tern.testkit.simulation.SeedReport;
 import dev.tern.testkit.simulation.Simulation;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -109,7 +109,7 @@ final class SimCommand implements Callable<Integer> {
     return (trace ? traceOne(first) : runMany(first, count)) ? 0 : 1;
   }
 
-  private Report run(long ofSeed) {
+  private SeedReport run(long ofSeed) {
     Consumer<String> sink = trace ? out()::println : null;
     if (nodes == 0) {
       return kindOf(ofSeed).run(ofSeed, sink);
@@ -123,7 +123,7 @@ final class SimCommand implements Callable<Integer> {
   }
 
   private boolean traceOne(long only) {
-    Report report = run(only);
+    SeedReport report = run(only);
     describe(report);
     return report.passed();
   }
@@ -131,8 +131,8 @@ final class SimCommand implements Callable<Integer> {
   private boolean runMany(long first, long count) {
     out().printf("Running seeds %d to %d.%n", first, first + count - 1);
     long startNanos = System.nanoTime();
-    Campaign campaign =
-        Campaign.runEach(this::run, first, count, threads, report -> progress(report, count));
+    SeedBatch campaign =
+        SeedBatch.runEach(this::run, first, count, threads, report -> progress(report, count));
     if (counters) {
       campaign.seedsReaching().forEach((name, reached) -> out().printf("%9d  %s%n", reached, name));
     }
@@ -147,7 +147,7 @@ final class SimCommand implements Callable<Integer> {
     return campaign.failed() == 0;
   }
 
-  private void progress(Report report, long count) {
+  private void progress(SeedReport report, long count) {
     done++;
     if (count == 1 || (!report.passed() && failed < FAILURES_SHOWN)) {
       describe(report);
@@ -159,7 +159,7 @@ final class SimCommand implements Callable<Integer> {
     }
   }
 
-  private void describe(Report report) {
+  private void describe(SeedReport report) {
     Throwable failure = report.failure();
     out()
         .printf(

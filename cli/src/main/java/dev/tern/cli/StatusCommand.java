@@ -6,8 +6,8 @@ import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
 import dev.tern.local.LocalNode;
 import dev.tern.local.NodeState;
-import dev.tern.server.sight.Json;
-import dev.tern.server.sight.Overview;
+import dev.tern.server.sight.ClusterOverview;
+import dev.tern.server.sight.StatusJson;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
@@ -52,7 +52,7 @@ final class StatusCommand implements Callable<Integer> {
       command.commandLine().getErr().println("No node runs. Start the cluster with 'tern up'.");
       return UNWELL;
     }
-    Overview overview = Json.read(report.get(), Overview.class);
+    ClusterOverview overview = StatusJson.read(report.get(), ClusterOverview.class);
     (json ? List.of(new String(report.get(), StandardCharsets.UTF_8)) : StatusText.of(overview))
         .forEach(this::say);
     return overview.problems().isEmpty() ? 0 : UNWELL;

@@ -1,6 +1,6 @@
 package dev.tern.cli;
 
-import dev.tern.server.sight.Overview;
+import dev.tern.server.sight.ClusterOverview;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,7 +16,7 @@ final class StatusText {
 
   private StatusText() {}
 
-  static List<String> of(Overview overview) {
+  static List<String> of(ClusterOverview overview) {
     List<List<String>> rows =
         Stream.concat(Stream.of(HEADINGS), overview.regions().stream().map(StatusText::row))
             .toList();
@@ -29,7 +29,7 @@ final class StatusText {
                 lines.add(
                     "%s  %s  [runbook: %s]".formatted(it.severity(), it.text(), it.runbook())));
     overview.regions().stream()
-        .map(Overview.Region::report)
+        .map(ClusterOverview.Region::report)
         .filter(Objects::nonNull)
         .flatMap(it -> it.nodes().stream())
         .forEach(
@@ -43,15 +43,17 @@ final class StatusText {
     return lines;
   }
 
-  private static List<String> row(Overview.Region region) {
-    if (!(region.report() instanceof Overview.Report report)) {
+  private static List<String> row(ClusterOverview.Region region) {
+    if (!(region.report() instanceof ClusterOverview.Report report)) {
       return List.of(region.name(), "?", "-", "-", "-", "-", "-", "out of sight");
     }
     long ready =
-        report.nodes().stream().filter(it -> it.state() == Overview.Node.State.READY).count();
-    Overview.Point now =
+        report.nodes().stream()
+            .filter(it -> it.state() == ClusterOverview.Node.State.READY)
+            .count();
+    ClusterOverview.Point now =
         report.history().isEmpty()
-            ? new Overview.Point(0, 0, 0, 0, null, null, null, null)
+            ? new ClusterOverview.Point(0, 0, 0, 0, null, null, null, null)
             : report.history().getLast();
     return List.of(
         region.name(),
@@ -64,7 +66,7 @@ final class StatusText {
         report.links().stream().map(StatusText::link).collect(Collectors.joining(", ")));
   }
 
-  private static String link(Overview.Link link) {
+  private static String link(ClusterOverview.Link link) {
     return link.to()
         + (link.cut() ? " CUT" : link.roundTripMs() < 0 ? " ?" : " " + link.roundTripMs() + " ms");
   }

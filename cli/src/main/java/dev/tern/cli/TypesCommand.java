@@ -4,7 +4,7 @@ import dev.tern.cli.project.Project;
 import dev.tern.core.Catalog;
 import dev.tern.lanternfall.Player;
 import dev.tern.local.ClusterSpec;
-import dev.tern.server.Apps;
+import dev.tern.server.AppScanner;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.json.OpenApi;
 import dev.tern.server.json.TypeScriptTypes;
@@ -35,7 +35,7 @@ final class TypesCommand implements Callable<Integer> {
     try {
       List<Path> jars = apps.stream().map(Project::jarOf).toList();
       Catalog catalog =
-          Apps.loadOnly(jars.isEmpty() ? List.of(ClusterSpec.appOf(Player.class)) : jars);
+          AppScanner.loadOnly(jars.isEmpty() ? List.of(ClusterSpec.appOf(Player.class)) : jars);
       System.out.print(openApi ? OpenApi.of(catalog) : TypeScriptTypes.of(catalog));
       return ExitCode.OK;
     } catch (BadConfig e) {

@@ -140,7 +140,7 @@ final class UpCommand extends ClusterCommand implements Runnable {
     if (regions < 1 || nodes < 1) {
       throw new LocalClusterException("--regions and --nodes must be 1 or more.");
     }
-    Machine machine = Machine.here();
+    MachineResources machine = MachineResources.here();
     int heap = heapMib != null ? heapMib : machine.heapMibForEachOf(regions * nodes);
     Map<String, Object> settings = new HashMap<>();
     settings.put("store.memory_mib", Math.max(64, heap / 4));

@@ -7,7 +7,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.api.spi.Trace;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
-import dev.tern.core.access.Scope;
+import dev.tern.core.access.SubjectCallIds;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
@@ -64,11 +64,11 @@ public final class TernClient implements Tern, AutoCloseable {
   private final Transport transport;
   private final Endpoint endpoint;
   private final Routes routes;
-  private final Scope scope;
+  private final SubjectCallIds scope;
   private final Supplier<@Nullable String> traceparent;
   private final Caller caller;
   private final CompletableFuture<Boolean> routed = new CompletableFuture<>();
-  private final Doubts doubts = new Doubts();
+  private final InDoubtKeys doubts = new InDoubtKeys();
   private final AtomicInteger handedOver = new AtomicInteger();
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile int birthRegion;
@@ -78,7 +78,7 @@ public final class TernClient implements Tern, AutoCloseable {
       Endpoint endpoint,
       Routes routes,
       CallerSettings settings,
-      Scope scope,
+      SubjectCallIds scope,
       Supplier<@Nullable String> traceparent) {
     this.scope = scope;
     this.traceparent = traceparent;
@@ -146,7 +146,7 @@ public final class TernClient implements Tern, AutoCloseable {
    *     receipts mean nothing
    */
   public void renewToken(String token) {
-    if (!scope.isOf(Subjects.of(token))) {
+    if (!scope.isOf(TokenSubject.of(token))) {
       throw new IllegalArgumentException(
           "the token names another subject, or none; use a client for each subject");
     }
@@ -344,7 +344,7 @@ public final class TernClient implements Tern, AutoCloseable {
       transport.present(token);
       CompletableFuture<String> refused = refusalByAll(transport);
       try {
-        Scope scope = new Scope(Subjects.of(token));
+        SubjectCallIds scope = new SubjectCallIds(TokenSubject.of(token));
         Endpoint endpoint = transport.endpoint(0, linger.toNanos());
         TernClient client =
             endpoint

@@ -157,6 +157,6 @@ public final class ActorProcessor extends AbstractProcessor {
   }
 
   private void report(Element where, String problem, String remedy) {
-    new Mistakes(processingEnv.getMessager()).report(where, problem, remedy);
+    new CompileErrors(processingEnv.getMessager()).report(where, problem, remedy);
   }
 }

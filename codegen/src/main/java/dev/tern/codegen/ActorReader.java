@@ -64,13 +64,13 @@ final class ActorReader {
 
   private final ProcessingEnvironment environment;
   private final TypeElement actor;
-  private final Mistakes mistakes;
+  private final CompileErrors mistakes;
   private final TypeReader types;
 
   ActorReader(ProcessingEnvironment environment, TypeElement actor) {
     this.environment = environment;
     this.actor = actor;
-    this.mistakes = new Mistakes(environment.getMessager());
+    this.mistakes = new CompileErrors(environment.getMessager());
     this.types = new TypeReader(environment, actor, mistakes);
   }
 

@@ -165,7 +165,7 @@ final class BlockingCheck implements TaskListener {
       for (Blocker blocker : BLOCKERS) {
         if (blocker.methods.contains(name)
             && isA(callee.getEnclosingElement().asType(), blocker.type)) {
-          new Mistakes(environment.getMessager())
+          new CompileErrors(environment.getMessager())
               .report(
                   trees,
                   new TreePath(getCurrentPath(), call),

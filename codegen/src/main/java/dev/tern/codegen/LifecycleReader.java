@@ -27,9 +27,9 @@ final class LifecycleReader {
 
   private final Elements elements;
   private final TypeElement actor;
-  private final Mistakes mistakes;
+  private final CompileErrors mistakes;
 
-  LifecycleReader(Elements elements, TypeElement actor, Mistakes mistakes) {
+  LifecycleReader(Elements elements, TypeElement actor, CompileErrors mistakes) {
     this.elements = elements;
     this.actor = actor;
     this.mistakes = mistakes;

@@ -129,7 +129,8 @@ final class QueryProof {
 
   private boolean onlyReads(ExecutableElement method, Deque<String> called) {
     if (trees.getTree(method) instanceof MethodTree tree) {
-      return new ReadingBody(this, new Helpers(trees, elements, method), method, tree, called::add)
+      return new ReadingBody(
+              this, new PureHelpers(trees, elements, method), method, tree, called::add)
           .passes();
     }
     // What the compiler gives a record or an enum.

@@ -71,7 +71,7 @@ final class ReadBackProof {
       case ValueType.Maybe(ValueType value) -> readable(value);
       case ValueType.OrNull(ValueType value) -> readable(value);
       // A LinkedList may hold a null, which the ArrayDeque that it is read as may not.
-      case ValueType.Container it -> it.family() != Family.DEQUE && contentsReadable(it);
+      case ValueType.Container it -> it.family() != CollectionFamily.DEQUE && contentsReadable(it);
       case ValueType.Primitive _,
           ValueType.Boxed _,
           ValueType.PackedArray _,
@@ -86,7 +86,8 @@ final class ReadBackProof {
    * collections may have been made equal in place.
    */
   private boolean contentsReadable(ValueType.Container container) {
-    boolean keyed = container.family() != Family.LIST && container.family() != Family.DEQUE;
+    boolean keyed =
+        container.family() != CollectionFamily.LIST && container.family() != CollectionFamily.DEQUE;
     return !(keyed && isCompound(container.arguments().getFirst()))
         && container.arguments().stream().allMatch(this::readable);
   }

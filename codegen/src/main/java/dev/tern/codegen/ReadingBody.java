@@ -87,7 +87,7 @@ final class ReadingBody extends TreeScanner<Void, Void> {
           .collect(Collectors.toUnmodifiableSet());
 
   private final QueryProof proof;
-  private final Helpers helpers;
+  private final PureHelpers helpers;
   private final ExecutableElement element;
   private final MethodTree method;
   private final Consumer<String> calls;
@@ -102,7 +102,7 @@ final class ReadingBody extends TreeScanner<Void, Void> {
   /** {@code calls} is told the name of each method that must pass too. */
   ReadingBody(
       QueryProof proof,
-      Helpers helpers,
+      PureHelpers helpers,
       ExecutableElement element,
       MethodTree method,
       Consumer<String> calls) {

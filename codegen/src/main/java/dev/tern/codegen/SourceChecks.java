@@ -54,13 +54,13 @@ final class SourceChecks {
               .split(" "));
 
   private final Trees trees;
-  private final Mistakes mistakes;
+  private final CompileErrors mistakes;
   private final TreePath actor;
   private final Map<String, ValueType> state = new HashMap<>();
   private final Set<String> statics = new HashSet<>();
   private final Set<Tree> reported = new HashSet<>();
 
-  SourceChecks(Trees trees, StructModel actor, Mistakes mistakes) {
+  SourceChecks(Trees trees, StructModel actor, CompileErrors mistakes) {
     this.trees = trees;
     this.mistakes = mistakes;
     this.actor = trees.getPath(actor.element());

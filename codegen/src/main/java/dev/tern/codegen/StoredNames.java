@@ -32,7 +32,7 @@ final class StoredNames {
   }
 
   /** Reports a name, spelled as {@link Dropped} spells it, that is both dropped and in use. */
-  static void checkNotDropped(String name, TypeElement owner, Mistakes mistakes) {
+  static void checkNotDropped(String name, TypeElement owner, CompileErrors mistakes) {
     List<String> dropped = droppedBy(owner);
     if (dropped.contains(name) || dropped.contains(Dropped.EVERYTHING)) {
       mistakes.report(

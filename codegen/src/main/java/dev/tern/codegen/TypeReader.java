@@ -48,12 +48,12 @@ final class TypeReader {
   private final Types types;
   private final TypeElement actor;
   private final ProcessingEnvironment environment;
-  private final Mistakes mistakes;
+  private final CompileErrors mistakes;
   private final Map<TypeElement, StructModel> structs = new LinkedHashMap<>();
   private final Set<TypeElement> enums = new LinkedHashSet<>();
   private List<ClassName> services = List.of();
 
-  TypeReader(ProcessingEnvironment environment, TypeElement actor, Mistakes mistakes) {
+  TypeReader(ProcessingEnvironment environment, TypeElement actor, CompileErrors mistakes) {
     this.environment = environment;
     this.elements = environment.getElementUtils();
     this.types = environment.getTypeUtils();
@@ -98,7 +98,7 @@ final class TypeReader {
     TypeElement element = (TypeElement) type.asElement();
     ClassName name = ClassName.get(element);
     String qualified = name.canonicalName();
-    Family family = Family.of(qualified);
+    CollectionFamily family = CollectionFamily.of(qualified);
     if (name.isBoxedPrimitive()) {
       return new ValueType.Boxed(name.unbox());
     } else if (SCALARS.containsKey(qualified)) {
@@ -251,7 +251,7 @@ final class TypeReader {
     }
   }
 
-  private void checkKey(Family family, TypeMirror key, Element where) {
+  private void checkKey(CollectionFamily family, TypeMirror key, Element where) {
     TypeMirror comparable = types.erasure(elements.getTypeElement("java.lang.Comparable").asType());
     if (family.sorted() && !types.isAssignable(key, comparable)) {
       mistakes.report(

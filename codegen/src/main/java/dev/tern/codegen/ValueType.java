@@ -65,5 +65,6 @@ sealed interface ValueType {
 
   record OrNull(ValueType value) implements ValueType {}
 
-  record Container(ClassName type, Family family, List<ValueType> arguments) implements ValueType {}
+  record Container(ClassName type, CollectionFamily family, List<ValueType> arguments)
+      implements ValueType {}
 }

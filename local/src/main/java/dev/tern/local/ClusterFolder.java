@@ -9,7 +9,7 @@ import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import dev.tern.local.Ledger.Seat;
+import dev.tern.local.ClusterState.Seat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -72,13 +72,13 @@ record ClusterFolder(Path root) {
     return Files.exists(ledger());
   }
 
-  @Nullable Credentials credentials(Ledger ledger) {
+  @Nullable Credentials credentials(ClusterState ledger) {
     return ledger.spec.secured()
         ? new Credentials(root.resolve("security"), ledger.spec.clusterName())
         : null;
   }
 
-  LocalNode describe(Ledger ledger, Seat seat) {
+  LocalNode describe(ClusterState ledger, Seat seat) {
     Ports ports = ledger.ports();
     return new LocalNode(
         seat.name,
@@ -94,20 +94,20 @@ record ClusterFolder(Path root) {
   }
 
   /** Needs no lock, since the file is only ever replaced whole. */
-  Ledger read() {
+  ClusterState read() {
     if (!holdsCluster()) {
       throw new LocalClusterException(
           "There is no cluster in %s. Start one with 'tern up --dir %s'.".formatted(root, root));
     }
     try {
-      return JSON.readValue(ledger().toFile(), Ledger.class);
+      return JSON.readValue(ledger().toFile(), ClusterState.class);
     } catch (IOException e) {
       throw new LocalClusterException(
           "Cannot read " + ledger() + ". Delete the folder to start afresh.", e);
     }
   }
 
-  void change(Consumer<Ledger> change) {
+  void change(Consumer<ClusterState> change) {
     changeAndGet(
         ledger -> {
           change.accept(ledger);
@@ -116,13 +116,13 @@ record ClusterFolder(Path root) {
   }
 
   /** Saves the ledger even if the change throws, so that no process it started is forgotten. */
-  <T> T changeAndGet(Function<Ledger, T> change) {
+  <T> T changeAndGet(Function<ClusterState, T> change) {
     THREADS.lock();
     try {
       read(); // For its error, which is clearer than that of a missing folder.
       try (FileChannel lock = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
           var _ = lock.lock()) {
-        Ledger ledger = read();
+        ClusterState ledger = read();
         try {
           return change.apply(ledger);
         } finally {
@@ -138,14 +138,14 @@ record ClusterFolder(Path root) {
     }
   }
 
-  void save(Ledger ledger) {
+  void save(ClusterState ledger) {
     replace(ledger(), ledger);
     replace(
         root.resolve("cluster.json"),
         new Listing(ledger.regions().stream().map(region -> list(ledger, region)).toList()));
   }
 
-  private ListedRegion list(Ledger ledger, String region) {
+  private ListedRegion list(ClusterState ledger, String region) {
     return new ListedRegion(
         region,
         ledger.seatsOf(region).stream()

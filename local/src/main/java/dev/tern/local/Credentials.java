@@ -3,8 +3,8 @@ package dev.tern.local;
 import dev.tern.api.Identity;
 import dev.tern.client.TernClient;
 import dev.tern.core.access.Role;
-import dev.tern.server.security.Authority;
-import dev.tern.server.security.Mint;
+import dev.tern.server.security.CertificateAuthority;
+import dev.tern.server.security.TokenIssuer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -26,11 +26,11 @@ public record Credentials(Path folder, String cluster) {
 
   /** The file that clients trust. */
   public Path authority() {
-    return new Authority(folder, cluster).certificate();
+    return new CertificateAuthority(folder, cluster).certificate();
   }
 
   public String token(Identity identity, Duration life) {
-    return new Mint(folder).token(identity, cluster, life);
+    return new TokenIssuer(folder).token(identity, cluster, life);
   }
 
   /** A token for one of Tern's own tools. */
@@ -77,9 +77,9 @@ public record Credentials(Path folder, String cluster) {
 
   /** Gives a node that is about to start a fresh certificate, and returns its settings. */
   Map<String, Object> issue(String node) {
-    Authority authority = new Authority(folder, cluster);
+    CertificateAuthority authority = new CertificateAuthority(folder, cluster);
     authority.issue(node, List.of(Ports.HOST, "localhost"), CERTIFICATE_LIFE);
-    Mint mint = new Mint(folder);
+    TokenIssuer mint = new TokenIssuer(folder);
     if (!mint.hasKey()) {
       mint.rotate();
     }

@@ -1,7 +1,7 @@
 package dev.tern.local;
 
 import dev.tern.api.spi.ActorType;
-import dev.tern.local.Ledger.Seat;
+import dev.tern.local.ClusterState.Seat;
 import dev.tern.local.shim.Shim;
 import dev.tern.local.shim.ShimLibrary;
 import dev.tern.local.wan.LinkEmulator;
@@ -47,7 +47,7 @@ final class Launcher {
   }
 
   /** Copies the code that the processes will run, so that a rebuild cannot change it under them. */
-  void install(Ledger ledger) {
+  void install(ClusterState ledger) {
     requireAll(ledger.spec.apps());
     Path lib = FileTrees.renew(folder.lib());
     Stream<Path> own =
@@ -70,7 +70,7 @@ final class Launcher {
   }
 
   /** Copies other apps beside the code that runs, for the processes that start from now on. */
-  void replaceApps(Ledger ledger, List<Path> apps) {
+  void replaceApps(ClusterState ledger, List<Path> apps) {
     requireAll(apps);
     var copies = new ArrayList<String>();
     for (Path app : apps) {
@@ -108,11 +108,11 @@ final class Launcher {
       throw new LocalClusterException(
           "Cannot build the fault shim, which needs Linux and gcc: " + e.getMessage(), e);
     } catch (InterruptedException e) {
-      throw Waiting.interrupted(e);
+      throw Polling.interrupted(e);
     }
   }
 
-  void startEmulator(Ledger ledger) {
+  void startEmulator(ClusterState ledger) {
     Ports ports = ledger.ports();
     requireFreeEmulatorPorts(ledger);
     List<String> command = java(ledger, EMULATOR_OPTIONS);
@@ -124,21 +124,22 @@ final class Launcher {
         OsProcess.start(command, Map.of(), folder.emulatorLog(), ledger.spec.attached());
     ledger.emulator = emulator;
     folder.save(ledger);
-    Waiting.until(EMULATOR_START_LIMIT, () -> Links.control(ledger).answers() || !emulator.alive());
+    Polling.until(
+        EMULATOR_START_LIMIT, () -> LocalLinks.control(ledger).answers() || !emulator.alive());
   }
 
-  void requireFreeEmulatorPorts(Ledger ledger) {
+  void requireFreeEmulatorPorts(ClusterState ledger) {
     Ports.requireFree(ledger.ports().emulatorProxy(), "the link emulator");
     Ports.requireFree(ledger.ports().emulatorControl(), "the link emulator");
   }
 
-  void requireFreePorts(Ledger ledger, Seat seat) {
+  void requireFreePorts(ClusterState ledger, Seat seat) {
     Ports.requireFree(ledger.ports().httpOf(seat.ordinal), seat.name);
     Ports.requireFree(ledger.ports().ternOf(seat.ordinal), seat.name);
   }
 
   /** Starts the node on whatever its data folder holds, and does not wait for it. */
-  void start(Ledger ledger, Seat seat) {
+  void start(ClusterState ledger, Seat seat) {
     ledger.requireUp();
     kill(ledger, List.of(seat));
     requireFreePorts(ledger, seat);
@@ -175,7 +176,7 @@ final class Launcher {
     }
   }
 
-  private Map<String, String> shimEnvironment(Ledger ledger, Seat seat) {
+  private Map<String, String> shimEnvironment(ClusterState ledger, Seat seat) {
     if (!ledger.spec.faultShim()) {
       return Map.of();
     }
@@ -184,7 +185,7 @@ final class Launcher {
   }
 
   /** Gives the node a machine with no fault but the spec's usual delay of syncs. */
-  void clearFaults(Ledger ledger, Seat seat) {
+  void clearFaults(ClusterState ledger, Seat seat) {
     if (ledger.spec.faultShim()) {
       FileTrees.create(folder.home(seat));
       SyncDelay delay = ledger.spec.syncDelay();
@@ -197,7 +198,7 @@ final class Launcher {
   }
 
   /** The intent is saved first, because readers take no lock and must not see this as a crash. */
-  void kill(Ledger ledger, List<Seat> seats) {
+  void kill(ClusterState ledger, List<Seat> seats) {
     seats.forEach(seat -> seat.intended = NodeState.STOPPED);
     folder.save(ledger);
     OsProcess.kill(seats.stream().map(seat -> seat.process).toList());
@@ -211,7 +212,7 @@ final class Launcher {
     return folder.lib().resolve("shim");
   }
 
-  private static List<String> java(Ledger ledger, List<String> options) {
+  private static List<String> java(ClusterState ledger, List<String> options) {
     var command =
         new ArrayList<>(
             List.of(

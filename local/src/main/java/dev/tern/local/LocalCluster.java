@@ -1,7 +1,7 @@
 package dev.tern.local;
 
 import dev.tern.core.port.Address;
-import dev.tern.local.Ledger.Seat;
+import dev.tern.local.ClusterState.Seat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,12 +27,12 @@ public final class LocalCluster {
 
   private final ClusterFolder folder;
   private final Launcher launcher;
-  private final Links links;
+  private final LocalLinks links;
 
   private LocalCluster(Path root) {
     folder = new ClusterFolder(root);
     launcher = new Launcher(folder);
-    links = new Links(folder);
+    links = new LocalLinks(folder);
   }
 
   public static boolean exists(Path dir) {
@@ -45,7 +45,7 @@ public final class LocalCluster {
       throw new LocalClusterException(
           dir + " already holds a cluster. Open it, or choose another folder.");
     }
-    var ledger = new Ledger(spec.withApps(absolute(spec.apps())));
+    var ledger = new ClusterState(spec.withApps(absolute(spec.apps())));
     ledger.found();
     if (Files.exists(new ClusterFolder(dir).lib())) {
       throw new LocalClusterException(
@@ -101,7 +101,7 @@ public final class LocalCluster {
    * Founds the stores of those of these regions that never had one. The first founds the cluster.
    */
   void foundNewRegions(List<String> regions) {
-    Ledger before = folder.read();
+    ClusterState before = folder.read();
     for (String region : regions.stream().filter(before.unfounded::contains).sorted().toList()) {
       String founder = before.founding(region).founders().getFirst().name;
       new Readiness(this)
@@ -126,7 +126,7 @@ public final class LocalCluster {
                   .map(seat -> seat.process)
                   .toList();
           running.forEach(OsProcess::terminate);
-          Waiting.until(DOWN_LIMIT, () -> running.stream().noneMatch(OsProcess::alive));
+          Polling.until(DOWN_LIMIT, () -> running.stream().noneMatch(OsProcess::alive));
           killAll(ledger);
         });
   }
@@ -144,7 +144,7 @@ public final class LocalCluster {
     }
   }
 
-  private void killAll(Ledger ledger) {
+  private void killAll(ClusterState ledger) {
     ledger.up = false;
     OsProcess.kill(ledger.processes());
     ledger.seats.forEach(seat -> seat.intended = NodeState.STOPPED);
@@ -208,7 +208,7 @@ public final class LocalCluster {
   public boolean letCatchUp(String node) {
     awaitListening(node);
     String region = node(node).region();
-    Waiting.until(
+    Polling.until(
         CATCH_UP_LIMIT,
         () ->
             hasCaughtUp(node)
@@ -280,17 +280,17 @@ public final class LocalCluster {
   }
 
   private List<LocalNode> describeNodes() {
-    Ledger ledger = folder.read();
+    ClusterState ledger = folder.read();
     return ledger.seats.stream().map(seat -> folder.describe(ledger, seat)).toList();
   }
 
   public List<LocalNode> nodes(String region) {
-    Ledger ledger = folder.read();
+    ClusterState ledger = folder.read();
     return ledger.seatsOf(region).stream().map(seat -> folder.describe(ledger, seat)).toList();
   }
 
   public LocalNode node(String name) {
-    Ledger ledger = folder.read();
+    ClusterState ledger = folder.read();
     return folder.describe(ledger, ledger.seat(name));
   }
 
@@ -322,7 +322,7 @@ public final class LocalCluster {
     return new NodeFaults(folder, launcher);
   }
 
-  public Links links() {
+  public LocalLinks links() {
     return links;
   }
 
@@ -330,7 +330,7 @@ public final class LocalCluster {
     return new Rollout(this, folder, launcher);
   }
 
-  public Growth growth() {
-    return new Growth(this, folder, launcher);
+  public ClusterResizer growth() {
+    return new ClusterResizer(this, folder, launcher);
   }
 }

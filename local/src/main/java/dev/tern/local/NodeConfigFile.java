@@ -1,7 +1,7 @@
 package dev.tern.local;
 
-import dev.tern.local.Ledger.Founding;
-import dev.tern.local.Ledger.Seat;
+import dev.tern.local.ClusterState.Founding;
+import dev.tern.local.ClusterState.Seat;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.ConfigFile;
 import java.io.IOException;
@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 final class NodeConfigFile {
   private NodeConfigFile() {}
 
-  static void write(ClusterFolder folder, Ledger ledger, Seat seat) {
+  static void write(ClusterFolder folder, ClusterState ledger, Seat seat) {
     Ports ports = ledger.ports();
     Founding founding = ledger.founding(seat.region);
     List<String> neighbours =
@@ -75,7 +75,7 @@ final class NodeConfigFile {
   }
 
   /** A region that joined later is also told of today's nodes, since those it first knew may go. */
-  private static Stream<Seat> directory(Ledger ledger, Seat seat, Founding founding) {
+  private static Stream<Seat> directory(ClusterState ledger, Seat seat, Founding founding) {
     Stream<Seat> others =
         ledger.seats.stream()
             .filter(other -> founding.joined() && !other.region.equals(seat.region));

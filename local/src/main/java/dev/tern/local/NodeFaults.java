@@ -1,6 +1,6 @@
 package dev.tern.local;
 
-import dev.tern.local.Ledger.Seat;
+import dev.tern.local.ClusterState.Seat;
 import dev.tern.local.shim.Shim;
 import java.util.Collection;
 import java.util.List;
@@ -107,7 +107,7 @@ public final class NodeFaults {
         });
   }
 
-  private static Seat living(Ledger ledger, String node) {
+  private static Seat living(ClusterState ledger, String node) {
     Seat seat = ledger.seat(node);
     if (!seat.state().holdsProcess()) {
       throw new LocalClusterException(node + " is not running. Start it with 'tern fault start'.");
@@ -115,7 +115,7 @@ public final class NodeFaults {
     return seat;
   }
 
-  private static void requireShim(Ledger ledger) {
+  private static void requireShim(ClusterState ledger) {
     if (!ledger.spec.faultShim()) {
       throw new LocalClusterException(
           "This fault needs the fault shim, and the cluster was made without it. Make one with 'tern up --fault-shim'.");

@@ -65,7 +65,7 @@ record OsProcess(long pid, String birth) {
     Path self = PROC.resolve(Long.toString(pid));
     if (Files.isWritable(self.resolve("autogroup"))) {
       // Until it leads a session, the group is still our own. Linux takes one change in 100 ms.
-      Waiting.until(
+      Polling.until(
           YIELD_LIMIT,
           () ->
               stat(self).filter(stat -> stat.get(SESSION).equals(Long.toString(pid))).isPresent()
@@ -126,7 +126,7 @@ record OsProcess(long pid, String birth) {
   }
 
   boolean awaitExit(Duration limit) {
-    return Waiting.until(limit, () -> !alive());
+    return Polling.until(limit, () -> !alive());
   }
 
   /** SIGKILL for all at once. Returns when their ports and files are free. */
@@ -147,7 +147,7 @@ record OsProcess(long pid, String birth) {
   static void freeze(Collection<OsProcess> processes) {
     signal("STOP", processes);
     for (OsProcess process : processes) {
-      if (HAS_PROC && !Waiting.until(SIGNAL_LIMIT, () -> process.frozen() || !process.alive())) {
+      if (HAS_PROC && !Polling.until(SIGNAL_LIMIT, () -> process.frozen() || !process.alive())) {
         throw new LocalClusterException(
             "Process " + process.pid + " ignores SIGSTOP. Check whether its disk hangs.");
       }
@@ -175,7 +175,7 @@ record OsProcess(long pid, String birth) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {
-      throw Waiting.interrupted(e);
+      throw Polling.interrupted(e);
     }
   }
 }

@@ -17,7 +17,7 @@ record Readiness(LocalCluster cluster) {
   void await(List<String> names, Predicate<NodeAdmin> probe) {
     var waiting = new ArrayList<>(names);
     boolean done =
-        Waiting.until(
+        Polling.until(
             LIMIT,
             () -> {
               waiting.stream().map(cluster::node).forEach(Readiness::requireAlive);

@@ -35,7 +35,7 @@ public record BackupFolder(Path path, BackupFiles files) {
   }
 
   /** Checks every byte of the backup, or throws {@link RecoveryFailed}. */
-  public Manifest verify() {
+  public BackupManifest verify() {
     if (!files.exists(MANIFEST)) {
       throw new RecoveryFailed(
           path
@@ -48,7 +48,7 @@ public record BackupFolder(Path path, BackupFiles files) {
           "%s is in backup format %d, and this release of Tern reads format %s. Use the release that wrote it."
               .formatted(path, format, Formats.BACKUP));
     }
-    Manifest manifest = Manifest.read(in);
+    BackupManifest manifest = BackupManifest.read(in);
     IntStream.range(0, Limits.SHARDS).forEach(shard -> loadShard(manifest, shard));
     return manifest;
   }
@@ -66,10 +66,10 @@ public record BackupFolder(Path path, BackupFiles files) {
         checked(MANIFEST, body, new String(file, 0, split, StandardCharsets.US_ASCII)));
   }
 
-  List<Snapshot> read(Manifest manifest, int shard) {
+  List<ShardBackup> read(BackupManifest manifest, int shard) {
     try (InputStream plain =
         new GZIPInputStream(new ByteArrayInputStream(loadShard(manifest, shard)))) {
-      return new Input(plain.readAllBytes()).readList(Snapshot::read);
+      return new Input(plain.readAllBytes()).readList(ShardBackup::read);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -97,10 +97,10 @@ public record BackupFolder(Path path, BackupFiles files) {
   }
 
   /** Returns the file's digest. */
-  String write(int shard, List<Snapshot> snapshots) {
+  String write(int shard, List<ShardBackup> snapshots) {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
     try (GZIPOutputStream gzip = new GZIPOutputStream(packed)) {
-      gzip.write(new Output().writeList(snapshots, Snapshot::write).toBytes());
+      gzip.write(new Output().writeList(snapshots, ShardBackup::write).toBytes());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -109,7 +109,7 @@ public record BackupFolder(Path path, BackupFiles files) {
     return digest(file);
   }
 
-  void finish(Manifest manifest) {
+  void finish(BackupManifest manifest) {
     Output out = new Output().writeVarLong(Formats.BACKUP.newest());
     manifest.write(out);
     byte[] body = out.toBytes();
@@ -126,7 +126,7 @@ public record BackupFolder(Path path, BackupFiles files) {
     }
   }
 
-  private byte[] loadShard(Manifest manifest, int shard) {
+  private byte[] loadShard(BackupManifest manifest, int shard) {
     return checked(nameOf(shard), load(nameOf(shard)), manifest.digests().get(shard));
   }
 

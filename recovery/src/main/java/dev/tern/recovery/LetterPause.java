@@ -2,9 +2,9 @@ package dev.tern.recovery;
 
 import dev.tern.core.Limits;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.recovery.Errand;
-import dev.tern.core.recovery.Errand.Hold.Step;
-import dev.tern.core.recovery.Finding;
+import dev.tern.core.recovery.RecoveryRequest;
+import dev.tern.core.recovery.RecoveryRequest.Hold.Step;
+import dev.tern.core.recovery.RecoveryResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -19,13 +19,13 @@ final class LetterPause {
 
   private static final int TICK_MS = 100;
 
-  private final Envoy envoy;
+  private final RecoveryClient envoy;
   private final List<Topology.Region> regions;
   private final long id;
   private boolean lapsed;
   private boolean ended;
 
-  LetterPause(Envoy envoy, List<Topology.Region> regions) {
+  LetterPause(RecoveryClient envoy, List<Topology.Region> regions) {
     this.envoy = envoy;
     this.regions = regions;
     this.id = envoy.loop().random().nextLong();
@@ -43,7 +43,7 @@ final class LetterPause {
             "check on the letters of",
             shard ->
                 ask(shard, Step.RENEW)
-                    .thenAccept(all -> lapsed |= all.contains(new Finding.Lapsed())))
+                    .thenAccept(all -> lapsed |= all.contains(new RecoveryResponse.Lapsed())))
         .thenApply(_ -> !lapsed);
   }
 
@@ -73,10 +73,11 @@ final class LetterPause {
   }
 
   private CompletableFuture<Void> sweep(String verb, IntFunction<CompletableFuture<Void>> job) {
-    return Sweep.run(envoy.loop(), verb, AT_ONCE, job, _ -> {});
+    return ShardSweep.run(envoy.loop(), verb, AT_ONCE, job, _ -> {});
   }
 
-  private CompletableFuture<List<Finding>> ask(int shard, Step step) {
-    return Sweep.together(regions, region -> envoy.ask(region, shard, new Errand.Hold(id, step)));
+  private CompletableFuture<List<RecoveryResponse>> ask(int shard, Step step) {
+    return ShardSweep.together(
+        regions, region -> envoy.ask(region, shard, new RecoveryRequest.Hold(id, step)));
   }
 }

@@ -37,7 +37,7 @@ public final class Restore {
   }
 
   /** A backup that has been verified. */
-  public record Source(BackupFolder folder, Manifest manifest) {
+  public record Source(BackupFolder folder, BackupManifest manifest) {
     public static Source verified(BackupFolder folder) {
       return new Source(folder, folder.verify());
     }
@@ -45,11 +45,11 @@ public final class Restore {
     private boolean anyHasAffairs() {
       return IntStream.range(0, Limits.SHARDS)
           .anyMatch(
-              shard -> folder.read(manifest, shard).stream().anyMatch(Snapshot::anyHasAffairs));
+              shard -> folder.read(manifest, shard).stream().anyMatch(ShardBackup::anyHasAffairs));
     }
   }
 
-  private final Envoy envoy;
+  private final RecoveryClient envoy;
   private final String cluster;
   private final List<Source> newestFirst;
   private final String heir;
@@ -63,7 +63,11 @@ public final class Restore {
    * @param givenUp the names of the lost regions that may be in no backup
    */
   public Restore(
-      Envoy envoy, String cluster, List<Source> sources, String heir, Set<String> givenUp) {
+      RecoveryClient envoy,
+      String cluster,
+      List<Source> sources,
+      String heir,
+      Set<String> givenUp) {
     this.envoy = envoy;
     this.cluster = cluster;
     this.newestFirst =
@@ -85,18 +89,18 @@ public final class Restore {
         .amend(this::begin, this::withBackedUpSchemas)
         .thenCompose(
             frozen ->
-                Sweep.run(envoy.loop(), "restore", shard -> settle(frozen, shard), progress)
+                ShardSweep.run(envoy.loop(), "restore", shard -> settle(frozen, shard), progress)
                     .thenCompose(_ -> envoy.amend(latest -> end(frozen, latest))))
         .thenApply(_ -> tally);
   }
 
   private List<Topology.Region> begin(Topology topology) {
-    if (Losses.open(topology).isEmpty()) {
+    if (LostRegions.open(topology).isEmpty()) {
       throw new RecoveryFailed(
           "No region is waiting to be restored. A restore never overwrites a region that runs: declare it lost first.");
     }
     newestFirst.forEach(source -> requireFit(source, topology));
-    Topology.Region taker = Losses.member(topology, heir);
+    Topology.Region taker = LostRegions.member(topology, heir);
     if (taker.standing() != Topology.Standing.ACTIVE) {
       throw new RecoveryFailed(heir + " is leaving. Name another heir.");
     }
@@ -110,13 +114,13 @@ public final class Restore {
     if (!acceptsLoss) {
       requireNoLoss(topology);
     }
-    return Losses.advance(topology, it -> it.restoredBy(attempt, taker.id()));
+    return LostRegions.advance(topology, it -> it.restoredBy(attempt, taker.id()));
   }
 
   /** No later restore can add to one that has ended. */
   private void requireCovered(Topology topology) {
     List<String> lacking =
-        new Coverage(topology, newestFirst.stream().map(Source::manifest).toList())
+        new RestoreCoverage(topology, newestFirst.stream().map(Source::manifest).toList())
             .lacking().stream().filter(name -> !givenUp.contains(name)).toList();
     if (!lacking.isEmpty()) {
       throw new RecoveryFailed(
@@ -200,7 +204,7 @@ public final class Restore {
   }
 
   private void requireFit(Source source, Topology topology) {
-    Manifest manifest = source.manifest();
+    BackupManifest manifest = source.manifest();
     Path path = source.folder().path();
     if (topology.awaitsDirectory() && manifest.cluster().equals(cluster)) {
       throw new RecoveryFailed(
@@ -244,7 +248,7 @@ public final class Restore {
    * any other. So a backup that it went without may hold another actor under a name now in use.
    */
   private static void requireTakenIn(Source source, Topology later) {
-    Manifest manifest = source.manifest();
+    BackupManifest manifest = source.manifest();
     if (!later.awaitsDirectory()
         && later.region(manifest.topology().regions().size()) instanceof Topology.Region last
         && last.former()
@@ -257,7 +261,7 @@ public final class Restore {
 
   /** A survivor's backup counts too: it holds the actors that moved to a lost region later. */
   private CompletableFuture<Void> settle(Topology frozen, int shard) {
-    Settlement settlement = new Settlement(envoy, frozen, shard);
+    ShardRestore settlement = new ShardRestore(envoy, frozen, shard);
     for (Source source : newestFirst) {
       source
           .folder()
@@ -273,6 +277,6 @@ public final class Restore {
       throw new RecoveryFailed(
           "Another region was lost meanwhile, or another restore began. Repeat the command.");
     }
-    return Losses.advance(latest, it -> it.with(Topology.Standing.RECOVERED, it.heir()));
+    return LostRegions.advance(latest, it -> it.with(Topology.Standing.RECOVERED, it.heir()));
   }
 }

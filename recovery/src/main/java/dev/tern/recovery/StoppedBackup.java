@@ -2,7 +2,7 @@ package dev.tern.recovery;
 
 import dev.tern.core.Limits;
 import dev.tern.core.cluster.StoredRegion;
-import dev.tern.core.recovery.Sighting;
+import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.store.StoppedStore;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 public final class StoppedBackup {
   private StoppedBackup() {}
 
-  public static Manifest take(
+  public static BackupManifest take(
       StoppedStore store, String cluster, Instant startedAt, BackupFolder folder) {
     StoredRegion stored =
         StoredRegion.of(store)
@@ -28,22 +28,23 @@ public final class StoppedBackup {
     List<String> digests = new ArrayList<>();
     long actors = 0;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
-      List<Snapshot> histories =
+      List<ShardBackup> histories =
           Stream.concat(Stream.of(store.entries(shard)), store.rivals(shard).stream())
-              .map(Snapshot::ofStored)
+              .map(ShardBackup::ofStored)
               .toList();
       actors +=
           histories.stream()
-              .flatMap(Snapshot::sightings)
-              .filter(Sighting::holdsState)
-              .map(Sighting::actor)
+              .flatMap(ShardBackup::sightings)
+              .filter(LocationReport::holdsState)
+              .map(LocationReport::actor)
               .distinct()
               .count();
       digests.add(folder.write(shard, histories));
     }
     List<Integer> regions = List.of(stored.region().id());
-    Manifest manifest =
-        new Manifest(cluster, startedAt, stored.topology(), regions, actors, 0, digests, true);
+    BackupManifest manifest =
+        new BackupManifest(
+            cluster, startedAt, stored.topology(), regions, actors, 0, digests, true);
     folder.finish(manifest);
     return manifest;
   }

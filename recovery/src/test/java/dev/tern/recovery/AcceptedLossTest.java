@@ -6,7 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Topology.Standing;
-import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
@@ -97,7 +97,8 @@ final class AcceptedLossTest {
     drill.confirm("east", SingleProbeRef.Requests.look("ana"));
     List<Answer> answers = new ArrayList<>();
     drill.client("east").caller().call(task, answers::add);
-    drill.world.runUntil(() -> store.keys(ana.shard(), Keys.memories(ana)).size() >= steps, 2000);
+    drill.world.runUntil(
+        () -> store.keys(ana.shard(), StoreKeys.memories(ana)).size() >= steps, 2000);
     SimStore.Copy older = store.copy();
     assertThat(answers).isEmpty();
     drill.world.runForMs(2000);

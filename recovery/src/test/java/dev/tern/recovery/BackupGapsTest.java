@@ -8,7 +8,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.directory.Topology.Standing;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.market.ArchiveRef;
 import dev.tern.testkit.market.Books.Fate;
@@ -18,7 +18,7 @@ import dev.tern.testkit.market.SingleTraderRef;
 import dev.tern.testkit.market.SingleTraderType;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,14 +56,14 @@ final class BackupGapsTest {
 
     // The link fails just as Ana moves south, so the west never hears that she has arrived.
     drill.client("south").caller().call(append(ana, 2).withMoveHere(), _ -> {});
-    drill.world.runUntil(() -> drill.cluster.count(Stats.Event.HANDOVER_TAKEN) > 0, 5000);
+    drill.world.runUntil(() -> drill.cluster.count(HostStats.Event.HANDOVER_TAKEN) > 0, 5000);
     drill.silence("south", "west");
     drill.silence("west", "south");
     drill.world.runForMs(3000);
     assertThat(drill.confirm("south", append(ana, 3))).containsExactly(1L, 2L, 3L);
     drill.confirm("east", SingleProbeRef.Requests.look(ana));
 
-    CompletableFuture<Manifest> backup = begin();
+    CompletableFuture<BackupManifest> backup = begin();
     drill.confirm("east", append(ana, 4).withMoveHere());
     assertThat(drill.await(backup).inTransit()).as("the backup says that it is whole").isZero();
 
@@ -77,8 +77,8 @@ final class BackupGapsTest {
     String ana = keysIn(0, SingleProbeType.INSTANCE.id(), 1).getFirst();
     drill.confirm("west", append(ana, 1));
     drill.client("south").caller().call(SingleProbeRef.Requests.look(ana).withMoveHere(), _ -> {});
-    drill.world.runUntil(() -> drill.cluster.count(Stats.Event.HANDOVER_STARTED) > 0, 5000);
-    Links.Cut cut =
+    drill.world.runUntil(() -> drill.cluster.count(HostStats.Event.HANDOVER_STARTED) > 0, 5000);
+    SimLinks.Cut cut =
         (from, to) ->
             from.region().equals("west") && !to.region().equals("west") && to.role() == Role.NODE;
     drill.cluster.links().add(cut);
@@ -89,13 +89,14 @@ final class BackupGapsTest {
     // The heir is read before she comes, and the west after she has gone.
     List<Runnable> scans = new ArrayList<>();
     drill.slowScan = new Drill.SlowRead(ActorId.of(SingleProbeType.INSTANCE.id(), ana), scans);
-    CompletableFuture<Manifest> backup = begin();
+    CompletableFuture<BackupManifest> backup = begin();
     drill.world.runForMs(500);
     assertThat(scans).isNotEmpty();
-    assertThat(drill.cluster.count(Stats.Event.HANDOVER_TAKEN)).isZero();
+    assertThat(drill.cluster.count(HostStats.Event.HANDOVER_TAKEN)).isZero();
     drill.cluster.links().remove(cut);
     assertThat(
-            drill.world.runUntil(() -> drill.cluster.count(Stats.Event.HANDOVER_TAKEN) > 0, 10_000))
+            drill.world.runUntil(
+                () -> drill.cluster.count(HostStats.Event.HANDOVER_TAKEN) > 0, 10_000))
         .isTrue();
     drill.world.runForMs(500);
     drill.slowScan = null;
@@ -112,10 +113,10 @@ final class BackupGapsTest {
     deployTheMarket(drill);
     version(drill, "south", friend);
     version(drill, "west", giver);
-    Links.Cut cut = drill.silence("west", "south");
+    SimLinks.Cut cut = drill.silence("west", "south");
     give();
 
-    CompletableFuture<Manifest> backup = begin();
+    CompletableFuture<BackupManifest> backup = begin();
     drill.world.runForMs(1000);
     drill.cluster.links().remove(cut);
 
@@ -132,7 +133,7 @@ final class BackupGapsTest {
     drill.world.runForMs(10_000);
     List<Runnable> reads = new ArrayList<>();
     drill.slowRead = new Drill.SlowRead(ActorId.of(SingleTraderType.INSTANCE.id(), friend), reads);
-    CompletableFuture<Manifest> backup = drill.beginBackup(folder());
+    CompletableFuture<BackupManifest> backup = drill.beginBackup(folder());
     drill.world.runForMs(850);
     give();
     assertThat(drill.world.runUntil(() -> folder().files().exists("shard-0000.gz"), 5000)).isTrue();
@@ -147,7 +148,7 @@ final class BackupGapsTest {
   void aLetterOfAnUpdateThatTheBackupLacksIsNotInItsReceiverEither() {
     deployTheMarket(drill);
     version(drill, "west", giver);
-    CompletableFuture<Manifest> backup = begin();
+    CompletableFuture<BackupManifest> backup = begin();
     assertThat(drill.world.runUntil(() -> folder().files().exists("shard-0000.gz"), 5000)).isTrue();
     Gift back = new Gift(1, friend, giver, 30, Fate.WELCOME);
     assertThat(drill.call("south", SingleTraderRef.Requests.give(friend, back)))
@@ -160,7 +161,7 @@ final class BackupGapsTest {
   void lettersStayPutThroughAFailoverAndGoOnAfterTheBackup() {
     deployTheMarket(drill);
     version(drill, "south", friend);
-    CompletableFuture<Manifest> backup = begin();
+    CompletableFuture<BackupManifest> backup = begin();
     drill.world.runForMs(1000);
     give();
     drill.region("west").nodes().forEach(SimNode::crash);
@@ -175,9 +176,9 @@ final class BackupGapsTest {
   void lettersGoOnWhileTheCommandIsAwayAndItThenBeginsAgain() {
     deployTheMarket(drill);
     version(drill, "south", friend);
-    CompletableFuture<Manifest> backup = begin();
+    CompletableFuture<BackupManifest> backup = begin();
     drill.world.runForMs(1000);
-    Links.Cut away = (from, _) -> from.name().equals("operator");
+    SimLinks.Cut away = (from, _) -> from.name().equals("operator");
     drill.cluster.links().add(away);
     give();
     drill.world.runForMs(35_000);
@@ -192,7 +193,7 @@ final class BackupGapsTest {
   void oneBackupOfRegionsThatAreNamedLosesNoLetter() {
     deployTheMarket(drill);
     version(drill, "south", friend);
-    CompletableFuture<Manifest> backup = begin("east", "west", "south");
+    CompletableFuture<BackupManifest> backup = begin("east", "west", "south");
     drill.world.runForMs(1000);
     give();
 
@@ -251,7 +252,7 @@ final class BackupGapsTest {
   }
 
   /** How many gifts the giver and his friend have each given or taken. */
-  private List<Long> giftsAfterRestoring(CompletableFuture<Manifest> backup) {
+  private List<Long> giftsAfterRestoring(CompletableFuture<BackupManifest> backup) {
     drill.await(backup);
     Drill next = new Drill(2, "tern-2", 3, "east");
     deployTheMarket(next);
@@ -261,8 +262,8 @@ final class BackupGapsTest {
   }
 
   /** Returns as the first shard begins to be read. */
-  private CompletableFuture<Manifest> begin(String... regions) {
-    CompletableFuture<Manifest> backup = drill.beginBackup(folder(), regions);
+  private CompletableFuture<BackupManifest> begin(String... regions) {
+    CompletableFuture<BackupManifest> backup = drill.beginBackup(folder(), regions);
     assertThat(drill.world.runUntil(() -> Files.exists(folder().path()), 5000)).isTrue();
     return backup;
   }

@@ -6,7 +6,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,7 +40,7 @@ final class BackupTest {
 
   @Test
   void anActorsStateAndOutcomesAreOfOneInstant() {
-    CompletableFuture<Manifest> backup = begin();
+    CompletableFuture<BackupManifest> backup = begin();
     List<Request> updates = new ArrayList<>();
     for (long tag = 1; tag <= 100; tag++) {
       updates.add(append(tag).withIdempotencyKey("update-" + tag));
@@ -57,7 +57,7 @@ final class BackupTest {
 
   @Test
   void aShardThatIsNeverQuietIsBackedUp() {
-    CompletableFuture<Manifest> backup = begin();
+    CompletableFuture<BackupManifest> backup = begin();
     long tag = 0;
     while (!backup.isDone()) {
       drill.confirm("west", append(++tag));
@@ -69,7 +69,7 @@ final class BackupTest {
 
   @Test
   void anActorThatMovesToARegionAlreadyReadIsFoundThere() {
-    CompletableFuture<Manifest> backup = begin();
+    CompletableFuture<BackupManifest> backup = begin();
     drill.confirm("east", append(1).withMoveHere());
 
     assertThat(restored(backup).confirm("east", append(2))).startsWith(0L).endsWith(2L);
@@ -77,8 +77,8 @@ final class BackupTest {
 
   @Test
   void anActorThatMovesToARegionThatJoinedMeanwhileIsFoundThere() {
-    Links.Cut delay = (from, to) -> from.name().equals("operator") && to.region().equals("west");
-    CompletableFuture<Manifest> backup = begin();
+    SimLinks.Cut delay = (from, to) -> from.name().equals("operator") && to.region().equals("west");
+    CompletableFuture<BackupManifest> backup = begin();
     drill.cluster.links().add(delay);
     drill.rejoin("north");
     drill.confirm("north", append(1).withMoveHere());
@@ -89,13 +89,13 @@ final class BackupTest {
   }
 
   /** Returns as the first shard begins to be read. */
-  private CompletableFuture<Manifest> begin() {
-    CompletableFuture<Manifest> backup = drill.beginBackup(folder());
+  private CompletableFuture<BackupManifest> begin() {
+    CompletableFuture<BackupManifest> backup = drill.beginBackup(folder());
     assertThat(drill.world.runUntil(() -> Files.exists(folder().path()), 5000)).isTrue();
     return backup;
   }
 
-  private Drill restored(CompletableFuture<Manifest> backup) {
+  private Drill restored(CompletableFuture<BackupManifest> backup) {
     Drill next = new Drill(2, "tern-2", drill.await(backup).topology().regions().size(), "east");
     next.restore("east", folder());
     return next;

@@ -3,8 +3,8 @@ package dev.tern.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.testkit.cluster.SimNode;
-import dev.tern.testkit.world.Links;
-import dev.tern.testkit.world.Mishaps;
+import dev.tern.testkit.world.FaultRates;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,8 +16,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Backups and restores under load, crashes and a bad network. -Dtern.seeds=N runs more seeds. */
 final class DisasterTest {
-  private static final Mishaps MISHAPS =
-      new Mishaps(0.0005, 0.002, 0.0005, 0.001, 0.002, 0.002, 0.001);
+  private static final FaultRates MISHAPS =
+      new FaultRates(0.0005, 0.002, 0.0005, 0.001, 0.002, 0.002, 0.001);
 
   @TempDir Path folder;
 
@@ -72,7 +72,7 @@ final class DisasterTest {
     drill.world.runForMs(3000);
 
     // A region that dies often loses one link first, which leaves handovers half done.
-    Links.Cut limping =
+    SimLinks.Cut limping =
         drill.silence(seed % 2 == 0 ? "west" : "south", seed % 2 == 0 ? "south" : "west");
     drill.world.runForMs(drill.world.random().nextInt(1500));
     drill.region("west").destroy();
@@ -116,7 +116,7 @@ final class DisasterTest {
   }
 
   private static void calm(Drill drill) {
-    drill.cluster.links().setMishaps(Mishaps.NONE);
+    drill.cluster.links().setMishaps(FaultRates.NONE);
     drill.world.runForMs(20_000);
   }
 }

@@ -16,7 +16,7 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Result;
-import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
@@ -27,7 +27,7 @@ import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.Sight;
 import dev.tern.testkit.probe.SingleProbeType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.lang.reflect.InvocationHandler;
@@ -60,7 +60,7 @@ final class Drill {
   private final Map<String, SimRegion> regions = new LinkedHashMap<>();
   private final Map<String, SimClient> clients = new LinkedHashMap<>();
   private final Set<String> givenUp = new HashSet<>();
-  private final Envoy envoy;
+  private final RecoveryClient envoy;
 
   /** While this is set, the directory's replicas lag, and tell of this topology. */
   @Nullable Topology staleTopology;
@@ -106,7 +106,7 @@ final class Drill {
     operator = new SimProcess(world, regionNames[0], "operator", SimProcess.Role.CLIENT);
     Network network =
         cluster.internet().bind(operator, new Address(regionNames[0], "operator", 0, 0));
-    envoy = new Envoy(operator.newLoop(), network, region(regionNames[0]).seeds());
+    envoy = new RecoveryClient(operator.newLoop(), network, region(regionNames[0]).seeds());
   }
 
   static RegionShape shape(String region) {
@@ -134,15 +134,15 @@ final class Drill {
   }
 
   /** Drops what one region sends to others, until the cut that is returned is removed. */
-  Links.Cut silence(String from, String... to) {
-    Links.Cut cut =
+  SimLinks.Cut silence(String from, String... to) {
+    SimLinks.Cut cut =
         (sender, receiver) ->
             sender.region().equals(from) && List.of(to).contains(receiver.region());
     cluster.links().add(cut);
     return cut;
   }
 
-  CompletableFuture<Manifest> beginBackup(BackupFolder to, String... regionNames) {
+  CompletableFuture<BackupManifest> beginBackup(BackupFolder to, String... regionNames) {
     return Backup.take(envoy, name, List.of(regionNames), to, backupProgress::add);
   }
 
@@ -153,7 +153,7 @@ final class Drill {
   }
 
   void declareLost(String region) {
-    await(Losses.declare(envoy, region));
+    await(LostRegions.declare(envoy, region));
     world.runForMs(2000);
   }
 
@@ -251,7 +251,7 @@ final class Drill {
           if (method.getName().equals("read")
               && slowRead instanceof SlowRead(ActorId actor, List<Runnable> held)
               && arguments[1] instanceof byte[] key
-              && Arrays.equals(key, Keys.image(Keys.Role.HOME, actor))) {
+              && Arrays.equals(key, StoreKeys.image(StoreKeys.Role.HOME, actor))) {
             var done = (Consumer<Result<Optional<byte[]>>>) arguments[2];
             held.add(() -> loop.execute(() -> real.read((Store.Mark) arguments[0], key, done)));
             return null;
@@ -263,7 +263,7 @@ final class Drill {
   }
 
   private static boolean has(Store.Page page, ActorId actor) {
-    byte[] key = Keys.image(Keys.Role.HOME, actor);
+    byte[] key = StoreKeys.image(StoreKeys.Role.HOME, actor);
     return page.entries().stream().anyMatch(entry -> Arrays.equals(entry.key(), key));
   }
 

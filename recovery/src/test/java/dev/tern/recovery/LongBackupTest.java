@@ -41,7 +41,7 @@ final class LongBackupTest {
     drill.world.runForMs(10_000);
     drill.call("west", MultiTraderRef.Requests.books("guild"));
     BackupFolder folder = slowFolder(40);
-    CompletableFuture<Manifest> backup = drill.beginBackup(folder);
+    CompletableFuture<BackupManifest> backup = drill.beginBackup(folder);
     assertThat(drill.world.runUntil(() -> Files.exists(folder.path()), 5000)).isTrue();
 
     List<List<Answer>> answers = new ArrayList<>();

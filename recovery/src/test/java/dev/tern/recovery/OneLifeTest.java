@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Topology.Standing;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.SimProcess.Role;
 import java.nio.file.Path;
@@ -111,7 +111,7 @@ final class OneLifeTest {
     drill.client("south").caller().call(append(key, 2).withMoveHere(), _ -> {});
     assertThat(
             drill.world.runUntil(
-                () -> drill.cluster.count(Stats.Event.HANDOVER_STARTED) == 1, 2000))
+                () -> drill.cluster.count(HostStats.Event.HANDOVER_STARTED) == 1, 2000))
         .isTrue();
     drill.silence("west", "south");
     drill.call("east", append(key, 3));
@@ -161,7 +161,7 @@ final class OneLifeTest {
     drill.world.runForMs(1000);
     drill.client("north").caller().call(look("bo").withMoveHere(), _ -> {});
     awaitHandover();
-    Links.Cut handoverHeld =
+    SimLinks.Cut handoverHeld =
         (from, to) ->
             from.role() == SimProcess.Role.NODE
                 && from.region().equals("south")
@@ -187,7 +187,7 @@ final class OneLifeTest {
   /** Were the first to end, actors would move and be created while the second still installs. */
   @Test
   void anActorOnItsWayToALeaverWhoseHeirIsLostIsNotCreatedAfresh() {
-    Links.Cut cut = holdBoOnHisWayToALeaverWhoseHeirIsLost();
+    SimLinks.Cut cut = holdBoOnHisWayToALeaverWhoseHeirIsLost();
 
     drill.call("east", SingleProbeRef.Requests.look("bo"));
     drill.cluster.links().remove(cut);
@@ -238,9 +238,9 @@ final class OneLifeTest {
 
   @Test
   void aBackupListsARegionThatJoinedWhileItRan() {
-    CompletableFuture<Manifest> backup = drill.beginBackup(new BackupFolder(folder), "west");
+    CompletableFuture<BackupManifest> backup = drill.beginBackup(new BackupFolder(folder), "west");
     drill.world.runForMs(1000);
-    Links.Cut operatorAlone = (from, _) -> from.name().endsWith("operator");
+    SimLinks.Cut operatorAlone = (from, _) -> from.name().endsWith("operator");
     drill.cluster.links().add(operatorAlone);
     drill.rejoin("abroad");
     assertThat(backup).isNotDone();
@@ -266,7 +266,7 @@ final class OneLifeTest {
   void aBackupOfAllRegionsIsNotTakenOnTheWordOfAHostThatKnowsOfFewer() {
     Drill small = new Drill(5, "tern", 0, "east");
     small.staleTopology = small.cluster.directory().topology();
-    Links.Cut hostsApart =
+    SimLinks.Cut hostsApart =
         (from, to) -> !from.region().equals(to.region()) && !from.name().endsWith("-store");
     small.cluster.links().add(hostsApart);
     small.cluster.start(Drill.shape("west"));
@@ -280,12 +280,12 @@ final class OneLifeTest {
   }
 
   /** He goes from the west to the south, which leaves to the north. The east takes that over. */
-  private Links.Cut holdBoOnHisWayToALeaverWhoseHeirIsLost() {
+  private SimLinks.Cut holdBoOnHisWayToALeaverWhoseHeirIsLost() {
     drill.confirm("west", append("bo", 1));
     drill.confirm("south", append("anchor", 1));
     drill.client("south").caller().call(SingleProbeRef.Requests.look("bo").withMoveHere(), _ -> {});
     awaitHandover();
-    Links.Cut cut =
+    SimLinks.Cut cut =
         (from, to) ->
             from.region().equals("west") && !to.region().equals("west") && to.role() == Role.NODE;
     drill.cluster.links().add(cut);
@@ -303,7 +303,7 @@ final class OneLifeTest {
   private void awaitHandover() {
     assertThat(
             drill.world.runUntil(
-                () -> drill.cluster.count(Stats.Event.HANDOVER_STARTED) == 1, 2000))
+                () -> drill.cluster.count(HostStats.Event.HANDOVER_STARTED) == 1, 2000))
         .isTrue();
   }
 

@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -132,7 +132,7 @@ final class RestoreTest {
     drill.client("west").caller().call(single("ana", 2).withMoveHere(), _ -> {});
     assertThat(
             drill.world.runUntil(
-                () -> drill.cluster.count(Stats.Event.HANDOVER_STARTED) == 1, 2000))
+                () -> drill.cluster.count(HostStats.Event.HANDOVER_STARTED) == 1, 2000))
         .isTrue();
     drill.region("west").destroy();
     drill.declareLost("west");
@@ -147,17 +147,17 @@ final class RestoreTest {
     drill.confirm("east", single("ana", 1));
     drill.region("west").destroy();
     drill.declareLost("west");
-    Links.Cut cut = (from, to) -> from.name().equals("operator") && to.region().equals("south");
+    SimLinks.Cut cut = (from, to) -> from.name().equals("operator") && to.region().equals("south");
     drill.cluster.links().add(cut);
     assertThatThrownBy(() -> drill.restore("east")).hasMessageContaining("repeat the command");
 
     assertThat(drill.confirm("south", single("ana", 2).withMoveHere())).containsExactly(1L, 2L);
-    assertThat(drill.cluster.count(Stats.Event.HANDOVER_STARTED)).isZero();
+    assertThat(drill.cluster.count(HostStats.Event.HANDOVER_STARTED)).isZero();
 
     drill.cluster.links().remove(cut);
     drill.restore("east");
     drill.confirm("south", single("ana", 3).withMoveHere());
-    assertThat(drill.cluster.count(Stats.Event.HANDOVER_STARTED)).isOne();
+    assertThat(drill.cluster.count(HostStats.Event.HANDOVER_STARTED)).isOne();
   }
 
   @Test
@@ -166,10 +166,10 @@ final class RestoreTest {
     drill.client("south").caller().call(single("ana", 2).withMoveHere(), _ -> {});
     assertThat(
             drill.world.runUntil(
-                () -> drill.cluster.count(Stats.Event.HANDOVER_STARTED) == 1, 2000))
+                () -> drill.cluster.count(HostStats.Event.HANDOVER_STARTED) == 1, 2000))
         .isTrue();
-    Links.Cut out = drill.silence("west", "east", "south");
-    List<Links.Cut> in = List.of(drill.silence("east", "west"), drill.silence("south", "west"));
+    SimLinks.Cut out = drill.silence("west", "east", "south");
+    List<SimLinks.Cut> in = List.of(drill.silence("east", "west"), drill.silence("south", "west"));
     drill.declareLost("west");
     drill.restore("east");
     assertThat(drill.confirm("west", single("bo", 2)))
@@ -199,7 +199,7 @@ final class RestoreTest {
     drill.client("south").caller().call(single("ana", 3).withMoveHere(), _ -> {});
     assertThat(
             drill.world.runUntil(
-                () -> drill.cluster.count(Stats.Event.HANDOVER_STARTED) == 1, 2000))
+                () -> drill.cluster.count(HostStats.Event.HANDOVER_STARTED) == 1, 2000))
         .isTrue();
     drill.silence("west", "south");
     drill.call("east", single("ana", 4));

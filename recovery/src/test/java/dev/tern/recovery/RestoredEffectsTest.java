@@ -12,7 +12,7 @@ import dev.tern.testkit.market.Books.Gift;
 import dev.tern.testkit.market.Books.Plan;
 import dev.tern.testkit.market.Market;
 import dev.tern.testkit.market.SingleTraderRef.Requests;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,7 +37,7 @@ final class RestoredEffectsTest {
     confirm("west", Requests.close("gone", 0));
     confirm("west", Requests.books("giver"));
     confirm("east", Requests.books("fan"));
-    Links.Cut cut = drill.silence("west", "south");
+    SimLinks.Cut cut = drill.silence("west", "south");
     confirm("west", Requests.give("giver", new Gift(2, "giver", friend, 30, Fate.WELCOME)));
     BackupFolder backup = drill.backUp(folder, "west");
     drill.region("west").destroy();

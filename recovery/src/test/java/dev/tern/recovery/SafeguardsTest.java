@@ -8,17 +8,17 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
-import dev.tern.core.call.Mark;
+import dev.tern.core.call.WatchCursor;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Result;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,9 +48,9 @@ final class SafeguardsTest {
     drill.client("south").caller().call(append("ana", 2).withMoveHere(), _ -> {});
     assertThat(
             drill.world.runUntil(
-                () -> drill.cluster.count(Stats.Event.HANDOVER_STARTED) == 1, 2000))
+                () -> drill.cluster.count(HostStats.Event.HANDOVER_STARTED) == 1, 2000))
         .isTrue();
-    List<Links.Cut> westAway =
+    List<SimLinks.Cut> westAway =
         List.of(drill.silence("west", "south"), drill.silence("south", "west"));
     drill.silence("west", "east");
     drill.silence("east", "west");
@@ -64,7 +64,7 @@ final class SafeguardsTest {
     drill.world.runForMs(1000);
     writeCharter("south", charter);
     drill.staleTopology = before;
-    Links.Cut news = drill.silence("east", "south");
+    SimLinks.Cut news = drill.silence("east", "south");
     westAway.forEach(drill.cluster.links()::remove);
     drill.region("south").nodes().forEach(SimNode::start);
     drill.world.runForMs(15_000);
@@ -106,7 +106,7 @@ final class SafeguardsTest {
 
   @Test
   void onceItHearsThatItIsLostItSaysHowToSaveWhatItConfirmed() {
-    List<Links.Cut> cuts =
+    List<SimLinks.Cut> cuts =
         List.of(
             drill.silence("west", "east", "south"),
             drill.silence("east", "west"),
@@ -139,7 +139,7 @@ final class SafeguardsTest {
     drill.declareLost("west");
 
     // After a first try, all hosts know of the restore, and so both surveys begin together.
-    Links.Cut away = (from, to) -> from.name().equals("operator") && to.region().equals("south");
+    SimLinks.Cut away = (from, to) -> from.name().equals("operator") && to.region().equals("south");
     drill.cluster.links().add(away);
     assertThatThrownBy(() -> drill.restore("south", backup)).isInstanceOf(RecoveryFailed.class);
     drill.cluster.links().remove(away);
@@ -164,11 +164,11 @@ final class SafeguardsTest {
     appendToBoth("west", 1);
     BackupFolder backup = drill.backUp(folder, "west");
     LongStream.of(2, 3).forEach(tag -> appendToBoth("west", tag));
-    List<Mark> marks = new ArrayList<>();
+    List<WatchCursor> marks = new ArrayList<>();
     drill
         .client("east")
         .caller()
-        .watch(looks.getLast(), Mark.START, change -> marks.add(change.mark()));
+        .watch(looks.getLast(), WatchCursor.START, change -> marks.add(change.mark()));
     List<List<Answer>> old = looks.stream().map(this::watch).toList();
 
     drill.region("west").destroy();

@@ -8,7 +8,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.directory.Topology.Standing;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.market.Books.Fate;
 import dev.tern.testkit.market.Books.Gift;
@@ -47,7 +47,7 @@ final class SecondLifeTest {
 
     // The newcomer signs up just after his shard has been read, and goes on giving.
     BackupFolder backup = new BackupFolder(folder.resolve("backup"));
-    CompletableFuture<Manifest> taking = drill.beginBackup(backup);
+    CompletableFuture<BackupManifest> taking = drill.beginBackup(backup);
     assertThat(drill.world.runUntil(() -> Files.exists(backup.path()), 5000)).isTrue();
     drill.world.runForMs(2000);
     for (int tag = 1; !taking.isDone(); tag++) {
@@ -194,7 +194,7 @@ final class SecondLifeTest {
     drill.client("south").caller().call(look(key).withMoveHere(), _ -> {});
     assertThat(
             drill.world.runUntil(
-                () -> drill.cluster.count(Stats.Event.HANDOVER_STARTED) == 1, 2000))
+                () -> drill.cluster.count(HostStats.Event.HANDOVER_STARTED) == 1, 2000))
         .isTrue();
     drill.silence("west", "south");
     drill.call("east", look(key));

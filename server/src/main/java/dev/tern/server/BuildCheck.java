@@ -20,7 +20,7 @@ public final class BuildCheck {
 
   /** As in a cluster that has only ever run these jars. */
   public static BuildCheck after(List<Path> apps) {
-    return new BuildCheck(SchemaHistory.NONE.with(Apps.schemaOf(apps)));
+    return new BuildCheck(SchemaHistory.NONE.with(AppScanner.schemaOf(apps)));
   }
 
   /** By the newest that any of these nodes knows. Each is the body of {@code GET /v1/status}. */
@@ -51,12 +51,12 @@ public final class BuildCheck {
    * @throws BadConfig if they would lose or strand data, or lack a class
    */
   public List<String> requireFit(List<Path> apps) {
-    Schema build = Apps.schemaOf(apps);
+    Schema build = AppScanner.schemaOf(apps);
     String objection = history.objection(build);
     if (!objection.isEmpty()) {
       throw new BadConfig(objection);
     }
-    Apps.requireComplete(apps);
+    AppScanner.requireComplete(apps);
     return history.unusedBy(build).stream()
         .map(it -> "Going back: " + it + ". Its data is kept, unused.")
         .toList();

@@ -9,8 +9,8 @@ import dev.tern.core.host.HostSettings;
 import dev.tern.core.store.Store;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.http.Gateway;
-import dev.tern.server.sight.Recorder;
-import dev.tern.server.sight.Spans;
+import dev.tern.server.sight.MetricsHistory;
+import dev.tern.server.sight.SpanSender;
 import dev.tern.store.raft.StoreAdapters;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.transport.Endpoint;
@@ -23,17 +23,17 @@ record HostLoop(
     StoreAdapters stores,
     Membership membership,
     Host host,
-    Recorder recorder,
+    MetricsHistory recorder,
     StoreProbe probe) {
   static CompletableFuture<HostLoop> start(
       Endpoint endpoint,
       NodeConfig config,
       Catalog catalog,
-      Backing backing,
+      StoreKind backing,
       IdentityAgent identity,
       NodeBuild build,
       BooleanSupplier caughtUp,
-      SecondDirectory second) {
+      DirectoryForkGuard second) {
     return endpoint.submit(
         () -> wire(endpoint, config, catalog, backing, identity, build, caughtUp, second));
   }
@@ -42,11 +42,11 @@ record HostLoop(
       Endpoint loop,
       NodeConfig config,
       Catalog catalog,
-      Backing backing,
+      StoreKind backing,
       IdentityAgent identity,
       NodeBuild build,
       BooleanSupplier caughtUp,
-      SecondDirectory second) {
+      DirectoryForkGuard second) {
     StoreAdapters stores =
         StoreAdapters.connect(
             loop,
@@ -86,11 +86,11 @@ record HostLoop(
         stores,
         membership,
         host,
-        new Recorder(loop, membership, stores, host),
+        new MetricsHistory(loop, membership, stores, host),
         new StoreProbe(loop, store));
   }
 
-  void traceWith(Spans spans) {
+  void traceWith(SpanSender spans) {
     endpoint.execute(() -> host.meters().traceWith(spans.tracer(endpoint)));
   }
 

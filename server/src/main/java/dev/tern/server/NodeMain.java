@@ -9,9 +9,9 @@ import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.SightConfig;
 import dev.tern.server.guard.OutOfMemoryExit;
 import dev.tern.server.guard.Watchdog;
-import dev.tern.server.security.Access;
+import dev.tern.server.security.NodeAuthentication;
 import dev.tern.server.sight.JsonLogs;
-import dev.tern.store.raft.group.ElectionRehearsal;
+import dev.tern.store.raft.group.ElectionWarmup;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,7 +66,7 @@ public final class NodeMain {
         JsonLogs.start(config);
       }
       OutOfMemoryExit.install();
-      TernNode node = TernNode.start(config, Apps.loadAllWoven(config.host().apps()));
+      TernNode node = TernNode.start(config, AppScanner.loadAllWoven(config.host().apps()));
       Watchdog.whenUnstoppable(node::condemn);
       OutOfMemoryExit.beforeEnding(node::blameLeak);
       Watchdog.whenSuspected(node::suspect);
@@ -77,7 +77,7 @@ public final class NodeMain {
       OptimizingCompiler.yieldToCalls();
       Thread.ofPlatform().name("tern-seeds").daemon().start(() -> followSeeds(configFile, node));
       if (config.is(NodeConfig.Role.STORE)) {
-        Thread.ofPlatform().daemon().start(ElectionRehearsal::run);
+        Thread.ofPlatform().daemon().start(ElectionWarmup::run);
       }
       String reason = awaitRefusal(node, init);
       Runtime.getRuntime().removeShutdownHook(hook);
@@ -127,8 +127,8 @@ public final class NodeMain {
    */
   public static String check(Path configFile) {
     NodeConfig config = ConfigFile.read(configFile);
-    Catalog catalog = Apps.loadAllWoven(config.host().apps());
-    new Access(config, catalog).close();
+    Catalog catalog = AppScanner.loadAllWoven(config.host().apps());
+    new NodeAuthentication(config, catalog).close();
     return "%s is valid: node %s of region %s in cluster %s, hosting %s."
         .formatted(
             configFile,

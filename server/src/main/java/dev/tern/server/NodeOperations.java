@@ -5,18 +5,18 @@ import dev.tern.core.Limits;
 import dev.tern.core.cluster.Membership;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.cluster.RemoteRoutes;
+import dev.tern.core.cluster.RollbackState;
 import dev.tern.core.cluster.Routes;
-import dev.tern.core.cluster.StoreTrust;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.port.Address;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.http.Gateway;
-import dev.tern.server.http.Operations;
-import dev.tern.server.sight.Lookout;
-import dev.tern.server.sight.Recorder;
-import dev.tern.server.sight.Subject;
+import dev.tern.server.http.OperatorApi;
+import dev.tern.server.sight.ClusterStatusService;
+import dev.tern.server.sight.MetricsHistory;
+import dev.tern.server.sight.ObservedNode;
 import dev.tern.store.raft.StoreNode;
-import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.identity.FoundingProgress;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.transport.Transport;
@@ -33,31 +33,35 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers an operator from the parts of one node. Any thread may call it. */
-final class NodeOperations implements Operations {
+final class NodeOperations implements OperatorApi {
   private static final String CUT_OFF =
       "this node is out of touch with its region; check the other nodes and the network";
 
   private final NodeConfig config;
-  private final Parts parts;
+  private final NodeComponents parts;
   private final Catalog catalog;
-  private final Reporter reporter;
-  private final Subject subject;
-  private final Lookout lookout;
+  private final ReportRenderer reporter;
+  private final ObservedNode subject;
+  private final ClusterStatusService lookout;
   private final Map<Integer, LongAdder> responses = new ConcurrentHashMap<>();
   private final WarmUp warmUp;
   private @Nullable CompletableFuture<Void> hostsDrained;
   private @Nullable CompletableFuture<Void> replicasDrained;
 
   NodeOperations(
-      NodeConfig config, Parts parts, Catalog catalog, Reporter reporter, Transport transport) {
+      NodeConfig config,
+      NodeComponents parts,
+      Catalog catalog,
+      ReportRenderer reporter,
+      Transport transport) {
     this.config = config;
     this.parts = parts;
     this.catalog = catalog;
     this.reporter = reporter;
     Gateway first = parts.gateways().getFirst();
-    List<Recorder> recorders = parts.hosts().stream().map(HostLoop::recorder).toList();
+    List<MetricsHistory> recorders = parts.hosts().stream().map(HostLoop::recorder).toList();
     this.subject =
-        new Subject(
+        new ObservedNode(
             config,
             catalog,
             recorders,
@@ -69,7 +73,7 @@ final class NodeOperations implements Operations {
             responses);
     this.warmUp =
         new WarmUp(first.endpoint(), () -> first.routes().region() != 0, this::waitingFor);
-    this.lookout = Lookout.start(transport, subject);
+    this.lookout = ClusterStatusService.start(transport, subject);
     first.endpoint().execute(warmUp::begin);
   }
 
@@ -155,7 +159,7 @@ final class NodeOperations implements Operations {
         .toList();
   }
 
-  private static String describe(String group, Health replica) {
+  private static String describe(String group, ReplicaHealth replica) {
     return group + " is " + replica.phase() + ": " + replica.detail();
   }
 
@@ -206,7 +210,7 @@ final class NodeOperations implements Operations {
 
   @Override
   public CompletableFuture<byte[]> deadLetters(String type, String key, DeadLetterOrder order) {
-    return new LetterOrders(catalog, parts.gateways().getFirst()).give(type, key, order);
+    return new DeadLetterOrders(catalog, parts.gateways().getFirst()).give(type, key, order);
   }
 
   @Override
@@ -292,7 +296,7 @@ final class NodeOperations implements Operations {
   }
 
   private static CompletableFuture<Progress> vouch(Membership host) {
-    StoreTrust trust = host.storeTrust();
+    RollbackState trust = host.storeTrust();
     if (trust.stopped()) {
       return wrong(trust.problem());
     }

@@ -17,7 +17,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.server.config.NodeConfig;
-import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.identity.DiskIdentity;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.store.raft.identity.StoreIdentity;
@@ -40,7 +40,7 @@ record NodeStatus(
     List<String> warnings,
     String regionName,
     Region region,
-    Map<String, Health> replicas) {
+    Map<String, ReplicaHealth> replicas) {
 
   /** Which founding of the cluster and of the region's store this node's disk belongs to. */
   record Ids(String cluster, String store, String disk) {
@@ -112,7 +112,7 @@ record NodeStatus(
       Region region,
       List<String> waitingFor,
       List<String> warnings,
-      Map<String, Health> replicas) {
+      Map<String, ReplicaHealth> replicas) {
     return new NodeStatus(
         config.cluster(),
         config.name(),

@@ -8,7 +8,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
-import dev.tern.server.http.Operations.Progress;
+import dev.tern.server.http.OperatorApi.Progress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

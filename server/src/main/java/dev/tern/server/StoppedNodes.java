@@ -3,7 +3,7 @@ package dev.tern.server;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
-import dev.tern.store.postgres.Database;
+import dev.tern.store.postgres.PostgresDatabase;
 import dev.tern.store.postgres.StoppedDatabase;
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.identity.StoreIdentity;
@@ -61,8 +61,8 @@ public final class StoppedNodes implements AutoCloseable {
     if (!(config.store().postgresUrl() instanceof String url)) {
       throw new BadConfig(store + " keeps its shards in PostgreSQL; set store.postgres_url");
     }
-    String schema = Database.schemaOf(config.cluster(), config.region());
-    return new StoppedDatabase(new Database(url, schema, store.database()));
+    String schema = PostgresDatabase.schemaOf(config.cluster(), config.region());
+    return new StoppedDatabase(new PostgresDatabase(url, schema, store.database()));
   }
 
   @Override

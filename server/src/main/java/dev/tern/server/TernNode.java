@@ -9,10 +9,10 @@ import dev.tern.server.config.NodeConfig;
 import dev.tern.server.guard.GuardedType;
 import dev.tern.server.guard.RunningMethod;
 import dev.tern.server.http.HttpServer;
-import dev.tern.server.http.Operations.Progress;
-import dev.tern.server.security.Access;
-import dev.tern.server.sight.Spans;
-import dev.tern.server.sight.StallWatch;
+import dev.tern.server.http.OperatorApi.Progress;
+import dev.tern.server.security.NodeAuthentication;
+import dev.tern.server.sight.SpanSender;
+import dev.tern.server.sight.StallMonitor;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
@@ -38,7 +38,7 @@ public final class TernNode implements AutoCloseable {
 
   private final NodeConfig config;
   private final NodeOperations operations;
-  private final Parts parts;
+  private final NodeComponents parts;
   private final StuckRuns stuckRuns;
   private final IdentityAgent identity;
   private final CompletableFuture<String> refusal;
@@ -53,7 +53,7 @@ public final class TernNode implements AutoCloseable {
    * @throws BadConfig if the node cannot run as configured
    */
   public static TernNode start(NodeConfig config) {
-    return start(config, Apps.load(config.host().apps()));
+    return start(config, AppScanner.load(config.host().apps()));
   }
 
   /** Starts a node with exactly these actors. */
@@ -69,18 +69,19 @@ public final class TernNode implements AutoCloseable {
       }
       DataFolder folder = DataFolder.open(config);
       stops.push(folder::close);
-      Access access = new Access(config, catalog);
+      NodeAuthentication access = new NodeAuthentication(config, catalog);
       stops.push(access::close);
-      Backing backing = new Backing(config, folder.marks());
+      StoreKind backing = new StoreKind(config, folder.marks());
       stops.push(backing::close);
       Transport transport = listen(config, access, backing);
       stops.push(transport::close);
-      BuildMark build = new BuildMark(folder, BuildDigest.of(config.host().apps()));
-      StallWatch stalls = StallWatch.logging(config.sight().logEveryStall());
+      LastBuildFile build = new LastBuildFile(folder, BuildDigest.of(config.host().apps()));
+      StallMonitor stalls = StallMonitor.logging(config.sight().logEveryStall());
       stops.push(stalls::close);
       stuckRuns = new StuckRuns(folder.stuckRuns(), build.digest());
       List<RunningMethod> lastStuck = stuckRuns.takeNote();
-      parts = Parts.start(config, transport, catalog, folder.store(), backing, build, stalls);
+      parts =
+          NodeComponents.start(config, transport, catalog, folder.store(), backing, build, stalls);
       lastStuck.forEach(parts::condemnHere);
       if (parts.store() != null) {
         stops.push(() -> await("close the replicas", parts.store().stop(), 15));
@@ -92,11 +93,11 @@ public final class TernNode implements AutoCloseable {
                     SPARED_WITHIN_S + 1));
       }
       if (config.sight().collector() instanceof URI collector) {
-        Spans spans = new Spans(config, collector);
+        SpanSender spans = new SpanSender(config, collector);
         stops.push(spans::close);
         parts.hosts().forEach(it -> it.traceWith(spans));
       }
-      Reporter reporter = new Reporter(transport.traffic(), stalls);
+      ReportRenderer reporter = new ReportRenderer(transport.traffic(), stalls);
       stops.push(reporter::close);
       identity = parts.identity();
       operations = new NodeOperations(config, parts, catalog, reporter, transport);
@@ -177,7 +178,7 @@ public final class TernNode implements AutoCloseable {
     return question.resultNow();
   }
 
-  private static Transport listen(NodeConfig config, Access access, Backing backing) {
+  private static Transport listen(NodeConfig config, NodeAuthentication access, StoreKind backing) {
     NetworkConfig network = config.network();
     return Transport.listening(
         TransportSettings.of(config.cluster(), config.region())
@@ -212,7 +213,7 @@ public final class TernNode implements AutoCloseable {
     return parts.blameLeak();
   }
 
-  Parts parts() {
+  NodeComponents parts() {
     return parts;
   }
 

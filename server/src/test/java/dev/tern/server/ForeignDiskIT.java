@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.log.DurableFolders;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,10 +54,10 @@ class ForeignDiskIT {
     Files.move(folder.resolve("east-3-before"), folder.resolve("east-3"));
     assertStops("east-3", Map.of(), "before the region left and joined again");
 
-    assertThat(Folders.list(folder.resolve("east-3/store/shards-0/log"))).isNotEmpty();
+    assertThat(DurableFolders.list(folder.resolve("east-3/store/shards-0/log"))).isNotEmpty();
     assertThat(until("east-2", "/v1/actors/SingleLog/new/entries", "[]", "confirmed"))
         .contains("[\"after the rejoin\"]");
-    Folders.delete(folder.resolve("east-3"));
+    DurableFolders.delete(folder.resolve("east-3"));
     start("east-3", Map.of()).awaitReady(PATIENCE);
   }
 
@@ -84,7 +84,7 @@ class ForeignDiskIT {
     start("west-2", host).awaitReady(PATIENCE);
     stop("west-2");
     stop("west-1");
-    Folders.delete(folder.resolve("west-1"));
+    DurableFolders.delete(folder.resolve("west-1"));
     found(List.of("west-1"));
 
     assertStops("west-2", host, "from another cluster");

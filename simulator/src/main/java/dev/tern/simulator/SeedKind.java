@@ -4,7 +4,7 @@ import dev.tern.simulator.recovery.RecoverySimulation;
 import dev.tern.simulator.rollback.RollbackSimulation;
 import dev.tern.simulator.store.StoreSimulation;
 import dev.tern.testkit.simulation.ReceiptSimulation;
-import dev.tern.testkit.simulation.Report;
+import dev.tern.testkit.simulation.SeedReport;
 import dev.tern.testkit.simulation.Simulation;
 import dev.tern.testkit.upgrade.UpgradeSimulation;
 import java.util.function.Consumer;
@@ -34,7 +34,7 @@ public enum SeedKind {
   private static final int CYCLE = 23;
 
   private interface Runner {
-    Report run(long seed, @Nullable Consumer<String> trace);
+    SeedReport run(long seed, @Nullable Consumer<String> trace);
   }
 
   private final int seedsInCycle;
@@ -59,11 +59,11 @@ public enum SeedKind {
   }
 
   /** Runs one seed. A trace, if there is one, gets a line for all that happens. */
-  public Report run(long seed, @Nullable Consumer<String> trace) {
+  public SeedReport run(long seed, @Nullable Consumer<String> trace) {
     return runner.run(seed, trace);
   }
 
-  private static Report calls(long seed, @Nullable Consumer<String> trace) {
+  private static SeedReport calls(long seed, @Nullable Consumer<String> trace) {
     Simulation simulation = new Simulation(seed);
     return (trace == null ? simulation : simulation.traceTo(trace)).run();
   }

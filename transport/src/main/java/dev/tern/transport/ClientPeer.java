@@ -5,8 +5,8 @@ import dev.tern.api.Invalid;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.core.Limits;
-import dev.tern.core.access.Pass;
-import dev.tern.core.access.Visit;
+import dev.tern.core.access.AuthorizedConnection;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.port.Protocol;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
@@ -23,16 +23,21 @@ final class ClientPeer extends PackingPeer implements Connection.Owner {
   private static final long TRIM_AFTER_MS = 1000;
 
   private final String name;
-  private final Doorman doorman;
-  private final Visit visit;
+  private final ClientAuthenticator doorman;
+  private final AuthorizedConnection visit;
   private final Connection connection;
-  private final Hoard.Share share;
+  private final SlowClientBuffers.Share share;
   private final Identity caller;
   private final @Nullable ClientThrottle throttle;
   private final Runnable pace;
   private long lapsedMs;
 
-  ClientPeer(Endpoint endpoint, Channel channel, String region, Doorman doorman, Pass pass) {
+  ClientPeer(
+      Endpoint endpoint,
+      Channel channel,
+      String region,
+      ClientAuthenticator doorman,
+      VerifiedToken pass) {
     super(endpoint, endpoint.transport().settings().isFar(region));
     this.name = "client " + channel.remoteAddress();
     this.doorman = doorman;
@@ -42,13 +47,14 @@ final class ClientPeer extends PackingPeer implements Connection.Owner {
     if (throttle != null) {
       throttle.proved(caller);
     }
-    this.visit = new Visit(endpoint, doorman.policy(), endpoint.allowances(), pass, this);
+    this.visit =
+        new AuthorizedConnection(endpoint, doorman.policy(), endpoint.allowances(), pass, this);
     // Traffic is counted by region, and a client could make up names.
     String counted = endpoint.transport().settings().region();
     this.connection = Connection.open(endpoint, channel, this, counted);
     this.share =
         endpoint.hoard().join(channel, () -> connection.bufferBytes() + frames.bufferBytes());
-    share.identify(Crowd.Client.servedAs(pass.identity().subject(), channel));
+    share.identify(ConnectionLimiter.Client.servedAs(pass.identity().subject(), channel));
     // Whoever owes this client a verdict may remember it for long after it has gone.
     channel
         .closeFuture()

@@ -43,7 +43,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final Channel channel;
   private final Owner owner;
   private final FrameReader reader;
-  private final Traffic.Totals totals;
+  private final TrafficCounters.Totals totals;
   private boolean unanswered;
   private boolean answerOwed;
   private int unansweredSweeps;

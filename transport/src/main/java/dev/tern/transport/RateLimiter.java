@@ -14,12 +14,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds a node's clients to their {@link Rates}. A subject pays for what it asks. An address pays
- * only for what no subject answers for, so the players behind it do not add up. Any thread may use
- * it.
+ * Holds a node's clients to their {@link RateLimits}. A subject pays for what it asks. An address
+ * pays only for what no subject answers for, so the players behind it do not add up. Any thread may
+ * use it.
  */
 public final class RateLimiter {
-  /** Which of the {@link Rates} a client has gone past. */
+  /** Which of the {@link RateLimits} a client has gone past. */
   public enum Limit {
     SUBJECT_CALLS,
     STRANGER_REQUESTS,
@@ -47,15 +47,15 @@ public final class RateLimiter {
   final RateTable subjects;
   final RateTable strangers;
   private final RateTable connections;
-  private final Rates rates;
-  private final Traffic traffic;
+  private final RateLimits rates;
+  private final TrafficCounters traffic;
   private final Set<String> nodeDoors = ConcurrentHashMap.newKeySet();
   private final AtomicLong reportedNanos = new AtomicLong(System.nanoTime() - REPORT_EVERY_NANOS);
 
   /** Only the accepting thread uses it. */
   private int waiting;
 
-  RateLimiter(Rates rates, Traffic traffic) {
+  RateLimiter(RateLimits rates, TrafficCounters traffic) {
     this.rates = rates;
     this.traffic = traffic;
     this.subjects =
@@ -86,7 +86,7 @@ public final class RateLimiter {
 
   private void waitForTurn(Channel channel, int bucket, int tries, Consumer<Channel> arrivals) {
     if (tries == 0 || waiting >= OpenFiles.HERE.waiting()) {
-      report(Limit.STRANGER_CONNECTIONS, Crowd.Client.strangerAt(channel).name());
+      report(Limit.STRANGER_CONNECTIONS, ConnectionLimiter.Client.strangerAt(channel).name());
       channel.unsafe().closeForcibly();
       return;
     }
@@ -133,7 +133,9 @@ public final class RateLimiter {
 
   /** Each port counts apart, so that a flood of HTTP keeps no node out. */
   private static String doorOf(Channel channel) {
-    return Crowd.Client.strangerAt(channel).name() + " to " + channel.parent().localAddress();
+    return ConnectionLimiter.Client.strangerAt(channel).name()
+        + " to "
+        + channel.parent().localAddress();
   }
 
   void report(Limit limit, String client) {

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * starts fresh dials beside the old connection, and the first that gets through takes over. A busy
  * peer loses nothing that way, and a healed link does not wait out TCP's backoff.
  */
-final class RemotePeer extends PackingPeer implements Connection.Owner, Dial.Listener {
+final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectAttempt.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(RemotePeer.class);
 
   /** An acknowledgement takes up to two sweeps and a round trip. */
@@ -35,7 +35,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, Dial.Lis
   private static final long MOST_BACKOFF_MS = 320;
 
   private final Address address;
-  private final List<Dial> dials = new ArrayList<>();
+  private final List<ConnectAttempt> dials = new ArrayList<>();
   private @Nullable Connection connection;
   private Loop.@Nullable Timer redial;
   private boolean backingOff;
@@ -100,7 +100,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, Dial.Lis
       return;
     }
     redial = endpoint.scheduleMs(REDIAL_EVERY_MS, this::redial);
-    dials.add(Dial.start(endpoint, address, this));
+    dials.add(ConnectAttempt.start(endpoint, address, this));
   }
 
   private void redial() {
@@ -112,7 +112,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, Dial.Lis
   }
 
   @Override
-  public void welcomed(Dial dial, Channel channel) {
+  public void welcomed(ConnectAttempt dial, Channel channel) {
     dials.remove(dial);
     cancelDials();
     Connection old = connection;
@@ -150,7 +150,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, Dial.Lis
     if (connection != null && !token.equals(tokenShown)) {
       tokenShown = token;
       FrameWriter renewal = new FrameWriter();
-      renewal.add(new Renewal(token));
+      renewal.add(new TokenRenewal(token));
       connection.write(renewal);
     }
   }
@@ -178,7 +178,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, Dial.Lis
   }
 
   @Override
-  public void timedOut(Dial dial) {
+  public void timedOut(ConnectAttempt dial) {
     dials.remove(dial);
     if (connection == null) {
       // What has waited this long has been sent again or given up on, and would only be in the way.
@@ -194,7 +194,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, Dial.Lis
   }
 
   private void cancelDials() {
-    dials.forEach(Dial::cancel);
+    dials.forEach(ConnectAttempt::cancel);
     dials.clear();
     if (redial != null) {
       redial.cancel();

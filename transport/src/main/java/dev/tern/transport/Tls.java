@@ -48,7 +48,7 @@ public final class Tls {
 
   /** As {@link #ofClient}, with what the file holds whenever it is asked. */
   public static Supplier<Tls> ofClientFollowing(Path authority) {
-    Reloaded<Tls> trust = new Reloaded<>(List.of(authority), () -> ofClient(authority));
+    ReloadingFiles<Tls> trust = new ReloadingFiles<>(List.of(authority), () -> ofClient(authority));
     return () -> {
       trust.refresh();
       return trust.get();

@@ -30,7 +30,7 @@ public final class Transport implements AutoCloseable {
 
   private final TransportSettings settings;
   private final Sockets sockets;
-  private final Traffic traffic = new Traffic();
+  private final TrafficCounters traffic = new TrafficCounters();
   private final @Nullable RateLimiter limiter;
   private final Map<Integer, Endpoint> endpoints = new ConcurrentHashMap<>();
   private final long originMs = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
@@ -39,7 +39,7 @@ public final class Transport implements AutoCloseable {
   private volatile @Nullable Address self;
   private @Nullable TurnLoop acceptor;
 
-  private Transport(TransportSettings settings, @Nullable Rates rates) {
+  private Transport(TransportSettings settings, @Nullable RateLimits rates) {
     this.limiter = rates == null ? null : new RateLimiter(rates, traffic);
     this.settings = settings;
     this.sockets = new Sockets(settings);
@@ -64,9 +64,9 @@ public final class Transport implements AutoCloseable {
       TransportSettings settings,
       InetSocketAddress bind,
       String advertisedHost,
-      @Nullable Doorman doorman) {
+      @Nullable ClientAuthenticator doorman) {
     Transport transport = new Transport(settings, doorman == null ? null : doorman.rates());
-    Admission admission = new Admission(settings, doorman, transport.limiter);
+    PeerAuthenticator admission = new PeerAuthenticator(settings, doorman, transport.limiter);
     try {
       Channel port = transport.accept(bind, channel -> transport.receive(channel, admission));
       int number = ((InetSocketAddress) port.localAddress()).getPort();
@@ -128,7 +128,7 @@ public final class Transport implements AutoCloseable {
     return limiter == null ? null : new ClientThrottle(limiter, channel);
   }
 
-  public Traffic traffic() {
+  public TrafficCounters traffic() {
     return traffic;
   }
 
@@ -185,7 +185,7 @@ public final class Transport implements AutoCloseable {
     endpoints.values().forEach(Endpoint::close);
   }
 
-  private void receive(Channel channel, Admission admission) {
+  private void receive(Channel channel, PeerAuthenticator admission) {
     channel.parent().eventLoop().register(channel);
     admission.arrived(channel);
     if (settings.tls() != null) {
@@ -193,7 +193,7 @@ public final class Transport implements AutoCloseable {
       channel.pipeline().addLast(settings.tls().get().gate(ByteBufUtil.getBytes(refusal)));
       refusal.release();
     }
-    channel.pipeline().addLast(new Reception(this, admission));
+    channel.pipeline().addLast(new InboundHandshake(this, admission));
   }
 
   String token() {

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Output;
 import dev.tern.core.Catalog;
-import dev.tern.core.access.Pass;
-import dev.tern.core.access.Policy;
+import dev.tern.core.access.AccessPolicy;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
-import dev.tern.transport.Crowd.Client;
+import dev.tern.transport.ConnectionLimiter.Client;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -37,10 +37,10 @@ class ClientLimitsTest {
     }
   }
 
-  private record OpenDoor(Policy policy) implements Doorman {
+  private record OpenDoor(AccessPolicy policy) implements ClientAuthenticator {
     @Override
-    public Pass admit(@Nullable String token) {
-      return Pass.OPEN;
+    public VerifiedToken admit(@Nullable String token) {
+      return VerifiedToken.OPEN;
     }
   }
 
@@ -49,7 +49,7 @@ class ClientLimitsTest {
           TransportSettings.of("test", "east"),
           new InetSocketAddress("127.0.0.1", 0),
           "127.0.0.1",
-          new OpenDoor(new Policy(new Catalog(List.of()), List.of())));
+          new OpenDoor(new AccessPolicy(new Catalog(List.of()), List.of())));
   private final Endpoint loop = node.endpoint(0);
   private final List<Socket> sockets = new ArrayList<>();
 
@@ -113,7 +113,7 @@ class ClientLimitsTest {
 
   @Test
   void theClientThatHoldsMostLosesEvenIfEachOfItsConnectionsHoldsLittle() {
-    Hoard hoard = new Hoard(1000);
+    SlowClientBuffers hoard = new SlowClientBuffers(1000);
     Channel busy = hold(hoard, "shop", 300);
     List<Channel> greedy = Stream.generate(() -> hold(hoard, "thief", 100)).limit(7).toList();
     assertThat(greedy).allMatch(Channel::isOpen);
@@ -124,9 +124,9 @@ class ClientLimitsTest {
     assertThat(greedy).filteredOn(Channel::isOpen).hasSize(3);
   }
 
-  private static Channel hold(Hoard hoard, String subject, long bytes) {
+  private static Channel hold(SlowClientBuffers hoard, String subject, long bytes) {
     Channel channel = new EmbeddedChannel(new ChannelInboundHandlerAdapter());
-    Hoard.Share share = hoard.join(channel, () -> bytes);
+    SlowClientBuffers.Share share = hoard.join(channel, () -> bytes);
     share.identify(Client.servedAs(subject, channel));
     share.grew();
     return channel;
@@ -134,7 +134,7 @@ class ClientLimitsTest {
 
   @Test
   void aFullPortMakesRoomAtTheExpenseOfWhoeverHasMost() {
-    Crowd crowd = new Crowd(5);
+    ConnectionLimiter crowd = new ConnectionLimiter(5);
     Channel peer = enter(crowd);
     crowd.exempt(peer);
     Channel player = enter(crowd);
@@ -146,7 +146,7 @@ class ClientLimitsTest {
     assertThat(idlers).filteredOn(Channel::isOpen).isEqualTo(idlers.subList(96, 100));
   }
 
-  private static Channel enter(Crowd crowd) {
+  private static Channel enter(ConnectionLimiter crowd) {
     Channel channel = new EmbeddedChannel(DefaultChannelId.newInstance());
     crowd.enter(channel);
     return channel;

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class ClientThrottleTest {
   @Test
   void readsThatAreEachTooSmallToCostAnythingAddUp() {
-    RateLimiter limiter = new RateLimiter(new Rates(1, 1, 1, List.of()), new Traffic());
+    RateLimiter limiter =
+        new RateLimiter(new RateLimits(1, 1, 1, List.of()), new TrafficCounters());
     ClientThrottle throttle =
         new ClientThrottle(limiter, new EmbeddedChannel(new ChannelInboundHandlerAdapter()));
 

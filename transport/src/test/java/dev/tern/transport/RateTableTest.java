@@ -49,17 +49,19 @@ class RateTableTest {
 
   @Test
   void proxiesAreAddressesOrRangesAndNeverNames() {
-    Rates rates = new Rates(1, 1, 1, List.of(Rates.range("10.1.0.0/16"), Rates.range("fd00::7")));
+    RateLimits rates =
+        new RateLimits(
+            1, 1, 1, List.of(RateLimits.range("10.1.0.0/16"), RateLimits.range("fd00::7")));
 
     assertThat(List.of("10.1.2.3", "10.2.0.1", "fd00::7", "fd00::8"))
         .filteredOn(it -> rates.isProxy(new InetSocketAddress(InetAddress.ofLiteral(it), 1)))
         .containsExactly("10.1.2.3", "fd00::7");
     for (String bad : List.of("localhost", "10.0.0.0/33", "10.0.0.0/")) {
-      assertThatThrownBy(() -> Rates.range(bad)).isInstanceOf(IllegalArgumentException.class);
+      assertThatThrownBy(() -> RateLimits.range(bad)).isInstanceOf(IllegalArgumentException.class);
     }
   }
 
   private static String nameOf(String literal) {
-    return Crowd.Client.nameOf(InetAddress.ofLiteral(literal));
+    return ConnectionLimiter.Client.nameOf(InetAddress.ofLiteral(literal));
   }
 }

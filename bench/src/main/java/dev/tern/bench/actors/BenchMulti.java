@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /** A workload's guild or lobby. */
 @Actor(Instances.MULTI)
 public class BenchMulti {
-  private Ledger ledger = new Ledger();
+  private BenchState ledger = new BenchState();
 
   /** An update, or a claim of the round. */
   @Update
@@ -34,7 +34,7 @@ public class BenchMulti {
 
   /** Takes the step here, and then all that follow it at once. */
   @Task
-  public static CompletableFuture<List<Heard>> relay(TaskContext context, Step step) {
+  public static CompletableFuture<List<StepAnswer>> relay(TaskContext context, Step step) {
     return Relay.take(context, step);
   }
 }

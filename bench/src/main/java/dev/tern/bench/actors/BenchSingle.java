@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /** A workload's player or match. */
 @Actor(Instances.SINGLE)
 public class BenchSingle {
-  private Ledger ledger = new Ledger();
+  private BenchState ledger = new BenchState();
 
   /** An update, or a claim of the round. */
   @Update
@@ -40,7 +40,7 @@ public class BenchSingle {
 
   /** Takes the step here, and then all that follow it at once. */
   @Task
-  public static CompletableFuture<List<Heard>> relay(TaskContext context, Step step) {
+  public static CompletableFuture<List<StepAnswer>> relay(TaskContext context, Step step) {
     return Relay.take(context, step);
   }
 }

@@ -11,23 +11,23 @@ final class Relay {
   private Relay() {}
 
   /** The answers come in the order of the steps, each before those that follow it. */
-  static CompletableFuture<List<Heard>> take(Tern tern, Step step) {
+  static CompletableFuture<List<StepAnswer>> take(Tern tern, Step step) {
     return alone(tern, step)
         .thenCompose(
             first -> {
-              List<CompletableFuture<List<Heard>>> nested =
+              List<CompletableFuture<List<StepAnswer>>> nested =
                   step.then().stream().map(next -> pass(tern, next)).toList();
               return CompletableFuture.allOf(nested.toArray(CompletableFuture<?>[]::new))
                   .thenApply(
                       _ -> {
-                        List<Heard> all = new ArrayList<>(List.of(first));
+                        List<StepAnswer> all = new ArrayList<>(List.of(first));
                         nested.forEach(it -> all.addAll(it.resultNow()));
                         return all;
                       });
             });
   }
 
-  private static CompletableFuture<List<Heard>> pass(Tern tern, Step step) {
+  private static CompletableFuture<List<StepAnswer>> pass(Tern tern, Step step) {
     if (step.then().isEmpty()) {
       return alone(tern, step).thenApply(List::of);
     }
@@ -36,14 +36,14 @@ final class Relay {
         : BenchSingleRef.of(tern, step.key()).relay(step);
   }
 
-  private static CompletableFuture<Heard> alone(Tern tern, Step it) {
+  private static CompletableFuture<StepAnswer> alone(Tern tern, Step it) {
     if (!it.multiInstance()) {
       BenchSingleRef actor = BenchSingleRef.of(tern, it.key());
       return (it.id() == 0
               ? actor.read(it.payload(), it.replyBytes(), it.cpuUs())
               : actor.write(
                   it.id(), it.round(), it.bodyBytes(), it.payload(), it.replyBytes(), it.cpuUs()))
-          .thenApply(stamp -> new Heard(stamp, null));
+          .thenApply(stamp -> new StepAnswer(stamp, null));
     }
     BenchMultiRef actor = BenchMultiRef.of(tern, it.key());
     if (it.id() == 0) {
@@ -53,7 +53,7 @@ final class Relay {
           .read(it.payload(), it.replyBytes(), it.cpuUs())
           .thenApply(
               seen ->
-                  new Heard(
+                  new StepAnswer(
                       seen.version() == seen.result().version() ? seen.result() : null, null));
     }
     return actor
@@ -63,8 +63,8 @@ final class Relay {
             answer -> {
               Receipt receipt = answer.receipt();
               return receipt == null
-                  ? new Heard(answer.result(), null)
-                  : new Heard(null, receipt.token());
+                  ? new StepAnswer(answer.result(), null)
+                  : new StepAnswer(null, receipt.token());
             });
   }
 }

@@ -17,7 +17,7 @@ public final class Checker implements AutoCloseable {
 
   private static final int MOST_QUEUED = 8_000_000;
 
-  private final List<Examiner> examiners = new ArrayList<>();
+  private final List<CheckerWorker> examiners = new ArrayList<>();
   private final List<ExecutorService> threads = new ArrayList<>();
   private final Semaphore room = new Semaphore(MOST_QUEUED);
   private final AtomicLong violations = new AtomicLong();
@@ -32,9 +32,9 @@ public final class Checker implements AutoCloseable {
    * @param horizonMs the longest that an honest answer can lag behind its actor
    * @param seesAll whether every write of the run will be reported to this checker
    */
-  public Checker(Subjects subjects, int threadCount, long horizonMs, boolean seesAll) {
+  public Checker(CheckedActors subjects, int threadCount, long horizonMs, boolean seesAll) {
     for (int i = 0; i < threadCount; i++) {
-      examiners.add(new Examiner(subjects, threadCount, horizonMs, seesAll));
+      examiners.add(new CheckerWorker(subjects, threadCount, horizonMs, seesAll));
       threads.add(
           Executors.newSingleThreadExecutor(
               Thread.ofPlatform().daemon().name("checker-" + i).factory()));
@@ -45,10 +45,10 @@ public final class Checker implements AutoCloseable {
    * One thread's way in. It blocks if the checker is far behind, since no answer may go unchecked.
    */
   public final class Feed {
-    private final List<Parcel> batches = new ArrayList<>();
+    private final List<ObservationBatch> batches = new ArrayList<>();
 
     private Feed() {
-      examiners.forEach(_ -> batches.add(new Parcel()));
+      examiners.forEach(_ -> batches.add(new ObservationBatch()));
     }
 
     public void add(Observation observation) {
@@ -68,7 +68,7 @@ public final class Checker implements AutoCloseable {
 
     private void flush(int share) {
       if (batches.get(share).size() > 0) {
-        submit(share, batches.set(share, new Parcel()));
+        submit(share, batches.set(share, new ObservationBatch()));
       }
     }
   }
@@ -100,7 +100,7 @@ public final class Checker implements AutoCloseable {
     Findings findings = new Findings();
     examiners.forEach(it -> findings.add(it.findings()));
     return new Conclusion(
-        findings, Digest.sumOf(examiners.stream().map(Examiner::digest).toList()));
+        findings, Digest.sumOf(examiners.stream().map(CheckerWorker::digest).toList()));
   }
 
   @Override
@@ -108,7 +108,7 @@ public final class Checker implements AutoCloseable {
     threads.forEach(ExecutorService::shutdownNow);
   }
 
-  private void submit(int share, Parcel batch) {
+  private void submit(int share, ObservationBatch batch) {
     room.acquireUninterruptibly(batch.size());
     // Taken here, so that a checker that lags does not think that the answers did.
     long nowMs = nowMs();
@@ -116,7 +116,7 @@ public final class Checker implements AutoCloseable {
         .get(share)
         .execute(
             () -> {
-              Examiner examiner = examiners.get(share);
+              CheckerWorker examiner = examiners.get(share);
               long before = examiner.findings().violations();
               try {
                 batch.unpack(it -> examiner.examine(it, nowMs));
@@ -128,10 +128,10 @@ public final class Checker implements AutoCloseable {
             });
   }
 
-  private void onEachThread(Consumer<Examiner> task) {
+  private void onEachThread(Consumer<CheckerWorker> task) {
     List<CompletableFuture<Void>> tasks = new ArrayList<>();
     for (int i = 0; i < examiners.size(); i++) {
-      Examiner examiner = examiners.get(i);
+      CheckerWorker examiner = examiners.get(i);
       tasks.add(CompletableFuture.runAsync(() -> task.accept(examiner), threads.get(i)));
     }
     tasks.forEach(CompletableFuture::join);

@@ -23,13 +23,13 @@ final class Submissions {
   /** Answers overtake one another, so positions below the first one heard of may yet come. */
   private static final int OVERTAKING = 1 << 20;
 
-  private final Court court;
+  private final CheckContext court;
   private final int actor;
   private final int region;
   private final long epoch;
 
   /** Up to {@link #hashed} the values are the chain, and above it the ids. */
-  private final Window positions;
+  private final PagedSequence positions;
 
   private long lowest;
   private long highest;
@@ -40,14 +40,14 @@ final class Submissions {
   /** A view with all that follows its last hole cut off. */
   private record Cut(long prefix, long version, long hole, long chain) {}
 
-  Submissions(Court court, View first) {
+  Submissions(CheckContext court, View first) {
     this.court = court;
     this.actor = first.actor();
     this.region = first.region();
     this.epoch = first.place().epoch();
     this.lowest = first.place().position();
     this.highest = lowest;
-    this.positions = new Window(Math.max(0, lowest - OVERTAKING));
+    this.positions = new PagedSequence(Math.max(0, lowest - OVERTAKING));
   }
 
   boolean isOf(int otherRegion, long otherEpoch) {
@@ -65,7 +65,7 @@ final class Submissions {
   /** Notes where a view ends, and which update is there if it answers one. */
   void place(View view, long nowMs) {
     long position = view.place().position();
-    if (position > highest + Court.WILDEST_LEAP) {
+    if (position > highest + CheckContext.WILDEST_LEAP) {
       violate(view, "is at a position far beyond any update sent");
       return;
     }
@@ -112,7 +112,7 @@ final class Submissions {
   /**
    * Verifies a view with tentative updates in it, once the answers to those have had time to come.
    */
-  void verify(View view, Order order, long nowMs) {
+  void verify(View view, ConfirmedOrder order, long nowMs) {
     long end = view.place().position();
     long length = view.version() - view.prefix();
     if (end > highest) {

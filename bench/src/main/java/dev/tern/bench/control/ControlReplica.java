@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.tern.bench.workload.Spread;
+import dev.tern.bench.workload.LogNormal;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -25,10 +25,10 @@ public final class ControlReplica implements AutoCloseable {
 
   private final ControlPort port;
   private final FileChannel file;
-  private final Spread addedSyncMs;
+  private final LogNormal addedSyncMs;
   private final SplittableRandom random = new SplittableRandom();
 
-  public ControlReplica(InetSocketAddress address, Path path, Spread addedSyncMs)
+  public ControlReplica(InetSocketAddress address, Path path, LogNormal addedSyncMs)
       throws IOException {
     this.addedSyncMs = addedSyncMs;
     this.port = new ControlPort(address);

@@ -1,7 +1,7 @@
 package dev.tern.bench.explain;
 
 import dev.tern.bench.control.ControlWrites;
-import dev.tern.bench.explain.SuspectIndex.Lead;
+import dev.tern.bench.explain.LatencyCauseIndex.Lead;
 import dev.tern.bench.score.LateCalls;
 import dev.tern.bench.score.MissedWindow;
 import dev.tern.bench.score.ServiceRules;
@@ -25,16 +25,16 @@ public final class Explainer {
 
   private final Totals totals;
   private final Workload workload;
-  private final Clues clues;
-  private final SuspectIndex index;
+  private final StallEvidence clues;
+  private final LatencyCauseIndex index;
   private final double controlLimitMs;
   private final CauseCounts allCauses = new CauseCounts();
 
-  private Explainer(Totals totals, Clues clues) {
+  private Explainer(Totals totals, StallEvidence clues) {
     this.totals = totals;
     this.workload = totals.rulebook().workload();
     this.clues = clues;
-    this.index = new SuspectIndex(suspects(), workload.durationMs() + 60_000);
+    this.index = new LatencyCauseIndex(suspects(), workload.durationMs() + 60_000);
     this.controlLimitMs =
         workload.ops().stream()
             .min(
@@ -44,7 +44,7 @@ public final class Explainer {
             .orElse((double) workload.pass().coldDeadlineMs());
   }
 
-  public static Explanation explain(Totals totals, Clues clues) {
+  public static Explanation explain(Totals totals, StallEvidence clues) {
     Explainer explainer = new Explainer(totals, clues);
     List<Explanation.Window> windows =
         new ServiceRules(totals)
@@ -61,12 +61,12 @@ public final class Explainer {
         windows);
   }
 
-  private List<Suspect> suspects() {
-    List<Suspect> all = new ArrayList<>(clues.suspects());
+  private List<LatencyCause> suspects() {
+    List<LatencyCause> all = new ArrayList<>(clues.suspects());
     for (Fault it : workload.faults()) {
       for (String region : it.regions()) {
         all.add(
-            new Suspect(
+            new LatencyCause(
                 "a fault",
                 -1,
                 false,
@@ -83,7 +83,7 @@ public final class Explainer {
           .forEach(
               (slot, lagMs) -> {
                 int startMs = slot * LateCalls.SLOT_MS + LateCalls.SLOT_MS / 2;
-                all.add(Suspect.generatorLag(tally.region(), startMs, startMs + lagMs));
+                all.add(LatencyCause.generatorLag(tally.region(), startMs, startMs + lagMs));
               });
     }
     return all;
@@ -108,7 +108,7 @@ public final class Explainer {
                   covers.computeIfAbsent(
                       List.of(slotMs, limitMs, far),
                       _ -> index.cover(window.region(), far, fromMs, fromMs + limitMs));
-              SuspectIndex.likeliest(cover, limitMs)
+              LatencyCauseIndex.likeliest(cover, limitMs)
                   .ifPresentOrElse(
                       it -> causes.add(it.cause(), it.where(), calls),
                       () -> causes.add(NOTHING_KNOWN, "", calls));

@@ -1,8 +1,8 @@
 package dev.tern.bench.load;
 
-import dev.tern.bench.score.Situation;
+import dev.tern.bench.score.FaultState;
 import dev.tern.bench.workload.Op;
-import dev.tern.bench.world.Visit;
+import dev.tern.bench.world.LoginEvent;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -11,8 +11,8 @@ import java.util.SplittableRandom;
  * own, so what is scheduled depends on the seed and never on how the cluster answers.
  */
 final class Arrivals {
-  private final Stage stage;
-  private final Composer composer;
+  private final GeneratorContext stage;
+  private final CallFactory composer;
   private final int region;
   private final int lane;
   private final int lanes;
@@ -24,7 +24,7 @@ final class Arrivals {
   private int nextVisit;
 
   /** The schedule of one of the region's lanes, counted over all of its generators. */
-  Arrivals(Stage stage, Composer composer, int region, int lane, int lanes) {
+  Arrivals(GeneratorContext stage, CallFactory composer, int region, int lane, int lanes) {
     this.stage = stage;
     this.composer = composer;
     this.region = region;
@@ -41,8 +41,8 @@ final class Arrivals {
 
   /** Makes the calls of one millisecond. */
   void play(int timeMs) {
-    Situation situation = stage.rulebook().at(timeMs);
-    List<Visit> visits = stage.world().visits();
+    FaultState situation = stage.rulebook().at(timeMs);
+    List<LoginEvent> visits = stage.world().visits();
     for (; nextVisit < visits.size() && visits.get(nextVisit).atMs() <= timeMs; nextVisit++) {
       visit(visits.get(nextVisit), situation);
     }
@@ -60,8 +60,8 @@ final class Arrivals {
     }
   }
 
-  private void visit(Visit visit, Situation situation) {
-    Part part = stage.part();
+  private void visit(LoginEvent visit, FaultState situation) {
+    GeneratorShare part = stage.part();
     int itsLane = nextVisit % lanes;
     if (visit.region() == region && itsLane == lane) {
       composer.visit(visit, situation);

@@ -1,15 +1,15 @@
 package dev.tern.bench.load;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.bench.score.Duty;
-import dev.tern.bench.score.Scorecard;
+import dev.tern.bench.score.CallRequirement;
+import dev.tern.bench.score.TallyRecorder;
 import java.util.function.Consumer;
 
 /**
  * A client's call to one actor, from its first answer to its last. Tens of millions are open in a
  * partition, so each is one flat object.
  */
-final class Call extends Trace implements Consumer<Answer> {
+final class Call extends CallObserver implements Consumer<Answer> {
   /** What its first answer was counted as. */
   private enum Credit {
     NONE,
@@ -19,12 +19,12 @@ final class Call extends Trace implements Consumer<Answer> {
 
   private final int op;
   private final double scheduledMs;
-  private final Duty duty;
+  private final CallRequirement duty;
   private final float limitMs;
   private Credit credit = Credit.NONE;
   private double acceptedMs;
 
-  Call(Scorecard.Entry entry, Trace trace) {
+  Call(TallyRecorder.Entry entry, CallObserver trace) {
     super(trace);
     this.op = entry.op();
     this.scheduledMs = entry.scheduledMs();
@@ -97,8 +97,8 @@ final class Call extends Trace implements Consumer<Answer> {
     }
   }
 
-  private Scorecard.Entry entry() {
-    return new Scorecard.Entry(op, scheduledMs, duty, limitMs);
+  private TallyRecorder.Entry entry() {
+    return new TallyRecorder.Entry(op, scheduledMs, duty, limitMs);
   }
 
   private int hotIndex() {

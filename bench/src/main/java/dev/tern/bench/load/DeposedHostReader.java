@@ -4,7 +4,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.bench.actors.BenchSingleType;
 import dev.tern.bench.actors.Stamp;
 import dev.tern.bench.check.Findings;
-import dev.tern.bench.load.Witnesses.Witness;
+import dev.tern.bench.load.SentinelActors.Witness;
 import dev.tern.client.TernClient;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
@@ -35,16 +35,18 @@ public final class DeposedHostReader implements AutoCloseable {
   private final List<Witness> onNode;
 
   /** Makes some actors on the node, and has a client that will never leave it read them. */
-  public DeposedHostReader(Site site, int region, Address node) {
-    Site direct = site.withoutLinger();
+  public DeposedHostReader(ClusterEntry site, int region, Address node) {
+    ClusterEntry direct = site.withoutLinger();
     CallerSettings settings = CallerSettings.defaults();
     this.node = node;
-    this.writer = direct.connect(region, settings, Witnesses.CONNECT_PATIENCE);
+    this.writer = direct.connect(region, settings, SentinelActors.CONNECT_PATIENCE);
     this.reader =
-        direct.routedBy(FirstRoutes::new).connect(region, settings, Witnesses.CONNECT_PATIENCE);
-    this.onNode = routedToNode(reader, Witnesses.mint(writer, ACTORS, 0));
-    Witnesses.insist(writer, onNode, it -> it.write(1).withIdempotencyKey("first"));
-    Witnesses.insist(reader, onNode, Witness::read);
+        direct
+            .routedBy(FirstRoutes::new)
+            .connect(region, settings, SentinelActors.CONNECT_PATIENCE);
+    this.onNode = routedToNode(reader, SentinelActors.mint(writer, ACTORS, 0));
+    SentinelActors.insist(writer, onNode, it -> it.write(1).withIdempotencyKey("first"));
+    SentinelActors.insist(reader, onNode, Witness::read);
   }
 
   /**
@@ -61,16 +63,16 @@ public final class DeposedHostReader implements AutoCloseable {
       Thread.sleep(POLL_MS);
     }
     List<Answer> writes =
-        Witnesses.insist(writer, onNode, it -> it.write(2).withIdempotencyKey("second"));
+        SentinelActors.insist(writer, onNode, it -> it.write(2).withIdempotencyKey("second"));
     List<CompletableFuture<Answer>> underWay = new ArrayList<>();
-    onNode.forEach(it -> underWay.add(Witnesses.ask(reader, it.read(), 1)));
+    onNode.forEach(it -> underWay.add(SentinelActors.ask(reader, it.read(), 1)));
     Thread.sleep(SENDING_MS);
     meanwhile.run();
-    List<Answer> reads = Witnesses.join(underWay);
+    List<Answer> reads = SentinelActors.join(underWay);
     for (int i = 0; i < onNode.size(); i++) {
-      if (Witnesses.stampOf(writes.get(i)) instanceof Stamp written) {
+      if (SentinelActors.stampOf(writes.get(i)) instanceof Stamp written) {
         findings.add(Findings.Count.READS_AT_A_DEPOSED_HOST, 1);
-        if (Witnesses.stampOf(reads.get(i)) instanceof Stamp read
+        if (SentinelActors.stampOf(reads.get(i)) instanceof Stamp read
             && read.version() < written.version()) {
           findings.violate(
               1,

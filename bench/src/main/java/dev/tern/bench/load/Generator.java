@@ -1,11 +1,11 @@
 package dev.tern.bench.load;
 
 import dev.tern.bench.check.Checker;
-import dev.tern.bench.check.Floors;
-import dev.tern.bench.score.Counter;
-import dev.tern.bench.score.Rulebook;
+import dev.tern.bench.check.HighestSeenVersions;
+import dev.tern.bench.score.RuleSchedule;
 import dev.tern.bench.score.Tally;
-import dev.tern.bench.world.World;
+import dev.tern.bench.score.TallyKind;
+import dev.tern.bench.world.WorkloadModel;
 import dev.tern.client.TernClient;
 import dev.tern.core.caller.CallerSettings;
 import java.io.UncheckedIOException;
@@ -25,22 +25,27 @@ public final class Generator implements AutoCloseable {
   private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(3);
   private static final int REDIAL_MS = 500;
 
-  private final Stage stage;
-  private final Site site;
+  private final GeneratorContext stage;
+  private final ClusterEntry site;
   private final Checker checker;
-  private final List<Lane> lanes = new ArrayList<>();
+  private final List<LoadClient> lanes = new ArrayList<>();
   private final List<Thread> diallers = new ArrayList<>();
   private final List<TernClient> clients = new CopyOnWriteArrayList<>();
   private volatile boolean dialling = true;
 
-  public Generator(World world, Roll roll, Part part, Site site, Checker checker) {
+  public Generator(
+      WorkloadModel world,
+      ActorKeys roll,
+      GeneratorShare part,
+      ClusterEntry site,
+      Checker checker) {
     this.stage =
-        new Stage(
+        new GeneratorContext(
             world,
-            new Rulebook(world.workload()),
+            new RuleSchedule(world.workload()),
             roll,
-            new Floors(roll),
-            new Whereabouts(world),
+            new HighestSeenVersions(roll),
+            new ActorLocations(world),
             new ConcurrentHashMap<>(),
             part);
     this.site = site;
@@ -53,7 +58,7 @@ public final class Generator implements AutoCloseable {
    * @param lanesARegion or 0 for as many as the rate needs
    */
   public void start(RunClock clock, int lanesARegion) {
-    Part part = stage.part();
+    GeneratorShare part = stage.part();
     for (int region = 0; region < stage.world().workload().regions().size(); region++) {
       if (!part.regions().contains(region)) {
         dial(region, CallerSettings.defaults(), _ -> {}, clock);
@@ -67,8 +72,8 @@ public final class Generator implements AutoCloseable {
               1,
               MOST_LANES);
       for (int i = 0; i < count; i++) {
-        Lane lane =
-            new Lane(
+        LoadClient lane =
+            new LoadClient(
                 stage,
                 region,
                 i * part.of() + part.index(),
@@ -84,13 +89,13 @@ public final class Generator implements AutoCloseable {
 
   /** Whether every call has been made and has had its last answer. */
   public boolean drained() {
-    return lanes.stream().allMatch(Lane::drained);
+    return lanes.stream().allMatch(LoadClient::drained);
   }
 
   /**
    * A count so far, for showing progress. It is read without a lock, and may be a little behind.
    */
-  public long peek(Counter counter, int second) {
+  public long peek(TallyKind counter, int second) {
     return lanes.stream().mapToLong(it -> it.scorecard().tally().count(counter, second)).sum();
   }
 
@@ -103,7 +108,7 @@ public final class Generator implements AutoCloseable {
     for (Thread dialler : diallers) {
       dialler.join();
     }
-    lanes.forEach(Lane::stop);
+    lanes.forEach(LoadClient::stop);
     return lanes.stream().map(it -> it.scorecard().tally()).toList();
   }
 

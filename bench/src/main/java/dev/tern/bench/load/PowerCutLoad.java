@@ -3,7 +3,7 @@ package dev.tern.bench.load;
 import dev.tern.api.spi.Answer;
 import dev.tern.bench.actors.Stamp;
 import dev.tern.bench.check.Findings;
-import dev.tern.bench.load.Witnesses.Witness;
+import dev.tern.bench.load.SentinelActors.Witness;
 import dev.tern.client.TernClient;
 import dev.tern.core.caller.CallerSettings;
 import java.util.List;
@@ -23,7 +23,7 @@ public final class PowerCutLoad implements AutoCloseable {
   private static final int WARM_WRITES = 20 * ACTORS;
   private static final int WARM_PATIENCE_S = 20;
 
-  private final Site site;
+  private final ClusterEntry site;
   private final int region;
   private final TernClient client;
   private final List<Witness> witnesses;
@@ -31,11 +31,11 @@ public final class PowerCutLoad implements AutoCloseable {
   private final CountDownLatch warm = new CountDownLatch(WARM_WRITES);
 
   /** Connects, and starts writing. */
-  public PowerCutLoad(Site site, int region) {
+  public PowerCutLoad(ClusterEntry site, int region) {
     this.site = site;
     this.region = region;
     this.client = connect();
-    this.witnesses = Witnesses.mint(client, ACTORS, MULTI_INSTANCE);
+    this.witnesses = SentinelActors.mint(client, ACTORS, MULTI_INSTANCE);
     witnesses.forEach(it -> write(it, 1));
   }
 
@@ -54,16 +54,17 @@ public final class PowerCutLoad implements AutoCloseable {
   public void readBack(Findings findings) {
     List<Answer> answers;
     try (TernClient reader = connect()) {
-      answers = Witnesses.insist(reader, witnesses, Witness::read);
+      answers = SentinelActors.insist(reader, witnesses, Witness::read);
     }
     for (int i = 0; i < ACTORS; i++) {
       Witness witness = witnesses.get(i);
       long least = confirmed.getOrDefault(witness, 0L);
-      Stamp found = Witnesses.stampOf(answers.get(i));
+      Stamp found = SentinelActors.stampOf(answers.get(i));
       findings.add(Findings.Count.WRITES_BEFORE_THE_CUT, least);
       if (found == null) {
         findings.violate(5, witness.key(), "it could not be read back: " + answers.get(i), 1);
-      } else if (found.version() < least || found.chain() != Witnesses.chainAt(found.version())) {
+      } else if (found.version() < least
+          || found.chain() != SentinelActors.chainAt(found.version())) {
         findings.violate(
             5,
             witness.key(),
@@ -91,6 +92,6 @@ public final class PowerCutLoad implements AutoCloseable {
 
   private TernClient connect() {
     return site.withoutLinger()
-        .connect(region, CallerSettings.defaults(), Witnesses.CONNECT_PATIENCE);
+        .connect(region, CallerSettings.defaults(), SentinelActors.CONNECT_PATIENCE);
   }
 }

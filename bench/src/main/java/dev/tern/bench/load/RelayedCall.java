@@ -2,8 +2,8 @@ package dev.tern.bench.load;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.bench.actors.BenchSingleType;
-import dev.tern.bench.actors.Heard;
-import dev.tern.bench.score.Scorecard;
+import dev.tern.bench.actors.StepAnswer;
+import dev.tern.bench.score.TallyRecorder;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  *
  * @param traces of the call itself and of those nested in it, in the order of their answers
  */
-record RelayedCall(Lane lane, Scorecard.Entry entry, List<Trace> traces)
+record RelayedCall(LoadClient lane, TallyRecorder.Entry entry, List<CallObserver> traces)
     implements Consumer<Answer> {
   @Override
   public void accept(Answer answer) {
@@ -26,19 +26,19 @@ record RelayedCall(Lane lane, Scorecard.Entry entry, List<Trace> traces)
   private void score(Answer answer) {
     if (answer instanceof Answer.Confirmed it && it.result() != null) {
       lane.scorecard().succeeded(entry, traces.size() - 1, lane.nowMs());
-      List<Heard> answers = BenchSingleType.RELAY.decode(it.result());
+      List<StepAnswer> answers = BenchSingleType.RELAY.decode(it.result());
       for (int i = 0; i < traces.size(); i++) {
         hear(traces.get(i), answers.get(i));
       }
     } else {
       // A task is not atomic, so however it failed, any of its writes may have been applied.
       lane.scorecard().failed(answer.toString());
-      traces.forEach(Trace::doubted);
+      traces.forEach(CallObserver::doubted);
     }
     lane.closed();
   }
 
-  private void hear(Trace trace, Heard heard) {
+  private void hear(CallObserver trace, StepAnswer heard) {
     if (heard.receipt() == null) {
       trace.confirmed(heard.stamp());
     } else {

@@ -1,6 +1,6 @@
 package dev.tern.bench.report;
 
-import dev.tern.bench.explain.Suspect;
+import dev.tern.bench.explain.LatencyCause;
 import java.util.List;
 
 /**
@@ -11,7 +11,7 @@ import java.util.List;
  * @param stalls what it logged, in a run across machines
  */
 public record Usage(
-    String node, List<Double> cpuSeconds, List<Long> residentBytes, List<Suspect> stalls) {
+    String node, List<Double> cpuSeconds, List<Long> residentBytes, List<LatencyCause> stalls) {
   public Usage(String node, List<Double> cpuSeconds, List<Long> residentBytes) {
     this(node, cpuSeconds, residentBytes, List.of());
   }

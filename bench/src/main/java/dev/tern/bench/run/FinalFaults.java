@@ -1,9 +1,9 @@
 package dev.tern.bench.run;
 
 import dev.tern.bench.check.Findings;
+import dev.tern.bench.load.ClusterEntry;
 import dev.tern.bench.load.DeposedHostReader;
 import dev.tern.bench.load.PowerCutLoad;
-import dev.tern.bench.load.Site;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalNode;
 import dev.tern.local.NodeState;
@@ -21,7 +21,7 @@ final class FinalFaults {
 
   private final LocalCluster cluster;
   private final List<String> regionNames;
-  private final Site site;
+  private final ClusterEntry site;
   private final List<String> notes;
   private final Consumer<String> say;
   private final Findings findings = new Findings();
@@ -31,7 +31,7 @@ final class FinalFaults {
   FinalFaults(
       LocalCluster cluster,
       List<String> regionNames,
-      Site site,
+      ClusterEntry site,
       List<String> notes,
       Consumer<String> say) {
     this.cluster = cluster;

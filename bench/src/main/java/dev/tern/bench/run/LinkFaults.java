@@ -5,18 +5,18 @@ import dev.tern.bench.workload.Scale;
 import dev.tern.bench.workload.Timeline;
 import dev.tern.local.Cut;
 import dev.tern.local.Degradation;
-import dev.tern.local.Links;
+import dev.tern.local.LocalLinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 
 /** The partitions and degraded links that are in force, which may overlap. */
 final class LinkFaults {
-  private final Links links;
+  private final LocalLinks links;
   private final Scale scale;
   private final List<Fault> inForce = new ArrayList<>();
 
-  LinkFaults(Links links, Scale scale) {
+  LinkFaults(LocalLinks links, Scale scale) {
     this.links = links;
     this.scale = scale;
   }

@@ -4,7 +4,7 @@ import dev.tern.bench.control.ControlLeader;
 import dev.tern.bench.control.ControlReplica;
 import dev.tern.bench.control.ControlWrites;
 import dev.tern.bench.load.RunClock;
-import dev.tern.bench.workload.Spread;
+import dev.tern.bench.workload.LogNormal;
 import dev.tern.bench.workload.Workload;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -32,7 +32,7 @@ public final class LocalControl implements AutoCloseable {
   private final Process process;
 
   /** What the process is to do. Processes of one machine share the clock of {@code startNanos}. */
-  record Plan(long startNanos, int seconds, int regions, Spread addedSyncMs) {}
+  record Plan(long startNanos, int seconds, int regions, LogNormal addedSyncMs) {}
 
   LocalControl(Workload workload, RunClock clock, int seconds, Path folder) throws IOException {
     this(
@@ -43,12 +43,12 @@ public final class LocalControl implements AutoCloseable {
 
   /** For one region whose syncs are not delayed. */
   public LocalControl(RunClock clock, int seconds, Path folder) throws IOException {
-    this(new Plan(clock.startNanos(), seconds, 1, Spread.exactly(0)), folder);
+    this(new Plan(clock.startNanos(), seconds, 1, LogNormal.exactly(0)), folder);
   }
 
   private LocalControl(Plan plan, Path folder) throws IOException {
     this.folder = folder;
-    Json.write(plan, folder.resolve(PLAN));
+    BenchJson.write(plan, folder.resolve(PLAN));
     process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -72,7 +72,7 @@ public final class LocalControl implements AutoCloseable {
     if (!process.waitFor(END_WITHIN_S, TimeUnit.SECONDS) || process.exitValue() != 0) {
       throw new IOException(Files.readString(folder.resolve("control.log")));
     }
-    return List.of(Json.read(folder.resolve(RESULT), ControlWrites[].class));
+    return List.of(BenchJson.read(folder.resolve(RESULT), ControlWrites[].class));
   }
 
   @Override
@@ -83,7 +83,7 @@ public final class LocalControl implements AutoCloseable {
   static void main(String[] args) throws IOException, InterruptedException, ExecutionException {
     Thread.ofPlatform().daemon().start(LocalControl::endWithTheBench);
     Path folder = Path.of(args[0]);
-    Plan plan = Json.read(folder.resolve(PLAN), Plan.class);
+    Plan plan = BenchJson.read(folder.resolve(PLAN), Plan.class);
     List<Future<ControlWrites>> regions = new ArrayList<>();
     for (int i = 0; i < plan.regions(); i++) {
       int region = i;
@@ -95,7 +95,7 @@ public final class LocalControl implements AutoCloseable {
     for (Future<ControlWrites> region : regions) {
       results.add(region.get());
     }
-    Json.write(results, folder.resolve(RESULT));
+    BenchJson.write(results, folder.resolve(RESULT));
   }
 
   /** The replicas last as long as the process does. */

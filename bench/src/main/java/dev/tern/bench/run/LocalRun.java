@@ -1,23 +1,23 @@
 package dev.tern.bench.run;
 
 import dev.tern.bench.check.Checker;
-import dev.tern.bench.explain.Clues;
-import dev.tern.bench.explain.Suspect;
-import dev.tern.bench.load.Census;
-import dev.tern.bench.load.Part;
-import dev.tern.bench.load.Roll;
+import dev.tern.bench.explain.LatencyCause;
+import dev.tern.bench.explain.StallEvidence;
+import dev.tern.bench.load.ActorKeys;
+import dev.tern.bench.load.ActorPreloader;
+import dev.tern.bench.load.ClusterEntry;
+import dev.tern.bench.load.GeneratorShare;
 import dev.tern.bench.load.RunClock;
-import dev.tern.bench.load.Site;
-import dev.tern.bench.report.Evidence;
-import dev.tern.bench.report.Judge;
-import dev.tern.bench.report.Report;
+import dev.tern.bench.report.BenchReport;
+import dev.tern.bench.report.ReportBuilder;
+import dev.tern.bench.report.RunData;
 import dev.tern.bench.score.Incidents;
-import dev.tern.bench.score.Rulebook;
+import dev.tern.bench.score.RuleSchedule;
 import dev.tern.bench.score.Tally;
 import dev.tern.bench.score.Totals;
 import dev.tern.bench.workload.Scale;
 import dev.tern.bench.workload.Workload;
-import dev.tern.bench.world.World;
+import dev.tern.bench.world.WorkloadModel;
 import dev.tern.client.TernClient;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.Credentials;
@@ -56,33 +56,34 @@ public final class LocalRun {
   private static final Pattern PORT_TAKEN =
       Pattern.compile("cannot listen on |Port \\d+, .* is in use");
 
-  private final World world;
+  private final WorkloadModel world;
   private final LocalOptions options;
   private final LocalCluster cluster;
   private final Consumer<String> say;
   private final Incidents incidents = Incidents.none();
   private final List<String> notes = new ArrayList<>();
-  private final Clues clues = Clues.none();
+  private final StallEvidence clues = StallEvidence.none();
 
   /** Every node that there has been, since one that left with its region still has a log. */
   private final Map<String, LocalNode> everyNode = new ConcurrentHashMap<>();
 
-  private LocalRun(World world, LocalOptions options, LocalCluster cluster, Consumer<String> say) {
+  private LocalRun(
+      WorkloadModel world, LocalOptions options, LocalCluster cluster, Consumer<String> say) {
     this.world = world;
     this.options = options;
     this.cluster = cluster;
     this.say = say;
   }
 
-  public static Report run(
+  public static BenchReport run(
       Workload workload, Scale scale, LocalOptions options, Consumer<String> say)
       throws IOException, InterruptedException {
-    Layout layout = new Layout(workload, scale, options);
+    ClusterSizing layout = new ClusterSizing(workload, scale, options);
     Files.createDirectories(options.parent());
     if (!options.force()) {
       layout.requireRoom(options.parent());
     }
-    World world = new World(workload, scale);
+    WorkloadModel world = new WorkloadModel(workload, scale);
     ClusterSpec spec = layout.spec(world);
     LocalCluster cluster =
         LocalCluster.create(
@@ -91,7 +92,7 @@ public final class LocalRun {
     Thread onInterrupt = new Thread(run::cleanUp);
     Runtime.getRuntime().addShutdownHook(onInterrupt);
     try {
-      say.accept("starting in " + cluster.dir() + ": " + Layout.describe(spec.regions()));
+      say.accept("starting in " + cluster.dir() + ": " + ClusterSizing.describe(spec.regions()));
       run.describe(spec);
       cluster.up();
       return run.run();
@@ -105,19 +106,19 @@ public final class LocalRun {
     }
   }
 
-  private Report run() throws IOException, InterruptedException {
-    Roll roll = new Roll(world);
-    Part part = Part.whole(world.workload().regions().size());
-    Site site =
-        new Site(
+  private BenchReport run() throws IOException, InterruptedException {
+    ActorKeys roll = new ActorKeys(world);
+    GeneratorShare part = GeneratorShare.whole(world.workload().regions().size());
+    ClusterEntry site =
+        new ClusterEntry(
             region -> nodesOf(region, LocalNode::address),
             region -> nodesOf(region, LocalNode::name).forEach(cluster::evictIdle),
             options.linger(),
             this::authorize);
-    Meter meter = new Meter(this::watchNodes);
-    try (Checker checker = Drive.checker(world.workload(), roll, true);
-        Drive drive = new Drive(world, roll, part, site, checker, say)) {
-      Census census = new Census(world, roll, part, site, checker, say);
+    UsageMeter meter = new UsageMeter(this::watchNodes);
+    try (Checker checker = TimedRun.checker(world.workload(), roll, true);
+        TimedRun drive = new TimedRun(world, roll, part, site, checker, say)) {
+      ActorPreloader census = new ActorPreloader(world, roll, part, site, checker, say);
       load(census);
       Map<String, Long> wanBefore = wanBytes();
       RunClock clock = RunClock.startingAt(Instant.now().plus(TIME_TO_CONNECT));
@@ -139,9 +140,9 @@ public final class LocalRun {
         incidents.botched().add("a port was taken by another process, so " + notReadBack.get());
         notReadBack = Optional.empty();
       }
-      Totals totals = new Totals(new Rulebook(world.workload()), tallies);
-      return Judge.report(
-          new Evidence(
+      Totals totals = new Totals(new RuleSchedule(world.workload()), tallies);
+      return ReportBuilder.report(
+          new RunData(
               world.scale(),
               totals,
               conclusion.findings(),
@@ -158,7 +159,7 @@ public final class LocalRun {
     return cluster.credentials() instanceof Credentials it ? it.authorize("bench", client) : client;
   }
 
-  private void load(Census census) throws IOException, InterruptedException {
+  private void load(ActorPreloader census) throws IOException, InterruptedException {
     long emptyBytes = options.measureHeap() ? LiveHeap.bytes(cluster.nodes()) : 0;
     census.load();
     if (options.measureHeap()) {
@@ -178,9 +179,9 @@ public final class LocalRun {
     }
   }
 
-  private List<Tally> underFaults(Drive drive, Meter meter, RunClock clock)
+  private List<Tally> underFaults(TimedRun drive, UsageMeter meter, RunClock clock)
       throws IOException, InterruptedException {
-    Saboteur saboteur = new Saboteur(world, cluster, clock, meter, incidents, say);
+    FaultInjector saboteur = new FaultInjector(world, cluster, clock, meter, incidents, say);
     Thread metering =
         Thread.ofPlatform()
             .daemon()
@@ -214,7 +215,7 @@ public final class LocalRun {
   }
 
   /** Returns why it could not be done. */
-  private Optional<String> cutPowerAndReadBack(FinalFaults finalFaults, Census census)
+  private Optional<String> cutPowerAndReadBack(FinalFaults finalFaults, ActorPreloader census)
       throws InterruptedException {
     try {
       finalFaults.deposeHosts();
@@ -267,7 +268,7 @@ public final class LocalRun {
     for (LocalNode node : everyNode.values()) {
       try {
         int region = world.workload().region(node.region());
-        clues.suspects().addAll(Suspect.inLog(node.log(), node.name(), region, clock));
+        clues.suspects().addAll(LatencyCause.inLog(node.log(), node.name(), region, clock));
       } catch (IOException e) {
         notes.add("the stalls of " + node.name() + " could not be read: " + e);
       }
@@ -295,7 +296,7 @@ public final class LocalRun {
 
   private void describe(ClusterSpec spec) {
     notes.add(
-        Layout.describe(spec.regions())
+        ClusterSizing.describe(spec.regions())
             + "; all share "
             + Runtime.getRuntime().availableProcessors()
             + " cores and one disk with the generator");

@@ -2,8 +2,8 @@ package dev.tern.bench.run;
 
 import dev.tern.bench.check.Digest;
 import dev.tern.bench.check.Findings;
-import dev.tern.bench.explain.Clues;
-import dev.tern.bench.load.Part;
+import dev.tern.bench.explain.StallEvidence;
+import dev.tern.bench.load.GeneratorShare;
 import dev.tern.bench.score.Tally;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +19,11 @@ import java.util.Map;
 public record PartResult(
     String run,
     long startEpochMs,
-    Part part,
+    GeneratorShare part,
     int lanes,
     List<Tally> tallies,
     Findings findings,
     Digest digest,
     Map<Integer, String> stems,
-    Clues clues,
+    StallEvidence clues,
     boolean readBack) {}

@@ -2,20 +2,20 @@ package dev.tern.bench.run;
 
 import dev.tern.bench.check.Checker;
 import dev.tern.bench.control.ControlWrites;
-import dev.tern.bench.explain.Clues;
-import dev.tern.bench.load.Census;
-import dev.tern.bench.load.Part;
-import dev.tern.bench.load.Roll;
+import dev.tern.bench.explain.StallEvidence;
+import dev.tern.bench.load.ActorKeys;
+import dev.tern.bench.load.ActorPreloader;
+import dev.tern.bench.load.ClusterEntry;
+import dev.tern.bench.load.GeneratorShare;
 import dev.tern.bench.load.RunClock;
-import dev.tern.bench.load.Site;
 import dev.tern.bench.report.Usage;
-import dev.tern.bench.score.Rulebook;
+import dev.tern.bench.score.RuleSchedule;
 import dev.tern.bench.score.Tally;
 import dev.tern.bench.score.Totals;
 import dev.tern.bench.workload.BadWorkload;
 import dev.tern.bench.workload.Scale;
 import dev.tern.bench.workload.Workload;
-import dev.tern.bench.world.World;
+import dev.tern.bench.world.WorkloadModel;
 import dev.tern.server.config.ConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,17 +35,17 @@ public final class RemoteRun {
   private static final int TIME_TO_CONNECT_MS = 2000;
   private static final int LAST_STALLS_MS = 1100;
 
-  private final World world;
-  private final Roll roll;
-  private final Fleet fleet;
-  private final Site site;
+  private final WorkloadModel world;
+  private final ActorKeys roll;
+  private final ServerList fleet;
+  private final ClusterEntry site;
   private final Consumer<String> say;
 
   public RemoteRun(
-      Workload workload, Scale scale, Fleet fleet, Duration linger, Consumer<String> say) {
-    this.world = new World(workload, scale);
-    this.roll = new Roll(world);
-    this.site = new Site(fleet::seeds, fleet::evictIdle, linger, UnaryOperator.identity());
+      Workload workload, Scale scale, ServerList fleet, Duration linger, Consumer<String> say) {
+    this.world = new WorkloadModel(workload, scale);
+    this.roll = new ActorKeys(world);
+    this.site = new ClusterEntry(fleet::seeds, fleet::evictIdle, linger, UnaryOperator.identity());
     this.fleet = fleet;
     this.say = say;
   }
@@ -59,8 +59,8 @@ public final class RemoteRun {
       Workload workload, Instant start, Path config, Path file, Consumer<String> say)
       throws IOException, InterruptedException {
     String name = config.getFileName().toString();
-    Meter meter =
-        new Meter(
+    UsageMeter meter =
+        new UsageMeter(
             () ->
                 ProcessHandle.allProcesses()
                     .filter(it -> isNode(arguments(it), name))
@@ -69,10 +69,10 @@ public final class RemoteRun {
                     .orElse(Map.of()));
     RunClock clock = RunClock.startingAt(start);
     if (clock.nowMs() > 0 && Files.exists(file)) {
-      meter.resume(Json.read(file, Usage.class));
+      meter.resume(BenchJson.read(file, Usage.class));
     }
     int seconds = Math.ceilDiv(workload.durationMs(), 1000);
-    try (ServerClues clues = new ServerClues(ConfigFile.read(config), say)) {
+    try (ServerStallRecorder clues = new ServerStallRecorder(ConfigFile.read(config), say)) {
       for (int second = (int) Math.max(0, Math.ceil(clock.nowMs() / 1000));
           second <= seconds;
           second++) {
@@ -80,13 +80,13 @@ public final class RemoteRun {
         meter.sample(second);
         meter.lastPids().values().forEach(clues::follow);
         for (Usage usage : meter.usages()) {
-          Json.replace(usage, file);
+          BenchJson.replace(usage, file);
         }
       }
       // A node logs a second's stalls when it is over.
       clock.sleepUntil(seconds * 1000.0 + LAST_STALLS_MS);
       for (Usage it : meter.usages()) {
-        Json.replace(
+        BenchJson.replace(
             new Usage(
                 it.node(), it.cpuSeconds(), it.residentBytes(), clues.stalls(workload, clock)),
             file);
@@ -106,10 +106,10 @@ public final class RemoteRun {
         + Integer.toHexString(workload.toString().hashCode());
   }
 
-  public void load(Part part) throws IOException, InterruptedException {
+  public void load(GeneratorShare part) throws IOException, InterruptedException {
     fleet.found(part.regions());
-    try (Checker checker = Drive.checker(world.workload(), roll, false)) {
-      new Census(world, roll, part, site, checker, say).load();
+    try (Checker checker = TimedRun.checker(world.workload(), roll, false)) {
+      new ActorPreloader(world, roll, part, site, checker, say).load();
       checker.conclude().findings().examples().stream()
           .findFirst()
           .ifPresent(
@@ -126,21 +126,21 @@ public final class RemoteRun {
   /**
    * The start is asked for once the generator is ready, which at full size takes a minute or so.
    */
-  public PartResult generate(Part part, int lanes, Supplier<Instant> whenToStart)
+  public PartResult generate(GeneratorShare part, int lanes, Supplier<Instant> whenToStart)
       throws InterruptedException {
     boolean alone = part.isWhole(world.workload().regions().size());
-    try (Checker checker = Drive.checker(world.workload(), roll, alone);
-        Drive drive = new Drive(world, roll, part, site, checker, say)) {
+    try (Checker checker = TimedRun.checker(world.workload(), roll, alone);
+        TimedRun drive = new TimedRun(world, roll, part, site, checker, say)) {
       Instant start = whenToStart.get();
       RunClock clock = RunClock.startingAt(start);
       if (clock.nowMs() > -TIME_TO_CONNECT_MS) {
         throw new BadWorkload(
             "the generator was not ready in time for the start; give a later --start");
       }
-      Clues clues = Clues.none();
+      StallEvidence clues = StallEvidence.none();
       List<FutureTask<ControlWrites>> controls = startControls(part, clock);
       List<Tally> tallies =
-          new Totals(new Rulebook(world.workload()), drive.run(clock, lanes, clues))
+          new Totals(new RuleSchedule(world.workload()), drive.run(clock, lanes, clues))
               .regions().stream().filter(it -> part.regions().contains(it.region())).toList();
       for (FutureTask<ControlWrites> control : controls) {
         try {
@@ -165,7 +165,7 @@ public final class RemoteRun {
   }
 
   /** A region's first generator is the client of its control. */
-  private List<FutureTask<ControlWrites>> startControls(Part part, RunClock clock) {
+  private List<FutureTask<ControlWrites>> startControls(GeneratorShare part, RunClock clock) {
     List<FutureTask<ControlWrites>> controls =
         part.regions().stream()
             .filter(_ -> part.index() == 0)
@@ -175,7 +175,7 @@ public final class RemoteRun {
                         () ->
                             ControlWrites.play(
                                 region,
-                                ServerClues.leaderAt(fleet.seeds(region).getFirst()),
+                                ServerStallRecorder.leaderAt(fleet.seeds(region).getFirst()),
                                 clock,
                                 world.timeline().seconds())))
             .toList();
@@ -192,8 +192,8 @@ public final class RemoteRun {
               + " is read back already, or is of another workload, scale or seed");
     }
     result.stems().forEach(roll::learn);
-    try (Checker checker = Drive.checker(world.workload(), roll, false)) {
-      new Census(world, roll, result.part(), site, checker, say).readBackAll();
+    try (Checker checker = TimedRun.checker(world.workload(), roll, false)) {
+      new ActorPreloader(world, roll, result.part(), site, checker, say).readBackAll();
       Checker.Conclusion seen = checker.conclude();
       seen.findings().add(result.findings());
       seen.digest().add(result.digest());

@@ -1,8 +1,8 @@
 package dev.tern.bench.run;
 
 import dev.tern.bench.workload.Fault;
+import dev.tern.bench.workload.LogNormal;
 import dev.tern.bench.workload.Scale;
-import dev.tern.bench.workload.Spread;
 import dev.tern.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -81,7 +81,7 @@ public final class Schedule {
         };
   }
 
-  private static String sync(Spread it) {
+  private static String sync(LogNormal it) {
     return "sync_ms=" + it.p50() + "/" + it.p99() + "/" + it.max();
   }
 }

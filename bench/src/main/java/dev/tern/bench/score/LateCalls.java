@@ -32,7 +32,7 @@ public record LateCalls(Map<Long, long[]> slots, Map<Integer, Integer> lagsMs) {
    * @param held what counts the calls that were asked the same
    * @param far whether the call may have waited for another region
    */
-  void add(Counter held, int op, boolean far, int scheduledMs, double limitMs) {
+  void add(TallyKind held, int op, boolean far, int scheduledMs, double limitMs) {
     long[] second =
         slots.computeIfAbsent(key(held, op, far, scheduledMs / 1000), _ -> new long[2 * SLOTS]);
     int slot = scheduledMs % 1000 / SLOT_MS;
@@ -57,7 +57,7 @@ public record LateCalls(Map<Long, long[]> slots, Map<Integer, Integer> lagsMs) {
     other.lagsMs.forEach((slot, lagMs) -> lagsMs.merge(slot, lagMs, Math::max));
   }
 
-  public void forEach(Counter held, int op, int second, Visitor visitor) {
+  public void forEach(TallyKind held, int op, int second, Visitor visitor) {
     for (boolean far : new boolean[] {false, true}) {
       long[] found = slots.get(key(held, op, far, second));
       for (int slot = 0; found != null && slot < SLOTS; slot++) {
@@ -70,7 +70,7 @@ public record LateCalls(Map<Long, long[]> slots, Map<Integer, Integer> lagsMs) {
     }
   }
 
-  private static long key(Counter held, int op, boolean far, int second) {
+  private static long key(TallyKind held, int op, boolean far, int second) {
     return (long) second << 32 | (long) op << 9 | (long) held.ordinal() << 1 | (far ? 1 : 0);
   }
 }

@@ -14,6 +14,6 @@ public record MissedWindow(
     int region,
     List<Integer> ops,
     List<Integer> seconds,
-    Counter held,
+    TallyKind held,
     long met,
     long of) {}

@@ -34,7 +34,7 @@ public final class ServiceRules {
   }
 
   /** The verdicts, in order. */
-  public List<Verdict> judge(Incidents incidents) {
+  public List<RuleResult> judge(Incidents incidents) {
     return List.of(
         promptness(incidents.downtimes(), incidents.mishaps()),
         steadyService(),
@@ -57,13 +57,13 @@ public final class ServiceRules {
             windows(totals.seconds(Check.OVERLOAD)).stream())
         .map(
             window -> {
-              long offered = totals.sum(Counter.OFFERED, window);
+              long offered = totals.sum(TallyKind.OFFERED, window);
               return new Ratio(
                   "the generator fell behind; sent within "
-                      + Scorecard.TOLERATED_LAG_MS
+                      + TallyRecorder.TOLERATED_LAG_MS
                       + " ms in "
                       + span(window),
-                  offered - totals.sum(Counter.SENT_LATE, window),
+                  offered - totals.sum(TallyKind.SENT_LATE, window),
                   offered,
                   SENT_IN_TIME_PCT);
             })
@@ -72,7 +72,7 @@ public final class ServiceRules {
         .map(Ratio::toString);
   }
 
-  private Verdict promptness(List<Downtime> downtimes, List<String> mishaps) {
+  private RuleResult promptness(List<Downtime> downtimes, List<String> mishaps) {
     Map<String, Long> silent = new TreeMap<>();
     for (Tally tally : totals.regions()) {
       tally
@@ -97,7 +97,7 @@ public final class ServiceRules {
                         }
                       }));
     }
-    long prompt = totals.sum(Counter.PROMPT_ATTEMPTS, totals.allSeconds());
+    long prompt = totals.sum(TallyKind.PROMPT_ATTEMPTS, totals.allSeconds());
     String worst =
         silent.entrySet().stream()
             .max(Map.Entry.comparingByValue())
@@ -113,32 +113,34 @@ public final class ServiceRules {
     if (ratio.missed()) {
       misses.add(ratio.toString());
     }
-    return Verdict.of(
+    return RuleResult.of(
         6, "answered or refused", misses.isEmpty() ? ratio.toString() : misses.getFirst(), misses);
   }
 
-  private Verdict steadyService() {
+  private RuleResult steadyService() {
     List<Ratio> ratios = new ArrayList<>();
     for (Tally tally : totals.regions()) {
       for (int op = 0; op < tally.ops(); op++) {
         ratios.addAll(
-            byWindow("on time", tally, op, Counter.STEADY_MET, Counter.STEADY, pass.onTimePct()));
+            byWindow(
+                "on time", tally, op, TallyKind.STEADY_MET, TallyKind.STEADY, pass.onTimePct()));
         ratios.addAll(
-            byWindow("confirmed in time", tally, op, Counter.CONFIRMS_MET, Counter.CONFIRMS, P99));
+            byWindow(
+                "confirmed in time", tally, op, TallyKind.CONFIRMS_MET, TallyKind.CONFIRMS, P99));
       }
     }
     List<Integer> all = totals.allSeconds();
     ratios.add(
         new Ratio(
             "visible everywhere in time",
-            totals.sum(Counter.PROBES_MET, all),
-            totals.sum(Counter.PROBES, all),
+            totals.sum(TallyKind.PROBES_MET, all),
+            totals.sum(TallyKind.PROBES, all),
             P99));
-    long tentative = totals.sum(Counter.STEADY_TENTATIVE, all);
+    long tentative = totals.sum(TallyKind.STEADY_TENTATIVE, all);
     ratios.add(
         new Ratio(
             "tentative updates not rejected",
-            tentative - totals.sum(Counter.STEADY_REJECTED, all),
+            tentative - totals.sum(TallyKind.STEADY_REJECTED, all),
             tentative,
             KEPT_PCT));
     return verdict(7, "steady service", ratios);
@@ -146,7 +148,7 @@ public final class ServiceRules {
 
   /** Windows are merged until they hold enough calls, and what is left over joins the last. */
   private List<Ratio> byWindow(
-      String what, Tally tally, int op, Counter met, Counter of, double neededPct) {
+      String what, Tally tally, int op, TallyKind met, TallyKind of, double neededPct) {
     List<List<Integer>> merged = new ArrayList<>();
     List<Integer> open = new ArrayList<>();
     for (List<Integer> window : windows(totals.seconds(Check.STEADY))) {
@@ -179,7 +181,12 @@ public final class ServiceRules {
 
   /** If a ratio over all regions is missed, notes the regions that fall short by themselves. */
   private Ratio byRegion(
-      Ratio ratio, int rule, String what, Duty duty, List<Integer> seconds, double neededPct) {
+      Ratio ratio,
+      int rule,
+      String what,
+      CallRequirement duty,
+      List<Integer> seconds,
+      double neededPct) {
     for (Tally tally : totals.regions()) {
       long done = seconds.stream().mapToLong(it -> tally.count(duty.met, it)).sum();
       long asked = seconds.stream().mapToLong(it -> tally.count(duty.held, it)).sum();
@@ -193,18 +200,20 @@ public final class ServiceRules {
     return ratio;
   }
 
-  private Verdict serviceInFaults(List<String> lateJoins) {
+  private RuleResult serviceInFaults(List<String> lateJoins) {
     List<Ratio> ratios = new ArrayList<>();
     for (Fault fault : workload.faults()) {
       ratios.add(
-          duringFault(fault, "bystanders on time", Duty.BYSTANDER, pass.bystanderOnTimePct()));
-      ratios.add(duringFault(fault, "others succeed", Duty.AFFECTED, pass.faultSuccessPct()));
+          duringFault(
+              fault, "bystanders on time", CallRequirement.BYSTANDER, pass.bystanderOnTimePct()));
+      ratios.add(
+          duringFault(fault, "others succeed", CallRequirement.AFFECTED, pass.faultSuccessPct()));
     }
     lateJoins.forEach(join -> ratios.add(new Ratio(join + ", serving by the end", 0, 1, 100)));
     return verdict(8, "service in faults", ratios);
   }
 
-  private Ratio duringFault(Fault fault, String what, Duty duty, double neededPct) {
+  private Ratio duringFault(Fault fault, String what, CallRequirement duty, double neededPct) {
     List<Integer> seconds = totals.seconds(fault.startMs(), fault.recoveredMs());
     String worst = "";
     long most = 0;
@@ -227,7 +236,7 @@ public final class ServiceRules {
     return byRegion(ratio, 8, label, duty, seconds, neededPct);
   }
 
-  private Verdict resolution() {
+  private RuleResult resolution() {
     List<Ratio> ratios = new ArrayList<>();
     for (int i = 0; i < workload.faults().size(); i++) {
       int index = i;
@@ -235,7 +244,8 @@ public final class ServiceRules {
       long late = totals.regions().stream().mapToLong(it -> it.unresolved()[index]).sum();
       long accepted =
           Math.max(
-              late, totals.sum(Counter.TENTATIVE, totals.seconds(fault.startMs(), fault.endMs())));
+              late,
+              totals.sum(TallyKind.TENTATIVE, totals.seconds(fault.startMs(), fault.endMs())));
       if (totals.rulebook().mustResolve(i)) {
         ratios.add(
             new Ratio(
@@ -245,26 +255,27 @@ public final class ServiceRules {
     return verdict(9, "resolved after faults", ratios);
   }
 
-  private Verdict overload() {
+  private RuleResult overload() {
     double steadyPerS =
         windows(totals.seconds(Check.STEADY)).stream()
-            .mapToDouble(it -> (double) totals.sum(Counter.OFFERED, it) / it.size())
+            .mapToDouble(it -> (double) totals.sum(TallyKind.OFFERED, it) / it.size())
             .max()
             .orElse(Double.POSITIVE_INFINITY);
     List<Ratio> ratios = new ArrayList<>();
     for (List<Integer> window : windows(totals.seconds(Check.OVERLOAD))) {
       double base =
-          Math.min((double) totals.sum(Counter.OVERLOAD, window), steadyPerS * window.size());
+          Math.min((double) totals.sum(TallyKind.OVERLOAD, window), steadyPerS * window.size());
       String label = "goodput in " + span(window);
       Ratio ratio =
           new Ratio(
-              label, totals.sum(Counter.OVERLOAD_MET, window), base, pass.overloadGoodputPct());
-      ratios.add(byRegion(ratio, 10, label, Duty.OVERLOAD, window, pass.overloadGoodputPct()));
+              label, totals.sum(TallyKind.OVERLOAD_MET, window), base, pass.overloadGoodputPct());
+      ratios.add(
+          byRegion(ratio, 10, label, CallRequirement.OVERLOAD, window, pass.overloadGoodputPct()));
     }
     return verdict(10, "overload", ratios);
   }
 
-  private static Verdict verdict(int rule, String title, List<Ratio> ratios) {
+  private static RuleResult verdict(int rule, String title, List<Ratio> ratios) {
     List<Ratio> worstFirst =
         ratios.stream()
             .filter(it -> it.of() > 0)
@@ -275,7 +286,7 @@ public final class ServiceRules {
         misses.isEmpty()
             ? "worst "
             : misses.size() + " of " + worstFirst.size() + " missed; worst ";
-    return Verdict.of(
+    return RuleResult.of(
         rule,
         title,
         worstFirst.isEmpty() ? "nothing to judge" : count + worstFirst.getFirst(),
@@ -296,7 +307,7 @@ public final class ServiceRules {
     return windows;
   }
 
-  private static long sum(Tally tally, int op, Counter counter, List<Integer> seconds) {
+  private static long sum(Tally tally, int op, TallyKind counter, List<Integer> seconds) {
     return seconds.stream().mapToLong(it -> tally.count(counter, it, op)).sum();
   }
 

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 /**
  * How the calls from one region went. Tallies add up, over lanes and over generators.
  *
- * @param counts by second, then op, then {@link Counter}
+ * @param counts by second, then op, then {@link TallyKind}
  * @param latencies of the calls that succeeded, by second
  * @param lag how long after their time calls were sent
  * @param backlogs tentative updates without a verdict, by hot actor and second
@@ -34,9 +34,9 @@ public record Tally(
     Map<String, Long> failures,
     LateCalls late) {
   static final int SILENCE_SLOT_MS = 100;
-  private static final int COUNTERS = Counter.values().length;
+  private static final int COUNTERS = TallyKind.values().length;
 
-  public static Tally empty(Rulebook rulebook, int region) {
+  public static Tally empty(RuleSchedule rulebook, int region) {
     int seconds = rulebook.timeline().seconds();
     int ops = rulebook.opNames().size();
     return new Tally(
@@ -72,12 +72,12 @@ public record Tally(
     other.failures.forEach((reason, count) -> failures.merge(reason, count, Long::sum));
   }
 
-  public long count(Counter counter, int second, int op) {
+  public long count(TallyKind counter, int second, int op) {
     return counts[index(counter, second, op)];
   }
 
   /** Over all ops. */
-  public long count(Counter counter, int second) {
+  public long count(TallyKind counter, int second) {
     long sum = 0;
     for (int op = 0; op < ops; op++) {
       sum += count(counter, second, op);
@@ -85,7 +85,7 @@ public record Tally(
     return sum;
   }
 
-  void add(Counter counter, int timeMs, int op, long more) {
+  void add(TallyKind counter, int timeMs, int op, long more) {
     counts[index(counter, Math.clamp(timeMs / 1000, 0, latencies.size() - 1), op)] += more;
   }
 
@@ -93,7 +93,7 @@ public record Tally(
     silences.computeIfAbsent(node, _ -> new TreeMap<>()).merge(slot, count, Long::sum);
   }
 
-  private int index(Counter counter, int second, int op) {
+  private int index(TallyKind counter, int second, int op) {
     return (second * ops + op) * COUNTERS + counter.ordinal();
   }
 

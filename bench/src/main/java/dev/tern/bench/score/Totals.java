@@ -7,10 +7,10 @@ import java.util.stream.IntStream;
 
 /** The tallies of a whole run, one for each region, and sums over them. */
 public final class Totals {
-  private final Rulebook rulebook;
+  private final RuleSchedule rulebook;
   private final List<Tally> regions;
 
-  public Totals(Rulebook rulebook, List<Tally> parts) {
+  public Totals(RuleSchedule rulebook, List<Tally> parts) {
     this.rulebook = rulebook;
     this.regions =
         IntStream.range(0, rulebook.workload().regions().size())
@@ -19,7 +19,7 @@ public final class Totals {
     parts.forEach(part -> regions.get(part.region()).add(part));
   }
 
-  public Rulebook rulebook() {
+  public RuleSchedule rulebook() {
     return rulebook;
   }
 
@@ -46,7 +46,7 @@ public final class Totals {
     return seconds(0, rulebook.timeline().endMs());
   }
 
-  public long sum(Counter counter, List<Integer> seconds) {
+  public long sum(TallyKind counter, List<Integer> seconds) {
     return regions.stream()
         .mapToLong(tally -> seconds.stream().mapToLong(it -> tally.count(counter, it)).sum())
         .sum();
@@ -66,9 +66,9 @@ public final class Totals {
 
   /** Calls that were not on time, excused or not, in seconds of the offered load. */
   public double lostSeconds(List<Integer> seconds) {
-    long offered = sum(Counter.OFFERED, seconds);
+    long offered = sum(TallyKind.OFFERED, seconds);
     return offered == 0
         ? 0
-        : (double) (offered - sum(Counter.ON_TIME, seconds)) * seconds.size() / offered;
+        : (double) (offered - sum(TallyKind.ON_TIME, seconds)) * seconds.size() / offered;
   }
 }

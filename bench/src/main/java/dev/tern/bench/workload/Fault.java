@@ -136,7 +136,7 @@ public sealed interface Fault {
       double recoverS,
       Nodes nodes,
       Pick pick,
-      Spread syncMs)
+      LogNormal syncMs)
       implements OnNodes {}
 
   /** Traffic between two sets of regions is dropped. */

@@ -11,8 +11,8 @@ public record Op(
     Target target,
     double ratePerS,
     double remoteShare,
-    Spread requestBytes,
-    Spread replyBytes,
+    LogNormal requestBytes,
+    LogNormal replyBytes,
     int cpuUs,
     double deadlineMs,
     List<Then> then) {

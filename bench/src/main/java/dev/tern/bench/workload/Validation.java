@@ -282,7 +282,7 @@ final class Validation {
     }
   }
 
-  private void spread(String field, Spread it) {
+  private void spread(String field, LogNormal it) {
     require(
         it.p50() >= 0 && it.p50() <= it.p99() && it.p99() <= it.max(),
         field + ": needs 0 <= p50 <= p99 <= max");

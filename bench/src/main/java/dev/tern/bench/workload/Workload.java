@@ -36,7 +36,7 @@ public record Workload(
       List<String> absentAtStart) {}
 
   /** The delay added to each durable write. */
-  public record Storage(Spread syncMs) {}
+  public record Storage(LogNormal syncMs) {}
 
   /** The stored actors of each kind. */
   public record Kinds(Stock player, Stock match, Stock guild, Stock lobby) {
@@ -55,7 +55,7 @@ public record Workload(
       long stored,
       long live,
       List<Double> homeShare,
-      Spread stateBytes,
+      LogNormal stateBytes,
       double zipf,
       double reshuffleS) {}
 
@@ -73,7 +73,7 @@ public record Workload(
 
   /** How sessions gather in matches, and players in guilds. */
   public record Groups(
-      int matchRoster, Spread matchLifeS, double matchRemoteShare, double guildRemoteShare) {}
+      int matchRoster, LogNormal matchLifeS, double matchRemoteShare, double guildRemoteShare) {}
 
   /** How callers retry. */
   public record Client(int timeoutMs, int retries, int backoffMs, boolean backoffJitter) {

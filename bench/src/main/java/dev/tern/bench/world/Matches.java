@@ -18,7 +18,7 @@ final class Matches {
 
   private final Workload.Groups groups;
   private final int roster;
-  private final Herd stored;
+  private final ActorPopulation stored;
   private final int firstMinted;
   private final int runMs;
   private final SplittableRandom random;
@@ -51,13 +51,13 @@ final class Matches {
     }
   }
 
-  Matches(Workload workload, Herd stored, int firstMinted) {
+  Matches(Workload workload, ActorPopulation stored, int firstMinted) {
     this.groups = workload.groups();
     this.roster = groups.matchRoster();
     this.stored = stored;
     this.firstMinted = firstMinted;
     this.runMs = workload.durationMs();
-    this.random = new Streams(workload.seed()).of("matches");
+    this.random = new RandomStreams(workload.seed()).of("matches");
     this.evenly = new Shares(Collections.nCopies(workload.regions().size(), 1.0));
     this.storedUsed = new int[workload.regions().size()];
     this.filling = new int[workload.regions().size()];

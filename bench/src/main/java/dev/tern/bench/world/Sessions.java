@@ -19,12 +19,12 @@ public final class Sessions {
   private final IntArrayList endsMs = new IntArrayList();
   private final BitSet doubled = new BitSet();
   private final int[][] byRegion;
-  private final Lottery[] lotteries;
+  private final AliasSampler[] lotteries;
   private final int[][] census;
 
   Sessions(int regionCount, int runMs) {
     byRegion = new int[regionCount][];
-    lotteries = new Lottery[regionCount];
+    lotteries = new AliasSampler[regionCount];
     census = new int[regionCount][runMs / CENSUS_MS + 1];
   }
 
@@ -63,7 +63,7 @@ public final class Sessions {
       for (int slot = 1; slot < counts.length; slot++) {
         counts[slot] += counts[slot - 1];
       }
-      lotteries[region] = new Lottery(weights);
+      lotteries[region] = new AliasSampler(weights);
     }
   }
 

@@ -4,7 +4,7 @@ import static dev.tern.bench.check.Story.ofSingle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.tern.bench.run.Json;
+import dev.tern.bench.run.BenchJson;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -51,9 +51,9 @@ class DigestTest {
   void verifiesNinetyNinePercentAtFullSizeWithEveryWriteInDoubtApplied(@TempDir Path folder)
       throws IOException {
     Path file = folder.resolve("digest.json");
-    Json.write(withAppliedDoubts(ACTORS_AT_FULL_SIZE, 330_000), file);
+    BenchJson.write(withAppliedDoubts(ACTORS_AT_FULL_SIZE, 330_000), file);
 
-    Digest.Judgement judgement = Json.read(file, Digest.class).judge();
+    Digest.Judgement judgement = BenchJson.read(file, Digest.class).judge();
 
     assertThat(judgement.findings().violations()).isZero();
     assertThat(judgement.exactShare()).isCloseTo(1 - 330_000.0 / ACTORS_AT_FULL_SIZE, within(1e-9));
@@ -117,7 +117,7 @@ class DigestTest {
   private static List<Integer> brokenRules(Story... generators) {
     Digest sum = new Digest(Story.SUBJECTS.count());
     for (Story story : generators) {
-      Examiner examiner = story.examined(false);
+      CheckerWorker examiner = story.examined(false);
       assertThat(examiner.findings().violations()).isZero();
       sum.add(examiner.digest());
     }

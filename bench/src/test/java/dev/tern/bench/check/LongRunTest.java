@@ -55,7 +55,7 @@ class LongRunTest {
 
   @Test
   void forgetsOldVersionsAndSaysWhenItWouldHaveNeededThem() {
-    Examiner examiner = new Examiner(Story.SUBJECTS, 1, 5000, true);
+    CheckerWorker examiner = new CheckerWorker(Story.SUBJECTS, 1, 5000, true);
     long[] nowMs = {0};
     play(50_000, 100, it -> examiner.examine(it, nowMs[0]++));
 

@@ -8,8 +8,8 @@ import java.util.List;
 
 /** Tells an examiner what callers saw of one actor. An order is written out as the ids in it. */
 final class Story {
-  static final Subjects SUBJECTS =
-      new Subjects() {
+  static final CheckedActors SUBJECTS =
+      new CheckedActors() {
         @Override
         public int count() {
           return 1000;
@@ -133,8 +133,8 @@ final class Story {
     return this;
   }
 
-  Examiner examined(boolean seesAll) {
-    Examiner examiner = new Examiner(SUBJECTS, 1, 60_000, seesAll);
+  CheckerWorker examined(boolean seesAll) {
+    CheckerWorker examiner = new CheckerWorker(SUBJECTS, 1, 60_000, seesAll);
     observations.forEach(it -> examiner.examine(it, 0));
     examiner.close(0);
     return examiner;

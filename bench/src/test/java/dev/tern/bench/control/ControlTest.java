@@ -3,7 +3,7 @@ package dev.tern.bench.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.bench.load.RunClock;
-import dev.tern.bench.workload.Spread;
+import dev.tern.bench.workload.LogNormal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -18,8 +18,8 @@ class ControlTest {
 
   @Test
   void aWriteWaitsForTheSyncOfASecondReplicaAndNotForAThird(@TempDir Path disk) throws Exception {
-    try (var quick = new ControlReplica(ANY, disk.resolve("a"), Spread.exactly(0));
-        var slow = new ControlReplica(ANY, disk.resolve("b"), Spread.exactly(50));
+    try (var quick = new ControlReplica(ANY, disk.resolve("a"), LogNormal.exactly(0));
+        var slow = new ControlReplica(ANY, disk.resolve("b"), LogNormal.exactly(50));
         var silent = new ControlPort(ANY);
         var leader =
             new ControlLeader(ANY, List.of(quick.address(), slow.address(), silent.address()))) {

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.bench.Samples;
 import dev.tern.bench.control.ControlWrites;
 import dev.tern.bench.load.RunClock;
-import dev.tern.bench.score.Duty;
-import dev.tern.bench.score.Rulebook;
-import dev.tern.bench.score.Scorecard;
+import dev.tern.bench.score.CallRequirement;
+import dev.tern.bench.score.RuleSchedule;
+import dev.tern.bench.score.TallyRecorder;
 import dev.tern.bench.score.Totals;
 import dev.tern.server.sight.Stall;
 import dev.tern.server.sight.Stall.Cause;
@@ -17,9 +17,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ExplainerTest {
-  private final Rulebook rulebook = new Rulebook(Samples.small());
-  private final Scorecard card = new Scorecard(rulebook, 0);
-  private final Clues clues = Clues.none();
+  private final RuleSchedule rulebook = new RuleSchedule(Samples.small());
+  private final TallyRecorder card = new TallyRecorder(rulebook, 0);
+  private final StallEvidence clues = StallEvidence.none();
   private final float limitMs = (float) Samples.small().ops().getFirst().deadlineMs();
 
   @Test
@@ -61,7 +61,8 @@ class ExplainerTest {
   @Test
   void callsThatNeverSucceededAreCountedAndTheFaultIsNamed() {
     for (int i = 0; i < 100; i++) {
-      Scorecard.Entry call = new Scorecard.Entry(0, 9000, Duty.AFFECTED, limitMs);
+      TallyRecorder.Entry call =
+          new TallyRecorder.Entry(0, 9000, CallRequirement.AFFECTED, limitMs);
       card.offered(call, 0);
       if (i < 30) {
         card.succeeded(call, 0, 12_000);
@@ -88,7 +89,8 @@ class ExplainerTest {
 
   private void late(int calls, int scheduledMs, double lagMs) {
     for (int i = 0; i < calls; i++) {
-      Scorecard.Entry call = new Scorecard.Entry(0, scheduledMs, Duty.STEADY, limitMs);
+      TallyRecorder.Entry call =
+          new TallyRecorder.Entry(0, scheduledMs, CallRequirement.STEADY, limitMs);
       card.offered(call, lagMs);
       card.succeeded(call, 0, scheduledMs + 900.0);
     }
@@ -96,7 +98,7 @@ class ExplainerTest {
 
   private void stall(Cause cause, String node, int region, float startMs, float endMs) {
     Stall stall = new Stall(cause, "host 0", (long) endMs, (long) (endMs - startMs));
-    clues.suspects().add(Suspect.of(stall, node, region, new RunClock(0)));
+    clues.suspects().add(LatencyCause.of(stall, node, region, new RunClock(0)));
   }
 
   private Explanation explain() {

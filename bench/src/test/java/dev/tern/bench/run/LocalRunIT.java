@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.bench.Samples;
 import dev.tern.bench.explain.Explanation;
-import dev.tern.bench.report.Report;
+import dev.tern.bench.report.BenchReport;
 import dev.tern.bench.workload.Scale;
 import dev.tern.bench.workload.WorkloadReader;
 import java.nio.file.Path;
@@ -20,14 +20,15 @@ class LocalRunIT {
   @Test
   void twoRegionsGiveNoWrongAnswerThroughAPowerLossAndAPartition(
       @TempDir Path data, @TempDir Path reports) throws Exception {
-    Report report = LocalRun.run(Samples.small(), new Scale(1), options(data), System.out::println);
+    BenchReport report =
+        LocalRun.run(Samples.small(), new Scale(1), options(data), System.out::println);
 
     assertThat(report.rules().subList(0, 5))
         .allSatisfy(rule -> assertThat(rule.misses()).isEmpty());
     assertThat(report.safetyViolations()).isZero();
     assertThat(report.checked().get("views verified")).isPositive();
     assertThat(report.checked().get("read back")).isPositive();
-    assertThat(Json.writeReport(report, reports.resolve("small.json")))
+    assertThat(BenchJson.writeReport(report, reports.resolve("small.json")))
         .content()
         .contains("partition east", "<svg");
     assertThat(data).isEmptyDirectory();

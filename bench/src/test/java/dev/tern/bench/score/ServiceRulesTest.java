@@ -7,33 +7,33 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ServiceRulesTest {
-  private final Rulebook rulebook = new Rulebook(Samples.small());
-  private final Scorecard card = new Scorecard(rulebook, 0);
+  private final RuleSchedule rulebook = new RuleSchedule(Samples.small());
+  private final TallyRecorder card = new TallyRecorder(rulebook, 0);
   private final Incidents incidents = Incidents.none();
 
   @Test
   void oneLateCallInAHundredPassesAndOneMoreDoesNot() {
-    calls(990, 5, Duty.STEADY, 20);
-    calls(10, 5, Duty.STEADY, 21);
+    calls(990, 5, CallRequirement.STEADY, 20);
+    calls(10, 5, CallRequirement.STEADY, 21);
     assertThat(brokenRules()).isEmpty();
 
-    calls(1, 5, Duty.STEADY, 21);
+    calls(1, 5, CallRequirement.STEADY, 21);
     assertThat(brokenRules()).containsExactly(7);
   }
 
   @Test
   void aThinWindowIsMergedWithTheNextButAFullOneStandsAlone() {
-    calls(15, 5, Duty.STEADY, 21);
-    calls(5000, 17, Duty.STEADY, 1);
+    calls(15, 5, CallRequirement.STEADY, 21);
+    calls(5000, 17, CallRequirement.STEADY, 1);
     assertThat(brokenRules()).isEmpty();
 
-    calls(985, 5, Duty.STEADY, 1);
+    calls(985, 5, CallRequirement.STEADY, 1);
     assertThat(brokenRules()).containsExactly(7);
   }
 
   @Test
   void slowConfirmationsAndRejectionsBreakRuleSeven() {
-    Scorecard.Entry call = new Scorecard.Entry(0, 5000, Duty.STEADY, 20);
+    TallyRecorder.Entry call = new TallyRecorder.Entry(0, 5000, CallRequirement.STEADY, 20);
     card.confirmed(call, 6501);
     card.accepted(call, -1);
     card.resolved(call, -1, false, 5001, 5100);
@@ -44,27 +44,27 @@ class ServiceRulesTest {
 
   @Test
   void inAFaultBystandersMustBeOnTimeAndOthersOnlySucceed() {
-    calls(100, 10, Duty.AFFECTED, 1999);
+    calls(100, 10, CallRequirement.AFFECTED, 1999);
     assertThat(brokenRules()).isEmpty();
 
-    calls(100, 10, Duty.BYSTANDER, 21);
+    calls(100, 10, CallRequirement.BYSTANDER, 21);
     assertThat(brokenRules()).containsExactly(8);
   }
 
   @Test
   void aTentativeAnswerThatEndsRejectedIsNoSuccess() {
-    calls(100, 10, Duty.AFFECTED, 1);
+    calls(100, 10, CallRequirement.AFFECTED, 1);
     assertThat(brokenRules()).isEmpty();
 
-    card.revoke(new Scorecard.Entry(0, 10_000, Duty.AFFECTED, 20), 10_001);
+    card.revoke(new TallyRecorder.Entry(0, 10_000, CallRequirement.AFFECTED, 20), 10_001);
     assertThat(brokenRules()).containsExactly(8);
-    assertThat(card.tally().count(Counter.SUCCEEDED, 10)).isEqualTo(99);
-    assertThat(card.tally().count(Counter.ON_TIME, 10)).isEqualTo(99);
+    assertThat(card.tally().count(TallyKind.SUCCEEDED, 10)).isEqualTo(99);
+    assertThat(card.tally().count(TallyKind.ON_TIME, 10)).isEqualTo(99);
   }
 
   @Test
   void anUpdateAcceptedInAFaultMustBeResolvedByTheEndOfItsRecovery() {
-    Scorecard.Entry call = new Scorecard.Entry(0, 21_000, Duty.AFFECTED, 20);
+    TallyRecorder.Entry call = new TallyRecorder.Entry(0, 21_000, CallRequirement.AFFECTED, 20);
     card.resolved(call, -1, true, 21_001, 28_000);
     assertThat(brokenRules()).isEmpty();
 
@@ -74,12 +74,12 @@ class ServiceRulesTest {
 
   @Test
   void overloadIsMeasuredAgainstTheHighestSteadyRate() {
-    calls(1000, 5, Duty.STEADY, 1);
-    calls(5000, 30, Duty.OVERLOAD, 2001);
-    calls(159, 30, Duty.OVERLOAD, 1999);
+    calls(1000, 5, CallRequirement.STEADY, 1);
+    calls(5000, 30, CallRequirement.OVERLOAD, 2001);
+    calls(159, 30, CallRequirement.OVERLOAD, 1999);
     assertThat(brokenRules()).containsExactly(10);
 
-    calls(1, 30, Duty.OVERLOAD, 1999);
+    calls(1, 30, CallRequirement.OVERLOAD, 1999);
     assertThat(brokenRules()).isEmpty();
   }
 
@@ -97,24 +97,24 @@ class ServiceRulesTest {
 
   @Test
   void aGeneratorThatFallsBehindVoidsTheRun() {
-    calls(10, 5, Duty.STEADY, 1);
+    calls(10, 5, CallRequirement.STEADY, 1);
     assertThat(rules().voidBecause()).isEmpty();
 
-    card.offered(new Scorecard.Entry(0, 5000, Duty.STEADY, 20), 51);
+    card.offered(new TallyRecorder.Entry(0, 5000, CallRequirement.STEADY, 20), 51);
     assertThat(rules().voidBecause()).isPresent();
   }
 
   @Test
   void lostSecondsCountExcusedCallsToo() {
-    calls(100, 8, Duty.NONE, 500);
-    calls(100, 9, Duty.AFFECTED, 1);
+    calls(100, 8, CallRequirement.NONE, 500);
+    calls(100, 9, CallRequirement.AFFECTED, 1);
 
     assertThat(new Totals(rulebook, List.of(card.tally())).lostSeconds(List.of(8, 9))).isEqualTo(1);
   }
 
-  private void calls(int count, int second, Duty duty, double tookMs) {
+  private void calls(int count, int second, CallRequirement duty, double tookMs) {
     for (int i = 0; i < count; i++) {
-      Scorecard.Entry call = new Scorecard.Entry(0, second * 1000.0, duty, 20);
+      TallyRecorder.Entry call = new TallyRecorder.Entry(0, second * 1000.0, duty, 20);
       card.offered(call, 0);
       card.succeeded(call, 0, call.scheduledMs() + tookMs);
     }
@@ -124,11 +124,11 @@ class ServiceRulesTest {
     return new ServiceRules(new Totals(rulebook, List.of(card.tally())));
   }
 
-  private List<Verdict> verdicts() {
+  private List<RuleResult> verdicts() {
     return rules().judge(incidents);
   }
 
   private List<Integer> brokenRules() {
-    return verdicts().stream().filter(it -> !it.passed()).map(Verdict::rule).toList();
+    return verdicts().stream().filter(it -> !it.passed()).map(RuleResult::rule).toList();
   }
 }

@@ -1,6 +1,6 @@
 package dev.tern.cli.bench;
 
-import dev.tern.bench.run.Layout;
+import dev.tern.bench.run.ClusterSizing;
 import dev.tern.bench.sockets.SocketLoad;
 import dev.tern.bench.sockets.SocketPlan;
 import dev.tern.local.ClusterSpec;
@@ -124,7 +124,8 @@ public final class BenchSocketsCommand implements Callable<Integer> {
         ClusterSpec.builder()
             .regions(1, FRESH_NODES, loops, heapMib)
             .basePort(ClusterSpec.freeBasePort())
-            .jvmOptions(Stream.concat(Layout.CLAIMED_HEAP.stream(), jvmOptions.stream()).toList())
+            .jvmOptions(
+                Stream.concat(ClusterSizing.CLAIMED_HEAP.stream(), jvmOptions.stream()).toList())
             .settings(Map.of("network.max_sockets", players))
             .attached(true)
             .build();
@@ -132,7 +133,7 @@ public final class BenchSocketsCommand implements Callable<Integer> {
     LocalCluster cluster = LocalCluster.create(folder, spec);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::destroy));
     try {
-      say("starting in " + folder + ": " + Layout.describe(spec.regions()));
+      say("starting in " + folder + ": " + ClusterSizing.describe(spec.regions()));
       cluster.up();
       return new SocketLoad(
               plan, cluster.nodes().stream().map(LocalNode::http).toList(), folder, this::say)

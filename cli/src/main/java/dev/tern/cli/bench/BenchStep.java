@@ -1,8 +1,8 @@
 package dev.tern.cli.bench;
 
-import dev.tern.bench.report.Report;
-import dev.tern.bench.report.Table;
-import dev.tern.bench.run.Json;
+import dev.tern.bench.report.BenchReport;
+import dev.tern.bench.report.TextReport;
+import dev.tern.bench.run.BenchJson;
 import dev.tern.bench.workload.BadWorkload;
 import dev.tern.server.config.BadConfig;
 import java.io.IOException;
@@ -45,15 +45,15 @@ abstract class BenchStep implements Callable<Integer> {
   }
 
   /** Writes the report and its page, prints the table, and returns whether the run passed. */
-  boolean publish(Report report, @Nullable Path file) throws IOException {
+  boolean publish(BenchReport report, @Nullable Path file) throws IOException {
     Path json =
         file != null
             ? file
             : Path.of("bench-results", report.workload().replaceAll("[^\\w.-]", "_") + ".json");
     try {
-      say("wrote " + json + " and " + Json.writeReport(report, json));
+      say("wrote " + json + " and " + BenchJson.writeReport(report, json));
     } finally {
-      say(Table.of(report).stripTrailing());
+      say(TextReport.of(report).stripTrailing());
     }
     return report.passed();
   }

@@ -1,13 +1,13 @@
 package dev.tern.cli.bench;
 
-import dev.tern.bench.load.Part;
+import dev.tern.bench.load.GeneratorShare;
 import dev.tern.bench.report.Usage;
-import dev.tern.bench.run.Fleet;
-import dev.tern.bench.run.Json;
-import dev.tern.bench.run.Merge;
+import dev.tern.bench.run.BenchJson;
 import dev.tern.bench.run.PartResult;
 import dev.tern.bench.run.RemoteRun;
+import dev.tern.bench.run.ResultMerger;
 import dev.tern.bench.run.Schedule;
+import dev.tern.bench.run.ServerList;
 import dev.tern.bench.workload.BadWorkload;
 import dev.tern.bench.workload.Workload;
 import java.io.IOException;
@@ -52,7 +52,7 @@ final class RemoteSteps {
 
     @Override
     boolean run() throws IOException {
-      new Fleet(given.workload(), servers)
+      new ServerList(given.workload(), servers)
           .configure(out, dataDir, settings.typed(), settings.defaults)
           .forEach(this::say);
       return true;
@@ -79,7 +79,7 @@ final class RemoteSteps {
       return new RemoteRun(
           given.workload(),
           given.scaleOnCluster(),
-          new Fleet(given.workload(), servers),
+          new ServerList(given.workload(), servers),
           clients.linger(),
           this::say);
     }
@@ -100,14 +100,14 @@ final class RemoteSteps {
         description = "Which of the region's generators this is (default: ${DEFAULT-VALUE}).")
     String share = "1/1";
 
-    Part part() {
+    GeneratorShare part() {
       Workload workload = given.workload();
       if (workload.region(region) < 0 || !share.matches("[0-9]{1,3}/[0-9]{1,3}")) {
         throw new BadWorkload(
             "give a --region of " + workload.regions() + ", and a --part such as 1/2");
       }
       int slash = share.indexOf('/');
-      return new Part(
+      return new GeneratorShare(
           List.of(workload.region(region)),
           Integer.parseInt(share.substring(0, slash)) - 1,
           Integer.parseInt(share.substring(slash + 1)));
@@ -145,7 +145,7 @@ final class RemoteSteps {
 
     @Override
     boolean run() throws IOException, InterruptedException {
-      Json.write(remote().generate(part(), clients.lanes, this::start), result);
+      BenchJson.write(remote().generate(part(), clients.lanes, this::start), result);
       return true;
     }
 
@@ -204,7 +204,7 @@ final class RemoteSteps {
 
     @Override
     boolean run() throws IOException, InterruptedException {
-      Json.write(remote().readBack(Json.read(result, PartResult.class)), result);
+      BenchJson.write(remote().readBack(BenchJson.read(result, PartResult.class)), result);
       return true;
     }
   }
@@ -236,7 +236,7 @@ final class RemoteSteps {
     @Override
     boolean run() throws IOException {
       return publish(
-          Merge.of(
+          ResultMerger.of(
               given.workload(),
               given.scaleOnCluster(),
               read(results, PartResult.class),
@@ -247,7 +247,7 @@ final class RemoteSteps {
     private static <T> List<T> read(List<Path> files, Class<T> type) throws IOException {
       List<T> values = new ArrayList<>();
       for (Path file : files) {
-        values.add(Json.read(file, type));
+        values.add(BenchJson.read(file, type));
       }
       return values;
     }

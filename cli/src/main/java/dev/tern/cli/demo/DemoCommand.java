@@ -1,6 +1,6 @@
 package dev.tern.cli.demo;
 
-import dev.tern.cli.Machine;
+import dev.tern.cli.MachineResources;
 import dev.tern.lanternfall.Player;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.LocalCluster;
@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
 public final class DemoCommand implements Callable<Integer> {
   private static final int REGIONS = 5;
   private static final int HEAP_MIB = 256;
-  private static final Machine ROOM_FOR_REPLICAS = new Machine(8, 15 << 10);
+  private static final MachineResources ROOM_FOR_REPLICAS = new MachineResources(8, 15 << 10);
 
   @Spec CommandSpec command;
 
@@ -30,7 +30,7 @@ public final class DemoCommand implements Callable<Integer> {
     var narrator =
         new Narrator(command.commandLine().getOut(), command.commandLine().getColorScheme().ansi());
     LocalCluster cluster =
-        LocalCluster.create(Files.createTempDirectory("tern-demo-"), spec(Machine.here()));
+        LocalCluster.create(Files.createTempDirectory("tern-demo-"), spec(MachineResources.here()));
     var onCtrlC =
         new Thread(
             () -> {
@@ -54,7 +54,7 @@ public final class DemoCommand implements Callable<Integer> {
     }
   }
 
-  static ClusterSpec spec(Machine machine) {
+  static ClusterSpec spec(MachineResources machine) {
     boolean roomy =
         machine.cores() >= ROOM_FOR_REPLICAS.cores()
             && machine.memoryMib() >= ROOM_FOR_REPLICAS.memoryMib();

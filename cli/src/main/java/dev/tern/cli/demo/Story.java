@@ -3,8 +3,8 @@ package dev.tern.cli.demo;
 import static java.util.stream.Collectors.joining;
 
 import dev.tern.api.View;
+import dev.tern.cli.demo.NarratedCalls.Pending;
 import dev.tern.cli.demo.Narrator.Mark;
-import dev.tern.cli.demo.Stage.Pending;
 import dev.tern.client.TernClient;
 import dev.tern.lanternfall.Guild;
 import dev.tern.lanternfall.GuildRef;
@@ -26,13 +26,13 @@ final class Story implements AutoCloseable {
 
   private final LocalCluster cluster;
   private final Narrator narrator;
-  private final Stage stage;
+  private final NarratedCalls stage;
   private final List<Gamer> gamers = new ArrayList<>();
 
   Story(LocalCluster cluster, Narrator narrator) {
     this.cluster = cluster;
     this.narrator = narrator;
-    this.stage = new Stage(narrator);
+    this.stage = new NarratedCalls(narrator);
   }
 
   /** Says whether every region ended with the same guild and lobby. */
@@ -74,7 +74,7 @@ final class Story implements AutoCloseable {
     warmUp();
     narrator.aside(
         "Up, and warmed by a few unshown calls, after %.0f s."
-            .formatted(Stage.msSince(startNanos) / 1e3));
+            .formatted(NarratedCalls.msSince(startNanos) / 1e3));
   }
 
   /** A fresh JVM's first calls load classes and open connections, which is not what is on show. */
@@ -206,7 +206,7 @@ final class Story implements AutoCloseable {
             Story::seat));
     long startNanos = System.nanoTime();
     while (peek(outside, who) != Mark.CONFIRMED
-        && Stage.msSince(startNanos) < PATIENCE.toMillis()) {
+        && NarratedCalls.msSince(startNanos) < PATIENCE.toMillis()) {
       LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
     }
   }
@@ -215,7 +215,7 @@ final class Story implements AutoCloseable {
     narrator.chapter("What each region's own copies now hold");
     long startNanos = System.nanoTime();
     List<String> screens = confirmedScreens();
-    while (!allSame(screens) && Stage.msSince(startNanos) < PATIENCE.toMillis()) {
+    while (!allSame(screens) && NarratedCalls.msSince(startNanos) < PATIENCE.toMillis()) {
       LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
       screens = confirmedScreens();
     }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.recovery.Backup;
 import dev.tern.recovery.BackupFolder;
-import dev.tern.recovery.Manifest;
+import dev.tern.recovery.BackupManifest;
 import dev.tern.recovery.RecoveryFailed;
 import dev.tern.recovery.StoppedBackup;
 import dev.tern.server.StoppedNodes;
@@ -46,7 +46,7 @@ public final class BackupCommand implements Runnable {
 
   /** Either a cluster that runs or the disks of a region that does not. */
   static final class Source {
-    @ArgGroup @Nullable Entrance entrance;
+    @ArgGroup @Nullable ClusterConnection entrance;
 
     @Option(
         names = "--stopped",
@@ -82,7 +82,7 @@ public final class BackupCommand implements Runnable {
   @Override
   public void run() {
     PrintWriter out = command.commandLine().getOut();
-    Manifest manifest =
+    BackupManifest manifest =
         task.taking instanceof Taking it
             ? take(it, out)
             : new BackupFolder(requireNonNull(task.verify)).verify();
@@ -114,9 +114,9 @@ public final class BackupCommand implements Runnable {
     }
   }
 
-  private Manifest take(Taking taking, PrintWriter out) {
+  private BackupManifest take(Taking taking, PrintWriter out) {
     BackupFolder folder = new BackupFolder(taking.to);
-    if (taking.source.entrance instanceof Entrance entrance) {
+    if (taking.source.entrance instanceof ClusterConnection entrance) {
       return entrance.run(
           (cluster, envoy) -> Backup.take(envoy, cluster, taking.regions, folder, out::println));
     }

@@ -1,6 +1,6 @@
 package dev.tern.cli.recovery;
 
-import dev.tern.recovery.Losses;
+import dev.tern.recovery.LostRegions;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -17,7 +17,7 @@ import picocli.CommandLine.Spec;
     })
 public final class LoseCommand implements Runnable {
   @ArgGroup(multiplicity = "1")
-  Entrance entrance;
+  ClusterConnection entrance;
 
   @Parameters(paramLabel = "REGION")
   String region;
@@ -33,7 +33,7 @@ public final class LoseCommand implements Runnable {
 
   @Override
   public void run() {
-    entrance.run((_, envoy) -> Losses.declare(envoy, region));
+    entrance.run((_, envoy) -> LostRegions.declare(envoy, region));
     command
         .commandLine()
         .getOut()

@@ -2,7 +2,7 @@ package dev.tern.cli.recovery;
 
 import dev.tern.local.LocalCluster;
 import dev.tern.recovery.BackupFolder;
-import dev.tern.recovery.Manifest;
+import dev.tern.recovery.BackupManifest;
 import dev.tern.recovery.Restore;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -43,7 +43,7 @@ public final class RestoreCommand implements Runnable {
   }
 
   @ArgGroup(multiplicity = "1")
-  Entrance entrance;
+  ClusterConnection entrance;
 
   @ArgGroup(exclusive = false, multiplicity = "1")
   Origin origin;
@@ -87,7 +87,7 @@ public final class RestoreCommand implements Runnable {
 
   /** What a new cluster must be founded with, to take the place of the one in these backups. */
   public static Map<String, Object> settingsAfter(List<Restore.Source> sources) {
-    Manifest latest =
+    BackupManifest latest =
         sources.stream()
             .map(Restore.Source::manifest)
             .max(Comparator.comparingInt(it -> it.topology().regions().size()))
@@ -98,13 +98,13 @@ public final class RestoreCommand implements Runnable {
 
   /** Restores into a local cluster, whose first region is the heir. */
   public static void restore(LocalCluster cluster, List<Restore.Source> sources, PrintWriter out) {
-    Entrance entrance = new Entrance();
+    ClusterConnection entrance = new ClusterConnection();
     entrance.dir = cluster.dir();
     restore(entrance, sources, cluster.regions().getFirst(), Set.of(), false, out);
   }
 
   private static void restore(
-      Entrance entrance,
+      ClusterConnection entrance,
       List<Restore.Source> sources,
       String heir,
       Set<String> givenUp,

@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tern.api.Rejected;
 import dev.tern.api.Tern;
 import dev.tern.api.View;
-import dev.tern.cli.Machine;
+import dev.tern.cli.MachineResources;
 import dev.tern.cli.acceptance.Reply.Status;
 import dev.tern.cli.acceptance.SingleLoad.Attempt;
 import dev.tern.lanternfall.MatchRef;
@@ -54,7 +54,7 @@ class FiveRegionsIT {
   @BeforeAll
   static void up() {
     cluster = new TestCluster(FiveRegionsIT.class);
-    boolean roomy = Machine.here().cores() >= 8;
+    boolean roomy = MachineResources.here().cores() >= 8;
     ClusterSpec.Builder spec =
         ClusterSpec.builder()
             .basePort(ClusterSpec.freeBasePort())

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Store;
-import dev.tern.store.postgres.Database;
+import dev.tern.store.postgres.PostgresDatabase;
 import dev.tern.store.postgres.PostgresStore;
 import dev.tern.testkit.contract.Batch;
 import dev.tern.transport.Endpoint;
@@ -133,7 +133,7 @@ final class PostgresOpenConnectionsIT {
   }
 
   private PostgresStore open() throws SQLException {
-    return new PostgresStore(loop, Database.provision(server.url(), "oregon", 1));
+    return new PostgresStore(loop, PostgresDatabase.provision(server.url(), "oregon", 1));
   }
 
   private Result<Long> fence(Store store, long assignment) {

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Store;
-import dev.tern.store.postgres.Database;
+import dev.tern.store.postgres.PostgresDatabase;
 import dev.tern.store.postgres.PostgresStore;
 import dev.tern.testkit.contract.Batch;
 import dev.tern.testkit.contract.StoreContract;
@@ -95,7 +95,7 @@ class PostgresStoreIT extends StoreContract {
   void anEmptyDatabaseAtTheSameAddressIsNotUsed() throws SQLException {
     try (PostgresStore store = open(server, "replaced")) {
       server.execute("DROP SCHEMA replaced CASCADE");
-      Database.provision(server.url(), "replaced", 1);
+      PostgresDatabase.provision(server.url(), "replaced", 1);
 
       assertThat(fence(store).join().toString()).contains("another store");
     }
@@ -103,15 +103,15 @@ class PostgresStoreIT extends StoreContract {
 
   @Test
   void aNewClusterTakesOverUnusedTablesButNotAnothersData() throws SQLException {
-    Database abandoned = Database.provision(server.url(), "taken", 7);
-    assertThat(Database.provision(server.url(), "taken", 7)).isEqualTo(abandoned);
+    PostgresDatabase abandoned = PostgresDatabase.provision(server.url(), "taken", 7);
+    assertThat(PostgresDatabase.provision(server.url(), "taken", 7)).isEqualTo(abandoned);
 
     try (PostgresStore store = open(server, "taken")) {
       assertThat(abandoned.holdsStore()).isFalse();
       assertThat(fence(store).join()).isInstanceOf(Result.Ok.class);
     }
 
-    assertThatThrownBy(() -> Database.provision(server.url(), "taken", 7))
+    assertThatThrownBy(() -> PostgresDatabase.provision(server.url(), "taken", 7))
         .hasMessageContaining("data of another cluster");
   }
 
@@ -121,11 +121,11 @@ class PostgresStoreIT extends StoreContract {
       assertThat(fence(store).join()).isInstanceOf(Result.Ok.class);
     }
 
-    assertThatThrownBy(() -> Database.provision(server.url(), "rejoined", 1))
+    assertThatThrownBy(() -> PostgresDatabase.provision(server.url(), "rejoined", 1))
         .hasMessageContaining("an earlier region of this name");
 
-    Database.drop(server.url(), "rejoined");
-    assertThat(Database.provision(server.url(), "rejoined", 1).holdsStore()).isTrue();
+    PostgresDatabase.drop(server.url(), "rejoined");
+    assertThat(PostgresDatabase.provision(server.url(), "rejoined", 1).holdsStore()).isTrue();
   }
 
   @Test
@@ -134,9 +134,9 @@ class PostgresStoreIT extends StoreContract {
     String url = server.url() + "&currentSchema=games";
     String cluster = "c".repeat(62) + "_";
 
-    assertThat(Database.provision(url, "tern_east", 1).identity())
-        .isNotEqualTo(Database.provision(url, "tern_west", 1).identity());
-    assertThatThrownBy(() -> Database.provision(server.url(), cluster + "east", 1))
+    assertThat(PostgresDatabase.provision(url, "tern_east", 1).identity())
+        .isNotEqualTo(PostgresDatabase.provision(url, "tern_west", 1).identity());
+    assertThatThrownBy(() -> PostgresDatabase.provision(server.url(), cluster + "east", 1))
         .hasMessageContaining("too long");
   }
 
@@ -179,7 +179,7 @@ class PostgresStoreIT extends StoreContract {
   }
 
   private static PostgresStore open(PostgresServer at, String schema) throws SQLException {
-    return new PostgresStore(loop, Database.provision(at.url(), schema, 1));
+    return new PostgresStore(loop, PostgresDatabase.provision(at.url(), schema, 1));
   }
 
   private static CompletableFuture<Result<Long>> fence(Store store) {

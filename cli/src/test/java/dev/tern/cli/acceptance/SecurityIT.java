@@ -28,8 +28,8 @@ import dev.tern.lanternfall.PlayerRef;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.Credentials;
 import dev.tern.local.LocalNode;
-import dev.tern.server.security.Authority;
-import dev.tern.server.security.Mint;
+import dev.tern.server.security.CertificateAuthority;
+import dev.tern.server.security.TokenIssuer;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Tls;
 import dev.tern.transport.Transport;
@@ -101,7 +101,7 @@ class SecurityIT {
   @AfterEach
   void noSecretHasReachedALog() throws IOException {
     for (LocalNode each : cluster.local().nodes()) {
-      Path keyFile = new Authority(credentials.folder(), "tern").keyOf(each.name());
+      Path keyFile = new CertificateAuthority(credentials.folder(), "tern").keyOf(each.name());
       String log = Files.readString(each.log());
       assertThat(log).doesNotContain("eyJ", Files.readAllLines(keyFile).get(1));
       tokensUsed.forEach(token -> assertThat(log).doesNotContain(signatureOf(token)));
@@ -141,7 +141,7 @@ class SecurityIT {
 
   @Test
   void noTokenAndExpiredOrForgedOnesAreRefused(@TempDir Path elsewhere) throws Exception {
-    Mint forger = new Mint(elsewhere);
+    TokenIssuer forger = new TokenIssuer(elsewhere);
     forger.rotate();
     String bo = token("bo");
     String ana = token("ana");
@@ -344,7 +344,7 @@ class SecurityIT {
 
   @Test
   void aNewKeyIsTrustedBesideTheOldUntilThatIsRetired() throws Exception {
-    Mint mint = new Mint(credentials.folder());
+    TokenIssuer mint = new TokenIssuer(credentials.folder());
     String old = token("ana");
     try (TernClient client = connect(old)) {
       mint.rotate();
@@ -379,7 +379,7 @@ class SecurityIT {
   @Test
   void aForeignCertificateIsRefusedAndSoIsNone(@TempDir Path elsewhere) throws Exception {
     // It even has this cluster's name, and trusts this cluster's authority.
-    Authority foreign = new Authority(elsewhere, "tern");
+    CertificateAuthority foreign = new CertificateAuthority(elsewhere, "tern");
     foreign.issue("spy", List.of("127.0.0.1"), HOUR);
     Tls spy =
         Tls.ofNode(credentials.authority(), foreign.certificateOf("spy"), foreign.keyOf("spy"));

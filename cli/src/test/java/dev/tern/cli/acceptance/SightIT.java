@@ -17,7 +17,7 @@ import dev.tern.lanternfall.probe.MultiLogRef;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.RegionSpec;
-import dev.tern.server.sight.Json;
+import dev.tern.server.sight.StatusJson;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -290,7 +290,7 @@ class SightIT {
     return until(
         "a sight of " + actor,
         () ->
-            Json.read(
+            StatusJson.read(
                 send(request(region, "/v1/inspect/" + actor)).getBytes(StandardCharsets.UTF_8),
                 JsonNode.class),
         good);

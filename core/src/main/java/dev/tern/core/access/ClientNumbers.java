@@ -1,6 +1,6 @@
 package dev.tern.core.access;
 
-import dev.tern.core.state.Outcomes;
+import dev.tern.core.state.ClientOutcomes;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -12,7 +12,7 @@ import java.util.SequencedMap;
  */
 final class ClientNumbers {
   private static final int MOST_OF_A_SUBJECT = 256;
-  private static final long KEPT_MS = 1000 * Outcomes.KEPT_S;
+  private static final long KEPT_MS = 1000 * ClientOutcomes.KEPT_S;
 
   /** When each number was last used. Subjects and numbers are both least recently used first. */
   private final SequencedMap<String, Long2LongLinkedOpenHashMap> usedAtMs =

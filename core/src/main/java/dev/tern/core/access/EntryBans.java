@@ -5,7 +5,7 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.core.quarantine.Ban;
-import dev.tern.core.quarantine.Callers;
+import dev.tern.core.quarantine.CallerNames;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ final class EntryBans {
 
   private record Key(String caller, int type, int method) {
     static Key of(Identity who, ActorMethod method) {
-      return new Key(Callers.of(who), method.type().id(), method.id());
+      return new Key(CallerNames.of(who), method.type().id(), method.id());
     }
   }
 
@@ -51,13 +51,13 @@ final class EntryBans {
 
   /** Whether the policy's objection, or the end of a watch, came of a stop. */
   static boolean isStop(@Nullable Answer answer) {
-    return Policy.INTERCEPTOR_STOPPED.equals(answer)
+    return AccessPolicy.INTERCEPTOR_STOPPED.equals(answer)
         || (answer instanceof Answer.Rejected it && RunStopped.isReason(it.reason()));
   }
 
   /** Holds such an answer against a player, if it came of a stop. */
   void note(Identity who, ActorMethod method, @Nullable Answer answer, long nowMs) {
-    if (!isStop(answer) || !Callers.isPlayer(Callers.of(who))) {
+    if (!isStop(answer) || !CallerNames.isPlayer(CallerNames.of(who))) {
       return;
     }
     Key key = Key.of(who, method);

@@ -8,12 +8,12 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
-import dev.tern.core.call.Mark;
 import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.call.WatchCursor;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.UpdateStream;
 import dev.tern.core.port.Loop;
-import dev.tern.core.quarantine.Callers;
+import dev.tern.core.quarantine.CallerNames;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 public final class GuardedCaller implements Tern {
   private final Caller caller;
   private final Loop loop;
-  private final Policy policy;
-  private final Allowances allowances;
-  private final Pass pass;
-  private final Scope scope;
+  private final AccessPolicy policy;
+  private final SubjectQuotas allowances;
+  private final VerifiedToken pass;
+  private final SubjectCallIds scope;
   private final int heldBytes;
 
   /**
@@ -36,14 +36,19 @@ public final class GuardedCaller implements Tern {
    *     larger than the arguments in it.
    */
   public GuardedCaller(
-      Caller caller, Loop loop, Policy policy, Allowances allowances, Pass pass, int heldBytes) {
+      Caller caller,
+      Loop loop,
+      AccessPolicy policy,
+      SubjectQuotas allowances,
+      VerifiedToken pass,
+      int heldBytes) {
     this.heldBytes = heldBytes;
     this.allowances = allowances;
     this.caller = caller;
     this.loop = loop;
     this.policy = policy;
     this.pass = pass;
-    this.scope = new Scope(pass.identity().subject());
+    this.scope = new SubjectCallIds(pass.identity().subject());
   }
 
   /** A call that has no order among others. */
@@ -120,10 +125,10 @@ public final class GuardedCaller implements Tern {
   }
 
   /**
-   * See {@link Caller#watch(Request, Mark, Consumer)}. The watch is judged once, as a call of its
-   * query would be. Stop it when the pass lapses, and when it has ended.
+   * See {@link Caller#watch(Request, WatchCursor, Consumer)}. The watch is judged once, as a call
+   * of its query would be. Stop it when the pass lapses, and when it has ended.
    */
-  public Runnable watch(Request query, Mark after, Consumer<CallMessage.Change> listener) {
+  public Runnable watch(Request query, WatchCursor after, Consumer<CallMessage.Change> listener) {
     Consumer<Answer> ending = objection -> listener.accept(CallMessage.Change.ending(0, objection));
     Runnable refund = admits(query, ending) ? charge(query.arguments().length, ending) : null;
     if (refund == null) {
@@ -196,7 +201,7 @@ public final class GuardedCaller implements Tern {
         Role.SERVICE.isHeldBy(pass.identity())
             || allowances.numbers.admits(pass.identity().subject(), number, loop.millis());
     if (!fits) {
-      decline(listener, Allowances.TOO_MANY_NUMBERS);
+      decline(listener, SubjectQuotas.TOO_MANY_NUMBERS);
     }
     return fits;
   }
@@ -219,7 +224,7 @@ public final class GuardedCaller implements Tern {
     String subject = pass.identity().subject();
     int[] weight = {allowances.take(subject, Math.max(argumentBytes, heldBytes))};
     if (weight[0] == 0) {
-      decline(listener, Allowances.USED_UP);
+      decline(listener, SubjectQuotas.USED_UP);
       return null;
     }
     return () -> {
@@ -241,7 +246,7 @@ public final class GuardedCaller implements Tern {
   }
 
   private Request named(Request request) {
-    return request.withCaller(Callers.of(pass.identity()));
+    return request.withCaller(CallerNames.of(pass.identity()));
   }
 
   private CallId idOf(Request request) {

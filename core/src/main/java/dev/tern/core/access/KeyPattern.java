@@ -4,8 +4,9 @@ import dev.tern.api.Identity;
 import java.util.List;
 
 /**
- * The keys that a {@link Rule} covers: text, in which {@code {name}} stands for a claim of the
- * caller's token, and a last {@code *} for anything. A claim's value is never read as a pattern.
+ * The keys that a {@link AccessRule} covers: text, in which {@code {name}} stands for a claim of
+ * the caller's token, and a last {@code *} for anything. A claim's value is never read as a
+ * pattern.
  *
  * @param parts text and the names of claims, by turns
  */

@@ -3,7 +3,7 @@ package dev.tern.core.access;
 import dev.tern.api.Identity;
 import java.util.Locale;
 
-/** The roles that need no {@link Rule}. Any others are the application's own. */
+/** The roles that need no {@link AccessRule}. Any others are the application's own. */
 public enum Role {
   /** May do everything. */
   ADMIN,

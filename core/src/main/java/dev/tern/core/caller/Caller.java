@@ -10,9 +10,9 @@ import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
 import dev.tern.core.call.CallMessage;
-import dev.tern.core.call.Mark;
 import dev.tern.core.call.StreamPosition;
 import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.call.WatchCursor;
 import dev.tern.core.caller.SendOrder.Place;
 import dev.tern.core.caller.WatchedUpdates.Interest;
 import dev.tern.core.cluster.Routes;
@@ -39,12 +39,12 @@ public final class Caller implements Tern {
   private final Loop loop;
   private final Routes routes;
   private final CallerSettings settings;
-  private final Courier courier;
+  private final RequestTracker courier;
   private final NumberedUpdates numbered;
   private final WatchedUpdates watched;
-  private final Watches watches;
+  private final ClientWatches watches;
   private final UpdateStream ownStream;
-  private final @Nullable Slumber slumber;
+  private final @Nullable PauseDetector slumber;
   private boolean closed;
 
   public Caller(Loop loop, Network network, Routes routes, CallerSettings settings) {
@@ -57,16 +57,16 @@ public final class Caller implements Tern {
       Network network,
       Routes routes,
       CallerSettings settings,
-      @Nullable Slumber slumber) {
+      @Nullable PauseDetector slumber) {
     this.slumber = slumber;
     this.loop = loop;
     this.routes = routes;
     this.settings = settings;
-    this.courier = new Courier(loop, network, routes, settings);
+    this.courier = new RequestTracker(loop, network, routes, settings);
     this.watched = new WatchedUpdates(loop, routes, courier, settings.deadlineMs());
     this.numbered = new NumberedUpdates(loop, routes, courier, watched, settings.maxTentative());
     this.ownStream = new UpdateStream(loop, numbered.client(), false);
-    this.watches = new Watches(loop, routes, courier, (query, then) -> query(query, 0, then));
+    this.watches = new ClientWatches(loop, routes, courier, (query, then) -> query(query, 0, then));
     // In a turn of its own, because a doubt voiced in the middle of a call may change the routes.
     routes.onChange(() -> loop.execute(this::routesChanged));
     network.onDisconnect(
@@ -153,7 +153,7 @@ public final class Caller implements Tern {
   public void repeatTask(Request request, CallId id, long floor, Consumer<Answer> listener) {
     ActorId actor = actorOf(request);
     if (admits(actor, request, listener)) {
-      Submission repeat = new Submission(actor, request, id, floor, listener);
+      PendingCall repeat = new PendingCall(actor, request, id, floor, listener);
       repeat.calledBefore = true;
       courier.open(repeat);
     }
@@ -192,7 +192,8 @@ public final class Caller implements Tern {
   @Override
   public void inquire(String receipt, Consumer<Answer> listener) {
     try {
-      Inquiry inquiry = new Inquiry(UpdateReceipt.parse(receipt), listener);
+      PendingReceiptLookup inquiry =
+          new PendingReceiptLookup(UpdateReceipt.parse(receipt), listener);
       if (hasRoom(false, listener)) {
         courier.open(inquiry);
       }
@@ -219,14 +220,14 @@ public final class Caller implements Tern {
 
   @Override
   public Runnable watch(Request query, Consumer<Answer> listener) {
-    return watch(query, Mark.START, change -> Submission.tell(listener, change.answer()));
+    return watch(query, WatchCursor.START, change -> PendingCall.tell(listener, change.answer()));
   }
 
   /**
    * Resumes a watch after a mark. All listeners to one query are given the same object for a
    * change, so that they can share its encoding. They must not throw.
    */
-  public Runnable watch(Request query, Mark after, Consumer<CallMessage.Change> listener) {
+  public Runnable watch(Request query, WatchCursor after, Consumer<CallMessage.Change> listener) {
     Consumer<Answer> ending = answer -> listener.accept(CallMessage.Change.ending(0, answer));
     if (watches.count() >= MOST_WATCHES) {
       decline(ending, TOO_MANY_WATCHES);
@@ -324,7 +325,7 @@ public final class Caller implements Tern {
     if (mayBeTentative(request)) {
       watched.submit(actor, request, id, floor, place, interest, listener);
     } else {
-      courier.open(new Submission(actor, request, id, floor, listener));
+      courier.open(new PendingCall(actor, request, id, floor, listener));
     }
   }
 
@@ -363,7 +364,7 @@ public final class Caller implements Tern {
   }
 
   private void decline(Consumer<Answer> listener, Answer answer) {
-    loop.execute(() -> Submission.tell(listener, answer));
+    loop.execute(() -> PendingCall.tell(listener, answer));
   }
 
   private static Answer tooLarge(String what, int bytes, int limit) {

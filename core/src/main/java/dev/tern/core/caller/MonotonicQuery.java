@@ -5,7 +5,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
-import dev.tern.core.call.Answers;
+import dev.tern.core.call.AnswerCodec;
 import java.util.function.Consumer;
 
 /**
@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * behind that is asked again for a while. After that the confirmed view is read at the sequencer,
  * or refused, and the tentative view is taken as it is, since promise 5 says that it is served.
  */
-final class MonotonicQuery extends Submission {
+final class MonotonicQuery extends PendingCall {
   /** A busy copy shows a push within about this time, and the sequencer can still be asked. */
   private static final long CATCH_UP_MS = 600;
 
@@ -33,7 +33,7 @@ final class MonotonicQuery extends Submission {
 
   /** Whether an answer, to the {@code current} attempt or an earlier one, will not do. */
   boolean passesOver(Answer answer, boolean current, long ageMs) {
-    if (!(Answers.basisOf(answer) instanceof Answer.Basis it)
+    if (!(AnswerCodec.basisOf(answer) instanceof Answer.Basis it)
         || it.tentative()
         || it.version() >= leastVersion) {
       return false;

@@ -49,7 +49,7 @@ final class NumberedUpdates {
 
   private final Loop loop;
   private final Routes routes;
-  private final Courier courier;
+  private final RequestTracker courier;
   private final WatchedUpdates watched;
   private final int floorEveryVerdicts;
   private final long client;
@@ -76,7 +76,7 @@ final class NumberedUpdates {
 
   /** Updates that an earlier incarnation of the region accepted are passed to {@code watched}. */
   NumberedUpdates(
-      Loop loop, Routes routes, Courier courier, WatchedUpdates watched, int maxTentative) {
+      Loop loop, Routes routes, RequestTracker courier, WatchedUpdates watched, int maxTentative) {
     this.watched = watched;
     this.floorEveryVerdicts = Math.ceilDiv(maxTentative, FLOORS_A_FULL_WINDOW);
     this.loop = loop;
@@ -215,7 +215,7 @@ final class NumberedUpdates {
    */
   private final class Lane {
     final ActorId actor;
-    final Window<Consumer<Answer>> window;
+    final SequenceRing<Consumer<Answer>> window;
 
     /** A shared actor's tasks have a floor of their own, which no tentative update holds down. */
     final TreeSet<Long> tasks = new TreeSet<>();
@@ -242,7 +242,7 @@ final class NumberedUpdates {
 
     Lane(ActorId actor, long first) {
       this.actor = actor;
-      this.window = new Window<>(first);
+      this.window = new SequenceRing<>(first);
       this.region = routes.region();
     }
 
@@ -306,7 +306,7 @@ final class NumberedUpdates {
           courier.post(
               actor.shard(), CallMessage.Track.ofFloor(region, actor, client, window.first()));
         }
-        Submission.tell(slot, verdict);
+        PendingCall.tell(slot, verdict);
       }
     }
 
@@ -356,7 +356,7 @@ final class NumberedUpdates {
     }
   }
 
-  private static final class Update extends Submission implements Consumer<Answer> {
+  private static final class Update extends PendingCall implements Consumer<Answer> {
     private final Lane lane;
 
     Update(Lane lane, Request request, CallId id, Consumer<Answer> listener) {

@@ -12,18 +12,18 @@ import org.jspecify.annotations.Nullable;
  * exchange has ended or has been added again, so that neither costs a search.
  */
 final class RetryQueue {
-  private final NavigableMap<Long, Deque<Exchange>> byDueMs = new TreeMap<>();
+  private final NavigableMap<Long, Deque<PendingRequest>> byDueMs = new TreeMap<>();
 
-  void add(Exchange exchange, long dueMs) {
+  void add(PendingRequest exchange, long dueMs) {
     exchange.dueMs = dueMs;
     byDueMs.computeIfAbsent(dueMs, _ -> new ArrayDeque<>()).add(exchange);
   }
 
   /** Takes out the open exchange that has been due for longest, if any is due. */
-  @Nullable Exchange poll(long nowMs) {
+  @Nullable PendingRequest poll(long nowMs) {
     while (!byDueMs.isEmpty() && byDueMs.firstKey() <= nowMs) {
-      Map.Entry<Long, Deque<Exchange>> first = byDueMs.firstEntry();
-      Exchange exchange = first.getValue().removeFirst();
+      Map.Entry<Long, Deque<PendingRequest>> first = byDueMs.firstEntry();
+      PendingRequest exchange = first.getValue().removeFirst();
       if (first.getValue().isEmpty()) {
         byDueMs.pollFirstEntry();
       }

@@ -4,7 +4,7 @@ import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.call.Answers;
+import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.directory.Topology;
 import java.util.LinkedHashMap;
 import java.util.function.Consumer;
@@ -30,7 +30,7 @@ final class SeenVersions {
           request.method().kind() == ActorMethod.Kind.QUERY && request.view() != View.TENTATIVE;
       long before = exact ? version : 0;
       return answer -> {
-        if (Answers.basisOf(answer) instanceof Answer.Basis it) {
+        if (AnswerCodec.basisOf(answer) instanceof Answer.Basis it) {
           // Only the sequencer gives such a query less, and only after it was restored.
           version = it.version() < before ? it.version() : Math.max(version, it.version());
         }

@@ -16,7 +16,7 @@ final class SendOrder {
   static final class Place {
     private final StreamPosition position;
     private final UpdateStream stream;
-    private @Nullable Exchange exchange;
+    private @Nullable PendingRequest exchange;
     private @Nullable Place earlier;
     private @Nullable Place later;
     private boolean held;
@@ -33,9 +33,9 @@ final class SendOrder {
   }
 
   /** For each shard, the link whose host has served it, and has not refused it since. */
-  private final Courier.@Nullable Link[] serving = new Courier.Link[Limits.SHARDS];
+  private final RequestTracker.@Nullable Link[] serving = new RequestTracker.Link[Limits.SHARDS];
 
-  void served(int shard, Courier.Link link) {
+  void served(int shard, RequestTracker.Link link) {
     serving[shard] = link;
   }
 
@@ -43,13 +43,13 @@ final class SendOrder {
     serving[shard] = null;
   }
 
-  void doubt(Courier.Link broken) {
+  void doubt(RequestTracker.Link broken) {
     for (int shard = 0; shard < serving.length; shard++) {
       serving[shard] = serving[shard] == broken ? null : serving[shard];
     }
   }
 
-  void join(Exchange exchange) {
+  void join(PendingRequest exchange) {
     if (exchange.place instanceof Place place) {
       place.exchange = exchange;
       place.earlier = place.stream.newest.put(exchange.actor, place);
@@ -60,13 +60,13 @@ final class SendOrder {
   }
 
   /** Whether the exchange must wait. If so, it is later returned by {@link #release}. */
-  boolean holds(Exchange exchange, Courier.@Nullable Link route) {
+  boolean holds(PendingRequest exchange, RequestTracker.@Nullable Link route) {
     if (!(exchange.place instanceof Place place)) {
       return false;
     }
     place.held =
         place.earlier != null
-            && place.earlier.exchange instanceof Exchange before
+            && place.earlier.exchange instanceof PendingRequest before
             && !(before.inFlight
                 && before.link == route
                 && serving[exchange.actor.shard()] == route);
@@ -74,18 +74,18 @@ final class SendOrder {
   }
 
   /** The exchange that was held behind this one, which has just been sent, if there is any. */
-  @Nullable Exchange release(Exchange sent) {
+  @Nullable PendingRequest release(PendingRequest sent) {
     return sent.place != null && sent.place.later instanceof Place next && next.held
         ? next.exchange
         : null;
   }
 
   /** Takes out an exchange that has ended, and returns what {@link #release} would. */
-  @Nullable Exchange leave(Exchange ended) {
+  @Nullable PendingRequest leave(PendingRequest ended) {
     if (!(ended.place instanceof Place place)) {
       return null;
     }
-    Exchange released = release(ended);
+    PendingRequest released = release(ended);
     if (place.earlier != null) {
       place.earlier.later = place.later;
     }
@@ -102,10 +102,10 @@ final class SendOrder {
   }
 
   /** Whether a later update has left already, and so would have overtaken a retry of this one. */
-  boolean passed(Exchange exchange) {
+  boolean passed(PendingRequest exchange) {
     return exchange.place != null
         && exchange.place.later != null
-        && exchange.place.later.exchange instanceof Exchange next
+        && exchange.place.later.exchange instanceof PendingRequest next
         && next.inFlight;
   }
 }

@@ -7,10 +7,10 @@ import org.jspecify.annotations.Nullable;
  * exchanges themselves, so that a call allocates nothing for it.
  */
 final class SentAttempts {
-  private @Nullable Exchange oldest;
-  private @Nullable Exchange newest;
+  private @Nullable PendingRequest oldest;
+  private @Nullable PendingRequest newest;
 
-  @Nullable Exchange oldest() {
+  @Nullable PendingRequest oldest() {
     return oldest;
   }
 
@@ -18,7 +18,7 @@ final class SentAttempts {
     return oldest == null;
   }
 
-  void add(Exchange exchange) {
+  void add(PendingRequest exchange) {
     exchange.sentBefore = newest;
     if (newest == null) {
       oldest = exchange;
@@ -28,7 +28,7 @@ final class SentAttempts {
     newest = exchange;
   }
 
-  void remove(Exchange exchange) {
+  void remove(PendingRequest exchange) {
     if (exchange.sentBefore == null) {
       oldest = exchange.sentAfter;
     } else {

@@ -40,7 +40,7 @@ final class WatchedUpdates {
 
   private final Loop loop;
   private final Routes routes;
-  private final Courier courier;
+  private final RequestTracker courier;
   private final long deadlineMs;
 
   /** Calls that repeat an idempotency key share an entry. */
@@ -49,7 +49,7 @@ final class WatchedUpdates {
   private int count;
   private boolean sweeping;
 
-  WatchedUpdates(Loop loop, Routes routes, Courier courier, long deadlineMs) {
+  WatchedUpdates(Loop loop, Routes routes, RequestTracker courier, long deadlineMs) {
     this.loop = loop;
     this.routes = routes;
     this.courier = courier;
@@ -69,8 +69,8 @@ final class WatchedUpdates {
       Interest interest,
       Consumer<Answer> listener) {
     Watch watch = add(new Key(actor, id), request.method().id(), interest, listener);
-    Submission submission =
-        new Submission(actor, request, id, floor, listener) {
+    PendingCall submission =
+        new PendingCall(actor, request, id, floor, listener) {
           @Override
           void answered(Answer answer, long issuedAtS) {
             watch.submission = null;
@@ -185,7 +185,7 @@ final class WatchedUpdates {
     final int method;
     final Interest interest;
     final Consumer<Answer> listener;
-    @Nullable Submission submission;
+    @Nullable PendingCall submission;
     Answer.@Nullable Tentative tentative;
     @Nullable UpdateReceipt receipt;
     @Nullable Address host;
@@ -217,7 +217,7 @@ final class WatchedUpdates {
         startSweeping();
       }
       switch (interest) {
-        case BOTH -> Submission.tell(listener, withReceipt);
+        case BOTH -> PendingCall.tell(listener, withReceipt);
         case VERDICT_BY_DEADLINE -> untilMs = openedMs + deadlineMs;
         case FIRST -> end(withReceipt);
       }
@@ -234,7 +234,7 @@ final class WatchedUpdates {
         host = routes.owner(key.actor().shard());
         quietMs = Math.min(MAX_QUIET_MS, quietMs * 2);
         inquireAtMs = nowMs + quietMs;
-        courier.open(new Inquiry(receipt, this::heard));
+        courier.open(new PendingReceiptLookup(receipt, this::heard));
       }
     }
 
@@ -255,7 +255,7 @@ final class WatchedUpdates {
         count--;
         watches.computeIfPresent(
             key, (_, same) -> same.remove(this) && same.isEmpty() ? null : same);
-        Submission.tell(listener, answer);
+        PendingCall.tell(listener, answer);
       }
     }
   }

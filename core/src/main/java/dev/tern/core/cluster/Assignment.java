@@ -23,10 +23,16 @@ record Assignment(
     ShardMap owners,
     ShardMap givers,
     ShardNumbers ownedSince,
-    Rivals rivals) {
+    StaleLeaseHolders rivals) {
   static final Assignment NONE =
       new Assignment(
-          0, 0, List.of(), ShardMap.EMPTY, ShardMap.EMPTY, ShardNumbers.ZEROS, Rivals.NONE);
+          0,
+          0,
+          List.of(),
+          ShardMap.EMPTY,
+          ShardMap.EMPTY,
+          ShardNumbers.ZEROS,
+          StaleLeaseHolders.NONE);
 
   @Nullable Member owner(int shard) {
     return member(owners.get(shard));
@@ -75,7 +81,7 @@ record Assignment(
         ShardMap.read(in, members.size()),
         ShardMap.read(in, members.size()),
         ShardNumbers.read(in, number),
-        withRivals ? Rivals.read(in) : Rivals.NONE);
+        withRivals ? StaleLeaseHolders.read(in) : StaleLeaseHolders.NONE);
   }
 
   void write(Output out) {

@@ -66,13 +66,13 @@ final class Balancer {
   }
 
   /** Finds an owner for every shard that has none. */
-  void place(Layout layout, List<Address> hosts) {
+  void place(AssignmentDraft layout, List<Address> hosts) {
     if (layout.home(0) == null) {
       for (int shard = 0; shard < Limits.SHARDS; shard++) {
         layout.setHome(shard, hosts.get(shard * hosts.size() / Limits.SHARDS));
       }
     }
-    Scales scales = new Scales(layout, hosts, estimatedWorkPerS(), setAside);
+    HostLoads scales = new HostLoads(layout, hosts, estimatedWorkPerS(), setAside);
     List<Integer> orphans = new ArrayList<>();
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       if (layout.owner(shard) == null && roomAtHome(scales, shard)) {
@@ -87,7 +87,7 @@ final class Balancer {
       List<Integer> pool = scales.poolLightestFirst();
       scales.lend(shard, pool.get((pool.size() - 1) / 2));
       orphans.removeIf(it -> it == shard);
-      scales = new Scales(layout, hosts, estimatedWorkPerS(), setAside);
+      scales = new HostLoads(layout, hosts, estimatedWorkPerS(), setAside);
     }
     if (!orphans.isEmpty()) {
       spread(scales, orphans);
@@ -108,7 +108,7 @@ final class Balancer {
    * has the most actors to load, so the stretches are equal, unless that leaves the heavier heirs
    * too far above the level. A host that has just returned is light, and the slowest of all.
    */
-  private static void spread(Scales scales, List<Integer> orphans) {
+  private static void spread(HostLoads scales, List<Integer> orphans) {
     double left = orphans.stream().mapToDouble(scales::weight).sum();
     List<Integer> pool = scales.poolLightestFirst();
     int wanted = (int) Math.ceil(HEIRS_PER_HOST * left / scales.mean());
@@ -136,8 +136,8 @@ final class Balancer {
    * Makes one round's few moves, if any is worth making. Every shard must have an owner in the
    * list.
    */
-  void improve(Layout layout, List<Address> hosts, Function<Address, Headroom> headroom) {
-    Scales scales = new Scales(layout, hosts, workPerS, setAside);
+  void improve(AssignmentDraft layout, List<Address> hosts, Function<Address, Headroom> headroom) {
+    HostLoads scales = new HostLoads(layout, hosts, workPerS, setAside);
     scales.limitGains(headroom);
     setAside = scales.setAside();
     int step = Math.ceilDiv(Limits.SHARDS, hosts.size() * ROUNDS_PER_SHARE);
@@ -147,7 +147,7 @@ final class Balancer {
   }
 
   /** Returns whether any shard was due to go home, even if it must wait for a later round. */
-  private static boolean sendHome(Scales scales, int step) {
+  private static boolean sendHome(HostLoads scales, int step) {
     int[] received = new int[scales.hosts()];
     boolean due = false;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
@@ -171,12 +171,12 @@ final class Balancer {
   }
 
   /** A host that was home to many while the region was small has no claim to them all now. */
-  private static boolean roomAtHome(Scales scales, int shard) {
+  private static boolean roomAtHome(HostLoads scales, int shard) {
     int home = scales.home(shard);
     return home != ShardMap.NONE && scales.residentLoad(home) < (1 + PARTNER_BAND) * scales.mean();
   }
 
-  private static boolean clearAroundHotShards(Scales scales, int step) {
+  private static boolean clearAroundHotShards(HostLoads scales, int step) {
     boolean moved = false;
     for (int host = 0; host < scales.hosts(); host++) {
       for (int i = 0; i < step && !scales.inPool(host); i++) {
@@ -191,7 +191,7 @@ final class Balancer {
     return moved;
   }
 
-  private void level(Scales scales, int step) {
+  private void level(HostLoads scales, int step) {
     Map<Address, Integer> stillOut = new HashMap<>();
     for (int host : scales.poolLightestFirst()) {
       int rounds = roundsOutOfBand.getOrDefault(scales.address(host), 0);
@@ -207,7 +207,7 @@ final class Balancer {
   }
 
   /** Returns whether there is more to do for the host. */
-  private static boolean levelHost(Scales scales, int host, int step) {
+  private static boolean levelHost(HostLoads scales, int host, int step) {
     for (int i = 0; i < step; i++) {
       double excess = excess(scales, host);
       Move move =
@@ -225,7 +225,7 @@ final class Balancer {
     return true;
   }
 
-  private static @Nullable Move cheapestFrom(Scales scales, int giver) {
+  private static @Nullable Move cheapestFrom(HostLoads scales, int giver) {
     int lightest = scales.poolLightestFirst().getFirst();
     Move best = null;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
@@ -242,7 +242,7 @@ final class Balancer {
     return best;
   }
 
-  private static @Nullable Move cheapestTo(Scales scales, int taker) {
+  private static @Nullable Move cheapestTo(HostLoads scales, int taker) {
     Move best = null;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       int giver = scales.owner(shard);
@@ -260,14 +260,14 @@ final class Balancer {
    *
    * @param strain how far the partner already is from the mean, in the direction the move pushes it
    */
-  private static boolean helps(Scales scales, int shard, int taker, double strain) {
+  private static boolean helps(HostLoads scales, int shard, int taker, double strain) {
     double weight = scales.weight(shard);
     return weight <= 0.6 * (scales.load(scales.owner(shard)) - scales.load(taker))
         && (strain <= 0 || strain + weight / scales.mean() <= PARTNER_BAND);
   }
 
   private static Move cheaper(
-      @Nullable Move best, Scales scales, int shard, int taker, double strain) {
+      @Nullable Move best, HostLoads scales, int shard, int taker, double strain) {
     double cost =
         strain
             + (scales.busy(shard) ? BUSY_COST : 0)
@@ -276,7 +276,7 @@ final class Balancer {
     return best == null || cost < best.cost() ? new Move(shard, taker, cost) : best;
   }
 
-  private static double excess(Scales scales, int host) {
+  private static double excess(HostLoads scales, int host) {
     return scales.load(host) / scales.mean() - 1;
   }
 }

@@ -46,5 +46,5 @@ public interface Cluster extends Routes {
   /** Empty, or why that is so of all the shards until an operator acts or a split ends. */
   String lastingRivalry();
 
-  StoreTrust storeTrust();
+  RollbackState storeTrust();
 }

@@ -18,8 +18,8 @@ sealed interface ClusterMessage extends Message {
    * From a host to its coordinator or deputy, which answers with a {@link Report}.
    *
    * @param sentMs the host's uptime
-   * @param heardTag the {@link Office#tagOf} of the coordinator that the host last heard
-   * @param heardMs its {@link Office#spokenAtMs}, or 0
+   * @param heardTag the {@link CoordinatorInfo#tagOf} of the coordinator that the host last heard
+   * @param heardMs its {@link CoordinatorInfo#spokenAtMs}, or 0
    * @param formerLeasesMs how long leases may last that rest on its having heard another
    *     coordinator
    * @param news a topology that the host heard of before the coordinator did
@@ -34,8 +34,8 @@ sealed interface ClusterMessage extends Message {
       int heardTag,
       long heardMs,
       int formerLeasesMs,
-      Known known,
-      News news,
+      ViewVersion known,
+      ViewUpdate news,
       boolean draining,
       boolean unadmitted,
       boolean stalled,
@@ -43,7 +43,7 @@ sealed interface ClusterMessage extends Message {
       Headroom headroom,
       BuildAge build,
       List<Load> loads,
-      List<Known> wanted)
+      List<ViewVersion> wanted)
       implements ClusterMessage {
     private static final int DRAINING = 1;
     private static final int UNADMITTED = 2;
@@ -58,8 +58,8 @@ sealed interface ClusterMessage extends Message {
           in.readVarInt(),
           in.readVarLong(),
           in.readVarInt(),
-          Known.read(in),
-          News.read(in),
+          ViewVersion.read(in),
+          ViewUpdate.read(in),
           (flags & DRAINING) != 0,
           (flags & UNADMITTED) != 0,
           (flags & STALLED) != 0,
@@ -67,7 +67,7 @@ sealed interface ClusterMessage extends Message {
           in.readEnum(Headroom.ALL),
           in.readEnum(BuildAge.ALL),
           in.readList(Load::read),
-          in.readList(Known::read));
+          in.readList(ViewVersion::read));
     }
 
     @Override
@@ -89,23 +89,27 @@ sealed interface ClusterMessage extends Message {
       known.write(out);
       news.write(out);
       out.writeByte(headroom.ordinal()).writeByte(build.ordinal());
-      out.writeList(loads, Load::write).writeList(wanted, Known::write);
+      out.writeList(loads, Load::write).writeList(wanted, ViewVersion::write);
     }
   }
 
   /**
-   * From a {@link Deputy} to its coordinator, which answers with a {@link Report}.
+   * From a {@link HeartbeatRelay} to its coordinator, which answers with a {@link Report}.
    *
    * @param broken wards whose connections have just broken
    */
   record Relay(
-      Address from, long sentMs, Known known, List<Heartbeat> heartbeats, List<Address> broken)
+      Address from,
+      long sentMs,
+      ViewVersion known,
+      List<Heartbeat> heartbeats,
+      List<Address> broken)
       implements ClusterMessage {
     static Relay read(Input in) {
       return new Relay(
           Address.read(in),
           in.readVarLong(),
-          Known.read(in),
+          ViewVersion.read(in),
           in.readList(Relay::readHeartbeat),
           in.readList(Address::read));
     }
@@ -127,8 +131,8 @@ sealed interface ClusterMessage extends Message {
   }
 
   /**
-   * A coordinator's answer to a heartbeat: for {@link Pace#UNSURE_MS} no other host will give a
-   * tentative answer for this one's shards.
+   * A coordinator's answer to a heartbeat: for {@link MembershipTimeouts#UNSURE_MS} no other host
+   * will give a tentative answer for this one's shards.
    *
    * @param sentMs that of the heartbeat, so that no delay on the way can lengthen the lease
    * @param lessMs by how much it is shorter, because the coordinator's own is not fresh
@@ -138,7 +142,7 @@ sealed interface ClusterMessage extends Message {
     static final Lease NONE = new Lease(0, 0, false);
 
     /** A deaf host is not kept on the roll, and one that knows more may have been replaced. */
-    static boolean isEarnedBy(Heartbeat heartbeat, Chart granters) {
+    static boolean isEarnedBy(Heartbeat heartbeat, ClusterView granters) {
       return !heartbeat.deaf() && !granters.isBehind(heartbeat.known());
     }
 
@@ -169,7 +173,7 @@ sealed interface ClusterMessage extends Message {
    *
    * @param watcher unless 0, names an asker that also wants each change pushed for a while
    */
-  record Ask(long watcher, Known known) implements ClusterMessage {
+  record Ask(long watcher, ViewVersion known) implements ClusterMessage {
     @Override
     public void write(Output out) {
       known.write(out.writeByte(1).writeLong(watcher));
@@ -183,19 +187,19 @@ sealed interface ClusterMessage extends Message {
    * @param officeAgeMs how long ago the coordinator was heard
    * @param outOfTouchMs since the sender last had evidence of being with the bulk of its region
    * @param servedMs for how long the sender knows its region to have served without a break
-   * @param clearedInMs the sender's {@link Clearance#inMs}
+   * @param clearedInMs the sender's {@link LeaseBarrier#inMs}
    * @param abroad assignments of other regions that a heartbeat wanted
    */
   record Report(
       Address from,
-      @Nullable Office office,
+      @Nullable CoordinatorInfo office,
       int officeAgeMs,
       int outOfTouchMs,
       int servedMs,
       long topologyVersion,
       long assignmentNumber,
       int clearedInMs,
-      News news,
+      ViewUpdate news,
       List<Assignment> abroad,
       Lease lease)
       implements ClusterMessage {
@@ -204,14 +208,14 @@ sealed interface ClusterMessage extends Message {
     static Report read(Input in) {
       return new Report(
           Address.read(in),
-          in.readBoolean() ? Office.read(in) : null,
+          in.readBoolean() ? CoordinatorInfo.read(in) : null,
           in.readVarInt(),
           in.readVarInt(),
           in.readVarInt(),
           in.readVarLong(),
           in.readVarLong(),
-          in.readVarInt() + Clearance.NOT_YET,
-          News.read(in),
+          in.readVarInt() + LeaseBarrier.NOT_YET,
+          ViewUpdate.read(in),
           readAbroad(in),
           Lease.read(in));
     }
@@ -234,7 +238,7 @@ sealed interface ClusterMessage extends Message {
       }
       out.writeVarLong(officeAgeMs).writeVarLong(outOfTouchMs).writeVarLong(servedMs);
       out.writeVarLong(topologyVersion).writeVarLong(assignmentNumber);
-      news.write(out.writeVarLong((long) clearedInMs - Clearance.NOT_YET));
+      news.write(out.writeVarLong((long) clearedInMs - LeaseBarrier.NOT_YET));
       lease.write(out.writeList(abroad, Assignment::write));
     }
   }
@@ -261,8 +265,8 @@ sealed interface ClusterMessage extends Message {
       Address from,
       int region,
       Kind kind,
-      Known known,
-      News news,
+      ViewVersion known,
+      ViewUpdate news,
       long sentMs,
       long echoedMs,
       int heldMs)
@@ -281,8 +285,8 @@ sealed interface ClusterMessage extends Message {
           Address.read(in),
           in.readVarInt(),
           in.readEnum(Kind.values()),
-          Known.read(in),
-          News.read(in),
+          ViewVersion.read(in),
+          ViewUpdate.read(in),
           in.readLong(),
           in.readLong(),
           in.readVarInt());
@@ -298,11 +302,11 @@ sealed interface ClusterMessage extends Message {
   }
 
   /**
-   * Between the hosts of a region: what the sender's {@link StoreTrust} knows. It is answered by a
-   * host that knows more.
+   * Between the hosts of a region: what the sender's {@link RollbackState} knows. It is answered by
+   * a host that knows more.
    *
    * @param assignment the number of the latest that the sender has
-   * @param question of the sender's {@link RollCall}, which every host answers, or 0
+   * @param question of the sender's {@link RestartCheck}, which every host answers, or 0
    * @param answers the receiver's question, or 0
    * @param vouched the shards for which the other regions or an operator have spoken
    * @param retired whether the sender has drained, and will never vouch again
@@ -350,7 +354,9 @@ sealed interface ClusterMessage extends Message {
     }
   }
 
-  /** From a node that has no host, to the hosts of its region: see {@link StoreTrust#wentBack}. */
+  /**
+   * From a node that has no host, to the hosts of its region: see {@link RollbackState#wentBack}.
+   */
   record WentBack(Address from, String evidence) implements ClusterMessage {
     @Override
     public void write(Output out) {
@@ -376,7 +382,7 @@ sealed interface ClusterMessage extends Message {
   static ClusterMessage read(Input in) {
     return switch (in.readByte()) {
       case 0 -> Heartbeat.read(in);
-      case 1 -> new Ask(in.readLong(), Known.read(in));
+      case 1 -> new Ask(in.readLong(), ViewVersion.read(in));
       case 2 -> Report.read(in);
       case 3 -> new Released(in.readVarLong(), in.readList(ClusterMessage::readShard));
       case 4 -> Ping.read(in);

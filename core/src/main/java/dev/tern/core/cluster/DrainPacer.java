@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class DrainPacer {
   private static final long SPREAD_MS = 1500;
 
-  /** Leaves a second of what {@link Drain} allows, for a slow store or a change of coordinator. */
+  /**
+   * Leaves a second of what {@link HostDrain} allows, for a slow store or a change of coordinator.
+   */
   private static final long LONGEST_SPREAD_MS = 8000;
 
   /** A step is at most one part in this many of what the lightest host does already. */
@@ -41,7 +43,7 @@ final class DrainPacer {
 
   /** Undoes all but this step's part of the moves away from a host. */
   void holdBack(
-      Layout layout,
+      AssignmentDraft layout,
       Member host,
       long drainingMs,
       List<Address> takers,
@@ -72,7 +74,7 @@ final class DrainPacer {
   }
 
   private static double lightestPerS(
-      Layout layout, List<Address> takers, IntToDoubleFunction workPerS) {
+      AssignmentDraft layout, List<Address> takers, IntToDoubleFunction workPerS) {
     Map<Address, Double> carried = new HashMap<>();
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       if (layout.lastOwner(shard) instanceof Member owner) {

@@ -13,7 +13,7 @@ import java.util.Set;
  */
 final class DroppedWitnesses {
   /** A host looks at its clocks once a heartbeat, and gets as long again. */
-  private static final long NOTICED_WITHIN_MS = 2 * Pace.HEARTBEAT_MS;
+  private static final long NOTICED_WITHIN_MS = 2 * MembershipTimeouts.HEARTBEAT_MS;
 
   private final Loop loop;
   private final Map<LocalWitness, Long> unawareUntilMs = new HashMap<>();
@@ -21,7 +21,7 @@ final class DroppedWitnesses {
   /** Members that have said that they will never vouch again. */
   private final Set<LocalWitness> retired = new HashSet<>();
 
-  private long toldUntilMs = Pace.NEVER;
+  private long toldUntilMs = MembershipTimeouts.NEVER;
 
   DroppedWitnesses(Loop loop) {
     this.loop = loop;
@@ -45,7 +45,10 @@ final class DroppedWitnesses {
 
   void assigned(List<LocalWitness> before, Assignment latest) {
     // Rivals are enough to keep each other in touch, and can learn only from the store's silence.
-    long doubtsInMs = latest.rivals().nodes().isEmpty() ? Pace.UNLEASED_MS : Pace.STORELESS_MS;
+    long doubtsInMs =
+        latest.rivals().nodes().isEmpty()
+            ? MembershipTimeouts.UNLEASED_MS
+            : MembershipTimeouts.STORELESS_MS;
     long untilMs = loop.millis() + doubtsInMs + NOTICED_WITHIN_MS;
     for (LocalWitness host : before) {
       if (!host.isIn(latest) && !retired.contains(host)) {

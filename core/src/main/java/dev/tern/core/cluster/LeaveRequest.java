@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 record LeaveRequest(
     Directory directory,
-    Chart chart,
+    ClusterView chart,
     @Nullable String heirName,
     IntToLongFunction distanceMs,
     Consumer<Result<Topology>> done) {

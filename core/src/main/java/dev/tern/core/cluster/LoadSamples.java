@@ -11,12 +11,12 @@ final class LoadSamples {
   private static final long EVERY_MS = 950;
 
   private final Loop loop;
-  private final Chart chart;
-  private final Holdings holdings;
+  private final ClusterView chart;
+  private final AssignmentApplier holdings;
   private List<Load> sample = List.of();
-  private long sampledAtMs = Pace.NEVER;
+  private long sampledAtMs = MembershipTimeouts.NEVER;
 
-  LoadSamples(Loop loop, Chart chart, Holdings holdings) {
+  LoadSamples(Loop loop, ClusterView chart, AssignmentApplier holdings) {
     this.loop = loop;
     this.chart = chart;
     this.holdings = holdings;

@@ -27,19 +27,19 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One host's part in its region. Every method must be called on the host's loop. */
-public final class Membership extends ChartedRoutes implements Cluster {
+public final class Membership extends ViewRoutes implements Cluster {
   /** The silence of a region that has never been heard of. */
   private static final long UNKNOWN_MS = Integer.MAX_VALUE;
 
   /** What exists only once there is a tenant. */
-  private record Running(Holdings holdings, Attendance attendance, BuildGate gate) {}
+  private record Running(AssignmentApplier holdings, MembershipAgent attendance, BuildGate gate) {}
 
   private final Loop loop;
   private final Member self;
-  private final Abroad abroad;
-  private final Watchers watchers;
-  private final StoreTrust storeTrust;
-  private final Parts parts;
+  private final RemoteRegions abroad;
+  private final ViewSubscribers watchers;
+  private final RollbackState storeTrust;
+  private final MembershipContext parts;
   private @Nullable Running running;
   private boolean servedAll;
 
@@ -48,10 +48,10 @@ public final class Membership extends ChartedRoutes implements Cluster {
     this.loop = loop;
     this.self =
         new Member(settings.self(), loop.random().nextLong(), settings.node(), settings.zone());
-    this.abroad = new Abroad(loop, network, self, chart, this::tellListeners);
-    this.watchers = new Watchers(loop);
+    this.abroad = new RemoteRegions(loop, network, self, chart, this::tellListeners);
+    this.watchers = new ViewSubscribers(loop);
     this.storeTrust =
-        new StoreTrust(
+        new RollbackState(
             loop,
             network,
             self,
@@ -60,23 +60,24 @@ public final class Membership extends ChartedRoutes implements Cluster {
             this::mayBeForgotten,
             this::tellListeners,
             this::releaseAll);
-    Clearance clearance = new Clearance(loop, chart, this::cleared);
+    LeaseBarrier clearance = new LeaseBarrier(loop, chart, this::cleared);
     this.parts =
-        new Parts(loop, network, store, directory, settings, self, chart, clearance, abroad);
+        new MembershipContext(
+            loop, network, store, directory, settings, self, chart, clearance, abroad);
   }
 
-  /** As {@link #start(Tenant, NodeBuild)}, in a process that remembers no build. */
-  public void start(Tenant tenant) {
+  /** As {@link #start(ShardHost, NodeBuild)}, in a process that remembers no build. */
+  public void start(ShardHost tenant) {
     start(tenant, NodeBuild.UNREMEMBERED);
   }
 
   /** Joins the region, and starts to direct the tenant once its build is admitted. */
-  public void start(Tenant tenant, NodeBuild build) {
+  public void start(ShardHost tenant, NodeBuild build) {
     if (running != null) {
       throw new IllegalStateException(
           "This host has already started. Make a new Membership for each run.");
     }
-    Holdings holdings = new Holdings(loop, parts.network(), self, tenant);
+    AssignmentApplier holdings = new AssignmentApplier(loop, parts.network(), self, tenant);
     BuildGate gate =
         new BuildGate(
             loop,
@@ -85,7 +86,8 @@ public final class Membership extends ChartedRoutes implements Cluster {
             tenant.schema(),
             build,
             () -> holdings.apply(chart.assignment()));
-    Running started = new Running(holdings, new Attendance(parts, tenant, holdings, gate), gate);
+    Running started =
+        new Running(holdings, new MembershipAgent(parts, tenant, holdings, gate), gate);
     running = started;
     parts.network().listen(Protocol.CLUSTER, (from, in) -> receive(started, from, in));
     parts.network().onDisconnect(started.attendance()::disconnected);
@@ -96,9 +98,9 @@ public final class Membership extends ChartedRoutes implements Cluster {
    * Gives this host's shards to others and takes no more. {@code done} runs within five seconds.
    */
   public void drain(Runnable done) {
-    if (running instanceof Running(Holdings holdings, Attendance attendance, _)) {
+    if (running instanceof Running(AssignmentApplier holdings, MembershipAgent attendance, _)) {
       attendance.drain();
-      new Drain(loop, holdings, attendance::noVacancy, storeTrust::retire, done).poll();
+      new HostDrain(loop, holdings, attendance::noVacancy, storeTrust::retire, done).poll();
     } else {
       loop.execute(done);
     }
@@ -124,7 +126,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
   }
 
   public MembershipStatus status() {
-    Office office = running == null ? null : running.attendance().office();
+    CoordinatorInfo office = running == null ? null : running.attendance().office();
     boolean left = topology().is(region(), Topology.Standing.LEFT);
     return new MembershipStatus(
         region(),
@@ -140,7 +142,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
         problem(office));
   }
 
-  private @Nullable String problem(@Nullable Office office) {
+  private @Nullable String problem(@Nullable CoordinatorInfo office) {
     if (running != null && !running.gate().problem().isEmpty()) {
       return running.gate().problem();
     }
@@ -169,7 +171,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
     return List.copyOf(hosts);
   }
 
-  private MembershipStatus.Link link(FarRegion far) {
+  private MembershipStatus.Link link(RemoteRegion far) {
     String name = topology().regions().get(far.id - 1).name();
     return new MembershipStatus.Link(
         far.id, name, far.roundTripMs(), loop.millis() - far.echoedAtMs());
@@ -186,12 +188,12 @@ public final class Membership extends ChartedRoutes implements Cluster {
 
   /** A region that is not answering makes a poor heir, however near it was. */
   private long distanceMs(int region) {
-    FarRegion far = abroad.region(region);
+    RemoteRegion far = abroad.region(region);
     if (far == null || far.roundTripMs() < 0) {
       return UNKNOWN_MS;
     }
     long silenceMs = loop.millis() - far.echoedAtMs();
-    return far.roundTripMs() + (silenceMs > Pace.ISOLATED_MS ? silenceMs : 0);
+    return far.roundTripMs() + (silenceMs > MembershipTimeouts.ISOLATED_MS ? silenceMs : 0);
   }
 
   @Override
@@ -200,8 +202,8 @@ public final class Membership extends ChartedRoutes implements Cluster {
       Address owner = owner(shard);
       return owner == null ? null : parts.network().peer(owner);
     }
-    FarRegion far = abroad.region(region);
-    Counterpart owner = far == null ? null : far.owner(shard);
+    RemoteRegion far = abroad.region(region);
+    RemoteHost owner = far == null ? null : far.owner(shard);
     return owner == null ? null : owner.peer();
   }
 
@@ -210,20 +212,20 @@ public final class Membership extends ChartedRoutes implements Cluster {
     if (region == region()) {
       return 0;
     }
-    FarRegion far = abroad.region(region);
+    RemoteRegion far = abroad.region(region);
     return far == null ? UNKNOWN_MS : loop.millis() - far.echoedAtMs(shard);
   }
 
   @Override
   public long outageEndedAtMs(int region, int shard) {
-    FarRegion far = region == region() ? null : abroad.region(region);
-    return far == null ? Pace.NEVER : far.outageEndedAtMs(shard);
+    RemoteRegion far = region == region() ? null : abroad.region(region);
+    return far == null ? MembershipTimeouts.NEVER : far.outageEndedAtMs(shard);
   }
 
   @Override
   public boolean heardFrom(int region) {
     return region == region()
-        || (abroad.region(region) instanceof FarRegion far && far.roundTripMs() >= 0);
+        || (abroad.region(region) instanceof RemoteRegion far && far.roundTripMs() >= 0);
   }
 
   @Override
@@ -237,7 +239,7 @@ public final class Membership extends ChartedRoutes implements Cluster {
   }
 
   @Override
-  public StoreTrust storeTrust() {
+  public RollbackState storeTrust() {
     return storeTrust;
   }
 
@@ -333,9 +335,11 @@ public final class Membership extends ChartedRoutes implements Cluster {
   }
 
   @Override
-  void chartChanged(Known before) {
+  void chartChanged(ViewVersion before) {
     storeTrust.chartChanged(before);
-    if (running instanceof Running(Holdings holdings, Attendance attendance, BuildGate gate)) {
+    if (running
+        instanceof
+        Running(AssignmentApplier holdings, MembershipAgent attendance, BuildGate gate)) {
       Report report = attendance.report(before);
       attendance.passOn(report);
       if (report.news().assignment() != null) {

@@ -21,13 +21,13 @@ import org.slf4j.LoggerFactory;
  * turn, and each pushes changes for a while after being asked, so one that is paused or isolated
  * delays nothing. Construct it on its loop; it starts by itself.
  */
-public final class RemoteRoutes extends ChartedRoutes {
+public final class RemoteRoutes extends ViewRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(RemoteRoutes.class);
 
   /** How many nodes are watched while all is well. */
   private static final int WATCHED = 3;
 
-  private static final long REFRESH_MS = Watchers.WATCH_MS / (WATCHED + 1);
+  private static final long REFRESH_MS = ViewSubscribers.WATCH_MS / (WATCHED + 1);
   private static final long SEARCH_MS = 200;
   private static final long DOUBT_GAP_MS = 100;
 
@@ -47,7 +47,7 @@ public final class RemoteRoutes extends ChartedRoutes {
   private int doubts;
   private int doubtsInARow;
   private int refreshesUnheard;
-  private long doubtedAtMs = Pace.NEVER;
+  private long doubtedAtMs = MembershipTimeouts.NEVER;
   private @Nullable Address unanswered;
   private boolean warnedOfStray;
 
@@ -103,7 +103,7 @@ public final class RemoteRoutes extends ChartedRoutes {
         it.topologyVersion(),
         it.assignmentNumber(),
         it.clearedInMs(),
-        new News(shown, it.news().assignment()),
+        new ViewUpdate(shown, it.news().assignment()),
         it.abroad(),
         ClusterMessage.Lease.NONE);
   }
@@ -150,7 +150,8 @@ public final class RemoteRoutes extends ChartedRoutes {
   }
 
   private void ask(Address node) {
-    Known known = startingOver ? new Known(region(), 0, topology().version()) : chart.known();
+    ViewVersion known =
+        startingOver ? new ViewVersion(region(), 0, topology().version()) : chart.known();
     network.peer(node).send(new Ask(watcher, known));
   }
 
@@ -190,7 +191,7 @@ public final class RemoteRoutes extends ChartedRoutes {
   }
 
   @Override
-  void chartChanged(Known before) {
+  void chartChanged(ViewVersion before) {
     // Seeds stay on the list, in case every member is one day replaced at once.
     List<Address> members = chart.assignment().processes();
     Stream<Address> others =

@@ -10,11 +10,11 @@ import java.util.Optional;
 public record StoredRegion(Topology.Region region, Topology topology) {
   /** Empty if the store does not show that its region ever joined. */
   public static Optional<StoredRegion> of(StoppedStore store) {
-    Charter charter =
+    CoordinatorRecord charter =
         StoppedStore.valueIn(store.entries(Store.SYSTEM_SHARD), SystemShard.CHARTER_KEY)
-            .map(value -> Charter.read(new Input(value)))
-            .orElse(Charter.BLANK);
-    return Optional.ofNullable(Registrar.entryOf(charter.topology(), charter.token()))
+            .map(value -> CoordinatorRecord.read(new Input(value)))
+            .orElse(CoordinatorRecord.BLANK);
+    return Optional.ofNullable(TopologyUpdater.entryOf(charter.topology(), charter.token()))
         .map(region -> new StoredRegion(region, charter.topology()));
   }
 }

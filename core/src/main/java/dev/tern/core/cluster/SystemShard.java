@@ -19,20 +19,20 @@ final class SystemShard {
   private static final long CHECK_MS = 500;
 
   private final Loop loop;
-  private final WakingClock clock;
+  private final PauseAwareClock clock;
   private final Store store;
   private long epoch;
   private long sequence;
   private boolean closed;
   private boolean deposed;
   private boolean checking;
-  private long checkedAtMs = Pace.NEVER;
-  private long confirmedAtMs = Pace.NEVER;
-  private long heldAtMs = Pace.NEVER;
+  private long checkedAtMs = MembershipTimeouts.NEVER;
+  private long confirmedAtMs = MembershipTimeouts.NEVER;
+  private long heldAtMs = MembershipTimeouts.NEVER;
   private boolean failing;
   private long failingSinceMs;
 
-  SystemShard(Loop loop, WakingClock clock, Store store) {
+  SystemShard(Loop loop, PauseAwareClock clock, Store store) {
     this.loop = loop;
     this.clock = clock;
     this.store = store;
@@ -54,7 +54,7 @@ final class SystemShard {
 
   /** How long ago it was last known to be held, counting pauses, and only as far as matters. */
   int unconfirmedMs() {
-    return (int) Math.min(loop.millis() - heldAtMs, Pace.STORELESS_MS);
+    return (int) Math.min(loop.millis() - heldAtMs, MembershipTimeouts.STORELESS_MS);
   }
 
   /** For how long every request has failed. */
@@ -63,7 +63,7 @@ final class SystemShard {
   }
 
   /** Fences the shard, and reads what the last coordinator left. */
-  void open(Consumer<Charter> opened) {
+  void open(Consumer<CoordinatorRecord> opened) {
     this.<Long>persist(
         done -> store.fence(Store.SYSTEM_SHARD, 0, done),
         granted -> {
@@ -74,15 +74,20 @@ final class SystemShard {
         });
   }
 
-  private void load(Consumer<Charter> opened) {
+  private void load(Consumer<CoordinatorRecord> opened) {
     Store.Mark mark = new Store.Mark(Store.SYSTEM_SHARD, epoch, 0);
     this.<Optional<byte[]>>persist(
         done -> store.read(mark, CHARTER_KEY, done),
-        value -> opened.accept(value.map(Input::new).map(Charter::read).orElse(Charter.BLANK)));
+        value ->
+            opened.accept(
+                value
+                    .map(Input::new)
+                    .map(CoordinatorRecord::read)
+                    .orElse(CoordinatorRecord.BLANK)));
   }
 
   /** Saves a charter. The next save must wait for this one. */
-  void save(Charter charter, Runnable saved) {
+  void save(CoordinatorRecord charter, Runnable saved) {
     Output value = new Output();
     charter.write(value);
     Output writes = new Output();

@@ -3,7 +3,7 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.directory.Location;
-import dev.tern.core.state.Image;
+import dev.tern.core.state.StoredState;
 
 /**
  * What a copy stores beside its cached state.
@@ -23,11 +23,12 @@ record CopyHeader(
     long currentAtWallS,
     long usedAtS,
     Location sequencer,
-    Accounts accounts,
+    VerdictTable accounts,
     byte[] streamMarks) {
   static CopyHeader read(byte[] bytes) {
     if (bytes.length == 0) {
-      return new CopyHeader(0, 0, 0, 0, 0, 0, Location.UNKNOWN, new Accounts(1), Image.NO_BYTES);
+      return new CopyHeader(
+          0, 0, 0, 0, 0, 0, Location.UNKNOWN, new VerdictTable(1), StoredState.NO_BYTES);
     }
     Input in = new Input(bytes);
     return new CopyHeader(
@@ -38,7 +39,7 @@ record CopyHeader(
         in.readVarLong(),
         in.readVarLong(),
         Location.read(in),
-        Accounts.read(in),
+        VerdictTable.read(in),
         in.readBytes());
   }
 

@@ -1,6 +1,6 @@
 package dev.tern.core.copy;
 
-import dev.tern.core.sequencer.Verdicts;
+import dev.tern.core.sequencer.VerdictPage;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,7 +10,7 @@ import java.util.List;
  * can be.
  */
 final class EarlyVerdicts {
-  private final List<Verdicts> pages = new ArrayList<>(1);
+  private final List<VerdictPage> pages = new ArrayList<>(1);
 
   private long taken;
 
@@ -26,7 +26,7 @@ final class EarlyVerdicts {
   /** A page that does not follow on is a repeat, or will be sent again. */
   void add(List<byte[]> arrivals) {
     for (byte[] bytes : arrivals) {
-      Verdicts page = Verdicts.of(bytes);
+      VerdictPage page = VerdictPage.of(bytes);
       if (page.first() == reach() + 1) {
         pages.add(page);
       }
@@ -43,13 +43,13 @@ final class EarlyVerdicts {
   }
 
   /** Takes out the pages up to a position. */
-  List<Verdicts> takeThrough(long position) {
+  List<VerdictPage> takeThrough(long position) {
     int count = 0;
     while (count < pages.size() && pages.get(count).last() <= position) {
       count++;
     }
     taken = position;
-    List<Verdicts> through = List.copyOf(pages.subList(0, count));
+    List<VerdictPage> through = List.copyOf(pages.subList(0, count));
     pages.subList(0, count).clear();
     return through;
   }

@@ -8,9 +8,9 @@ import dev.tern.core.activation.Activations;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage.AwaitJournals;
 import dev.tern.core.link.ShardMessage.JournalsResolved;
-import dev.tern.core.shard.Keys;
-import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -61,14 +61,14 @@ public final class KeyHorizon {
   }
 
   /** Whether a memory must outlive its term. If so, the next sweep may be told otherwise. */
-  public boolean holds(byte[] key, Memory memory) {
-    if (!Keys.isOutcome(key)) {
-      return !Keys.isMemoryOfRegion(key)
-          && Keys.regionOfMemory(key) == shard.site().cluster().region()
+  public boolean holds(byte[] key, StoredOutcome memory) {
+    if (!StoreKeys.isOutcome(key)) {
+      return !StoreKeys.isMemoryOfRegion(key)
+          && StoreKeys.regionOfMemory(key) == shard.site().cluster().region()
           && ReceiptAge.holds(shard, memory);
     }
     if ((memory.keptAtS() <= horizonS && memory.expired(horizonS))
-        || (catalog.type(Keys.actorOf(key).type()) instanceof ActorType<?> type
+        || (catalog.type(StoreKeys.actorOf(key).type()) instanceof ActorType<?> type
             && type.instances() == Instances.SINGLE)) {
       return false;
     }
@@ -101,7 +101,7 @@ public final class KeyHorizon {
   }
 
   public void serve(int region, AwaitJournals request) {
-    Estate.unlessAnyMayBeWithdrawn(shard, () -> await(region, request.ticket()));
+    InheritedReceipts.unlessAnyMayBeWithdrawn(shard, () -> await(region, request.ticket()));
   }
 
   private void await(int region, long askersTicket) {

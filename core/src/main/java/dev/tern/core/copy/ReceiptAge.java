@@ -1,8 +1,8 @@
 package dev.tern.core.copy;
 
-import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardClock;
+import dev.tern.core.shard.StoredOutcome;
 
 /**
  * Which of a shard's receipts it has written off. If a later one left no trace, its update was
@@ -28,12 +28,14 @@ final class ReceiptAge {
   }
 
   /** Whether a copy's outcome must outlive its term, because its receipt is not written off. */
-  static boolean holds(Shard shard, Memory outcome) {
+  static boolean holds(Shard shard, StoredOutcome outcome) {
     return writeOff(shard) < outcome.keptAtS() + ShardClock.SLACK_S && standsStill(shard);
   }
 
   private static long byAgeS(Shard shard) {
-    return Math.max(shard.meta().writtenOffS(), Estate.judgingTimeS(shard) - Estate.RECENT_S);
+    return Math.max(
+        shard.meta().writtenOffS(),
+        InheritedReceipts.judgingTimeS(shard) - InheritedReceipts.RECENT_S);
   }
 
   private static boolean standsStill(Shard shard) {

@@ -3,17 +3,17 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
-import dev.tern.core.call.Answers;
+import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.port.Peer;
-import dev.tern.core.sequencer.Verdicts;
-import dev.tern.core.shard.Attempt;
-import dev.tern.core.shard.Keys;
-import dev.tern.core.shard.Memory;
-import dev.tern.core.shard.Postmark;
+import dev.tern.core.sequencer.VerdictPage;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.shard.TaskKeyStamp;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,14 +28,14 @@ final class Receipts {
   private final Shard shard;
   private final ActorId id;
   private final Copy copy;
-  private final Bookkeeper numbered;
-  private final Deliveries deliveries;
+  private final VerdictStore numbered;
+  private final VerdictDelivery deliveries;
   private final TentativeAnswers answers;
 
   /** No update beyond this position has had a receipt. */
   private long issuedThrough = ANY;
 
-  Receipts(Shard shard, ActorId id, Copy copy, Bookkeeper numbered, Deliveries deliveries) {
+  Receipts(Shard shard, ActorId id, Copy copy, VerdictStore numbered, VerdictDelivery deliveries) {
     this.shard = shard;
     this.id = id;
     this.copy = copy;
@@ -46,7 +46,7 @@ final class Receipts {
 
   /** Where a named update's outcome is remembered. */
   byte[] key(CallId call) {
-    return Keys.memory(id, shard.site().cluster().region(), call);
+    return StoreKeys.memory(id, shard.site().cluster().region(), call);
   }
 
   /** Whether no attempt before this one can have borne its named id. */
@@ -54,11 +54,11 @@ final class Receipts {
     return call.id().drawn() && !call.repeated();
   }
 
-  void recall(CallMessage.Call named, Consumer<@Nullable Memory> then) {
+  void recall(CallMessage.Call named, Consumer<@Nullable StoredOutcome> then) {
     shard.memories().recall(key(named.id()), unheardOf(named), copy.pinned(then));
   }
 
-  void recall(CallId named, Consumer<@Nullable Memory> then) {
+  void recall(CallId named, Consumer<@Nullable StoredOutcome> then) {
     shard.memories().recall(key(named), copy.pinned(then));
   }
 
@@ -66,7 +66,7 @@ final class Receipts {
    * Gives an update its tentative answer. That waits for the journal, so that the update outlives
    * this host, unless the store is so slow that serving on matters more.
    */
-  void issue(Attempt attempt, Answer tentative, long issuedAtS) {
+  void issue(CallAttempt attempt, Answer tentative, long issuedAtS) {
     watch(attempt.call().id(), attempt.from());
     issuedThrough = ANY;
     answers.giveToUpdate(attempt, tentative, issuedAtS);
@@ -77,9 +77,9 @@ final class Receipts {
    * would call a numbered one lost, if another attempt had got a receipt and was not journaled. And
    * only the heir could keep an outcome for as long as a task may repeat its update.
    */
-  boolean canWithhold(Attempt attempt, long position) {
+  boolean canWithhold(CallAttempt attempt, long position) {
     CallMessage.Call call = attempt.call();
-    if (call.id().awaited() || Postmark.isOn(attempt)) {
+    if (call.id().awaited() || TaskKeyStamp.isOn(attempt)) {
       return false;
     }
     boolean noEarlierReceipts =
@@ -90,7 +90,7 @@ final class Receipts {
   }
 
   /** Keeps a closed copy's caller waiting, since its heir would not know of a receipt. */
-  void withhold(Attempt attempt, Runnable lookAgain) {
+  void withhold(CallAttempt attempt, Runnable lookAgain) {
     attempt.expose();
     answers.holdQueries();
     shard.schedule(LOOK_EVERY_MS, copy.pinned(lookAgain));
@@ -110,8 +110,8 @@ final class Receipts {
   /**
    * Answers a query. A view must not show an update whose own answer waits, and may yet be retried.
    */
-  void show(Attempt query, Answer answer) {
-    if (Answers.basisOf(answer) instanceof Answer.Basis it && it.tentative()) {
+  void show(CallAttempt query, Answer answer) {
+    if (AnswerCodec.basisOf(answer) instanceof Answer.Basis it && it.tentative()) {
       answers.giveToQuery(query, answer);
     } else {
       query.answer(answer);
@@ -119,7 +119,7 @@ final class Receipts {
   }
 
   /** Records the ends of a page of updates. The copy must be saved afterwards. */
-  void decide(Verdicts page) {
+  void decide(VerdictPage page) {
     page.forEach(this::decide);
   }
 
@@ -128,7 +128,7 @@ final class Receipts {
    * it cannot be accepted either.
    */
   void lose(CallId call, int method) {
-    shard.site().stats().add(Stats.Event.UPDATE_LOST);
+    shard.site().stats().add(HostStats.Event.UPDATE_LOST);
     decide(VerdictRun.bare(VerdictRun.Kind.LOST, call, 1), method);
   }
 
@@ -138,12 +138,12 @@ final class Receipts {
           .memories()
           .keep(
               key(run.first()),
-              new Memory(
+              new StoredOutcome(
                   shard.clockS(),
                   method,
                   run.verdictOn(run.start()),
                   copy.sequencer().era(),
-                  Memory.Term.of(run.first())));
+                  StoredOutcome.Term.of(run.first())));
       deliveries.add(run, null);
     } else {
       numbered.decide(run);

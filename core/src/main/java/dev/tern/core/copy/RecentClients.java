@@ -3,7 +3,7 @@ package dev.tern.core.copy;
 import dev.tern.core.ActorId;
 import dev.tern.core.call.StreamPosition;
 import dev.tern.core.shard.Shard;
-import dev.tern.core.state.Outcomes;
+import dev.tern.core.state.ClientOutcomes;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
@@ -11,7 +11,7 @@ import java.util.BitSet;
 /**
  * Which clients may lately have had an account with which of a shard's copies, evicted ones too. A
  * call's first attempt can arrive after its retry, and only the account tells that it is a repeat.
- * Likewise, how high the {@link StreamMarks} of those copies may be.
+ * Likewise, how high the {@link StreamWatermarks} of those copies may be.
  */
 public final class RecentClients {
   private static final int BITS = 1 << 14;
@@ -66,11 +66,11 @@ public final class RecentClients {
 
   /** What they heard is not known, so at first it may be anything. */
   private boolean earlierEpochsMatter() {
-    return shard.epoch() > 1 && shard.clockS() - openedAtS <= Outcomes.KEPT_S;
+    return shard.epoch() > 1 && shard.clockS() - openedAtS <= ClientOutcomes.KEPT_S;
   }
 
   private boolean current(Ceiling ceiling) {
-    return shard.clockS() - ceiling.raisedAtS <= Outcomes.KEPT_S;
+    return shard.clockS() - ceiling.raisedAtS <= ClientOutcomes.KEPT_S;
   }
 
   private static int slotOf(StreamPosition position) {
@@ -80,8 +80,8 @@ public final class RecentClients {
   /** Each set is forgotten once its last client is as old as outcomes get. */
   private void turnIfDue() {
     long nowS = shard.clockS();
-    if (nowS - olderUntilS > Outcomes.KEPT_S) {
-      older = nowS - newerUntilS > Outcomes.KEPT_S ? new BitSet(0) : newer;
+    if (nowS - olderUntilS > ClientOutcomes.KEPT_S) {
+      older = nowS - newerUntilS > ClientOutcomes.KEPT_S ? new BitSet(0) : newer;
       olderUntilS = newerUntilS;
       newer = new BitSet(0);
     }

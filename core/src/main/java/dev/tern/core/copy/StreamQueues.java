@@ -1,9 +1,9 @@
 package dev.tern.core.copy;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
-import dev.tern.core.shard.Stats;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 
@@ -24,7 +24,7 @@ final class StreamQueues {
     default void end() {}
   }
 
-  private record Entry(Attempt attempt, Step step, long arrivedMs) {}
+  private record Entry(CallAttempt attempt, Step step, long arrivedMs) {}
 
   private final Shard shard;
   private final Long2ObjectLinkedOpenHashMap<ArrayDeque<Entry>> byStream =
@@ -42,12 +42,12 @@ final class StreamQueues {
     return byStream.isEmpty() || !byStream.containsKey(stream);
   }
 
-  void add(long stream, Attempt attempt, Step step) {
+  void add(long stream, CallAttempt attempt, Step step) {
     if (isEmpty(stream) && step.tryServe()) {
       step.end();
       return;
     }
-    shard.site().stats().add(Stats.Event.UPDATE_AWAITED_TURN);
+    shard.site().stats().add(HostStats.Event.UPDATE_AWAITED_TURN);
     byStream
         .computeIfAbsent(stream, _ -> new ArrayDeque<>())
         .add(new Entry(attempt, step, shard.site().loop().millis()));
@@ -72,7 +72,7 @@ final class StreamQueues {
         if (queue.size() == 1 || shard.site().loop().millis() - head.arrivedMs() < LOOKUP_WAIT_MS) {
           return;
         }
-        shard.site().stats().add(Stats.Event.OUTCOME_READ_GIVEN_UP);
+        shard.site().stats().add(HostStats.Event.OUTCOME_READ_GIVEN_UP);
         head.attempt()
             .refuse(
                 Answer.Cause.STORE_UNAVAILABLE,

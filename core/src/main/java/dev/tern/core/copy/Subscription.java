@@ -3,11 +3,11 @@ package dev.tern.core.copy;
 import dev.tern.core.ActorId;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.directory.Location;
-import dev.tern.core.link.Retry;
+import dev.tern.core.link.Backoff;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Subscribe;
 import dev.tern.core.port.Peer;
-import dev.tern.core.shard.Lane;
+import dev.tern.core.shard.CommitPipeline;
 import dev.tern.core.shard.Shard;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,7 @@ final class Subscription {
   private final Shard shard;
   private final ActorId id;
   private final long activatedAtMs;
-  private final Retry retry = new Retry();
+  private final Backoff retry = new Backoff();
   private Location sequencer = Location.UNKNOWN;
 
   /** 0 while the copy does not follow the sequencer. */
@@ -243,7 +243,7 @@ final class Subscription {
    * copy that has only the empty actor to show may keep them until they are refused.
    */
   boolean worthWaiting() {
-    if (!current && currentAtWallS == 0 && FirstContact.underWay(shard, sequencer.region())) {
+    if (!current && currentAtWallS == 0 && FirstPushWait.underWay(shard, sequencer.region())) {
       return true;
     }
     return (settling || ((!current || mayHaveGoneBack) && mayAnswer()))
@@ -299,7 +299,7 @@ final class Subscription {
   void pursue(long nowMs, long version) {
     if (nowMs >= glancesAtMs && (sought() || searchHeldUp())) {
       glancesAtMs = NEVER;
-      Glances.sendToAll(shard, id, version);
+      SequencerReadClient.sendToAll(shard, id, version);
     }
     if (!reachable()) {
       retry.expedite();
@@ -312,7 +312,7 @@ final class Subscription {
   private boolean searchHeldUp() {
     return awaited()
         && sequencer.region() == 0
-        && (shard.lane().lagMs() > Lane.SLOW_MS || shard.storeTrouble() != null);
+        && (shard.lane().lagMs() > CommitPipeline.SLOW_MS || shard.storeTrouble() != null);
   }
 
   void reportGap(long version) {

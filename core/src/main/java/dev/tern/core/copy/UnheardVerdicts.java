@@ -3,14 +3,14 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
-import dev.tern.core.call.Answers;
+import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
-import dev.tern.core.shard.Budget;
-import dev.tern.core.shard.Keys;
-import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.ByteBudget;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -34,7 +34,7 @@ public final class UnheardVerdicts {
 
   private record Sent(ActorId actor, CallId id, Answer verdict, int era, long atMs) {
     int weightBytes() {
-      return VERDICT_BYTES + actor.keyBytes() + Answers.payloadBytes(verdict);
+      return VERDICT_BYTES + actor.keyBytes() + AnswerCodec.payloadBytes(verdict);
     }
   }
 
@@ -46,7 +46,7 @@ public final class UnheardVerdicts {
   }
 
   void sent(Peer caller, ActorId actor, CallId id, Answer verdict) {
-    Budget tracking = shard.site().tracking();
+    ByteBudget tracking = shard.site().tracking();
     if (!id.named()
         || id.drawn()
         || id.awaited()
@@ -58,7 +58,7 @@ public final class UnheardVerdicts {
     }
     Answer kept =
         verdict instanceof Answer.Confirmed it
-                && Answers.payloadBytes(it) > UntakenVerdicts.MOST_PAYLOAD_BYTES
+                && AnswerCodec.payloadBytes(it) > UntakenVerdicts.MOST_PAYLOAD_BYTES
             ? new Answer.Confirmed(it.version(), null)
             : verdict;
     Sent sent = new Sent(actor, id, kept, era(), shard.site().loop().millis());
@@ -84,8 +84,8 @@ public final class UnheardVerdicts {
                             && receipt.region() == shard.site().cluster().region()
                             && receipt.issuedAtS() <= kept.keptAtS()
                             && !kept.outdatedIn(era())
-                        ? Estate.forReceipt(kept)
-                        : Estate.FORGOTTEN));
+                        ? InheritedReceipts.forReceipt(kept)
+                        : InheritedReceipts.FORGOTTEN));
   }
 
   private void look() {
@@ -105,8 +105,9 @@ public final class UnheardVerdicts {
   private void keep(Sent sent) {
     shard.tracking().take(-sent.weightBytes());
     if (!shard.sealed() && UntakenVerdicts.haveRoom(shard)) {
-      Memory memory =
-          new Memory(shard.clockS(), 0, sent.verdict(), sent.era(), Memory.Term.LASTING);
+      StoredOutcome memory =
+          new StoredOutcome(
+              shard.clockS(), 0, sent.verdict(), sent.era(), StoredOutcome.Term.LASTING);
       shard.memories().keep(key(sent.actor(), sent.id()), memory);
     }
   }
@@ -123,6 +124,6 @@ public final class UnheardVerdicts {
   }
 
   private byte[] key(ActorId actor, CallId id) {
-    return Keys.memory(actor, shard.site().cluster().region(), id.withClient(~id.client()));
+    return StoreKeys.memory(actor, shard.site().cluster().region(), id.withClient(~id.client()));
   }
 }

@@ -5,10 +5,10 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.VerdictRun;
-import dev.tern.core.shard.Budget;
-import dev.tern.core.shard.Keys;
-import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.ByteBudget;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The verdicts of a closed {@link Account} that its client may not have heard, kept for a week
- * among the shard's memories. Only a client that was away for long has them read.
+ * The verdicts of a closed {@link ClientVerdicts} that its client may not have heard, kept for a
+ * week among the shard's memories. Only a client that was away for long has them read.
  */
 record UntakenVerdicts(Shard shard, ActorId actor) {
   /** Larger results and reasons are dropped. */
@@ -27,7 +27,7 @@ record UntakenVerdicts(Shard shard, ActorId actor) {
   /** They may fill this share of the key filters' budget, which other keys need more. */
   private static final int BUDGET_DIVISOR = 8;
 
-  /** The ids of a span below this one name the pages of an {@link Estate}. */
+  /** The ids of a span below this one name the pages of an {@link InheritedReceipts}. */
   private static final int FIRST_ID_IN_SPAN = 3;
 
   /** Where runs were. Each comes here in its own time, and so has a key of its own in each span. */
@@ -38,7 +38,7 @@ record UntakenVerdicts(Shard shard, ActorId actor) {
   }
 
   static boolean haveRoom(Shard shard) {
-    Budget filters = shard.site().keyFilters();
+    ByteBudget filters = shard.site().keyFilters();
     return filters.usedBytes() <= filters.limitBytes() / BUDGET_DIVISOR && !shard.batchFull();
   }
 
@@ -58,27 +58,28 @@ record UntakenVerdicts(Shard shard, ActorId actor) {
     spans.forEach(
         (span, page) -> {
           Answer carrier = new Answer.Confirmed(0, page.toBytes());
-          Memory memory = new Memory(shard.clockS(), 0, carrier, 0, Memory.Term.LASTING);
+          StoredOutcome memory =
+              new StoredOutcome(shard.clockS(), 0, carrier, 0, StoredOutcome.Term.LASTING);
           shard.memories().keep(key(source, runs.getFirst().first().client(), span), memory);
         });
   }
 
   /** Finds what is kept of the span that holds an id. */
-  void recall(CallId id, Consumer<Runs> then) {
+  void recall(CallId id, Consumer<VerdictRuns> then) {
     List<byte[]> keys = new ArrayList<>();
     for (Source source : Source.values()) {
       keys.add(key(source, id.client(), VerdictRun.spanOf(id.sequence())));
     }
-    List<@Nullable Memory> found = new ArrayList<>();
-    Estate.recallAll(
+    List<@Nullable StoredOutcome> found = new ArrayList<>();
+    InheritedReceipts.recallAll(
         shard,
         keys,
         found,
         () -> {
-          Runs runs = new Runs();
-          for (Memory page : found) {
+          VerdictRuns runs = new VerdictRuns();
+          for (StoredOutcome page : found) {
             if (page != null) {
-              Archive.readPage(Estate.carriedBy(page), runs);
+              VerdictArchive.readPage(InheritedReceipts.carriedBy(page), runs);
             }
           }
           then.accept(runs);
@@ -93,6 +94,6 @@ record UntakenVerdicts(Shard shard, ActorId actor) {
           case ARCHIVED_OTHERS -> 2;
         };
     CallId id = CallId.numbered(client, span + FIRST_ID_IN_SPAN + offset);
-    return Keys.memory(actor, shard.site().cluster().region(), id);
+    return StoreKeys.memory(actor, shard.site().cluster().region(), id);
   }
 }

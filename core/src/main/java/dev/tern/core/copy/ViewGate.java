@@ -2,7 +2,7 @@ package dev.tern.core.copy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.activation.Activation;
-import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.Shard;
 import java.util.ArrayDeque;
 
@@ -42,7 +42,7 @@ final class ViewGate {
   }
 
   /** The same, for one answer. */
-  void answer(Attempt attempt, Answer verdict) {
+  void answer(CallAttempt attempt, Answer verdict) {
     if (journal.isEmpty() || (verdict instanceof Answer.Confirmed it && view.has(it.version()))) {
       attempt.answerAfterCommit(verdict);
     } else {

@@ -9,8 +9,8 @@ import java.util.List;
 
 /**
  * What an operator wants done with those of one sender's dead letters whose numbers lie in a range.
- * It travels as a {@link Delivery} does, so it finds the sender wherever that is, and no client can
- * send it.
+ * It travels as a {@link LetterBatch} does, so it finds the sender wherever that is, and no client
+ * can send it.
  */
 public record DeadLetterOrder(Action action, long first, long last) {
   /** Starts an order. A delivery starts with the length of its sender's id, which is never 0. */
@@ -43,7 +43,8 @@ public record DeadLetterOrder(Action action, long first, long last) {
   public Request toRequest(ActorType<?> senderType, String senderKey) {
     Output out = new Output().writeByte(TAG).writeByte(action.ordinal());
     byte[] arguments = out.writeLong(first).writeLong(last).toBytes();
-    return Request.of(new Delivery.Method(senderType), senderKey, arguments).withView(View.LATEST);
+    return Request.of(new LetterBatch.Method(senderType), senderKey, arguments)
+        .withView(View.LATEST);
   }
 
   static boolean isOne(byte[] arguments) {

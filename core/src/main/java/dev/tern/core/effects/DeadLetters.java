@@ -9,8 +9,8 @@ import dev.tern.core.ActorId;
 import dev.tern.core.effects.DeadLetterOrder.Action;
 import dev.tern.core.effects.DeadLetterOrder.Report;
 import dev.tern.core.quarantine.Quarantine;
-import dev.tern.core.shard.Attempt;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.FailedSends;
@@ -35,9 +35,9 @@ final class DeadLetters {
   /** With the largest letter on top, a report still fits the result of a call. */
   private static final int PAGE_BYTES = 64 << 10;
 
-  private record Asked(Attempt attempt, DeadLetterOrder order) {}
+  private record Asked(CallAttempt attempt, DeadLetterOrder order) {}
 
-  private final Post post;
+  private final EffectsContext post;
   private final ActorId id;
   private final List<DeadLetter> letters = new ArrayList<>(0);
   private final List<Asked> orders = new ArrayList<>(0);
@@ -49,7 +49,7 @@ final class DeadLetters {
   /** Null if it must be worked out again. */
   private @Nullable FailedSends byMethod;
 
-  DeadLetters(Post post, ActorId id) {
+  DeadLetters(EffectsContext post, ActorId id) {
     this.post = post;
     this.id = id;
   }
@@ -86,7 +86,7 @@ final class DeadLetters {
           post.describe(dead.letter()),
           dead.cause().phrase());
     }
-    post.shard().site().stats().add(Stats.Event.LETTER_DEAD);
+    post.shard().site().stats().add(HostStats.Event.LETTER_DEAD);
     letters.add(dead.failed());
     byMethod = null;
     weightBytes += dead.letter().weightBytes();
@@ -101,7 +101,7 @@ final class DeadLetters {
   }
 
   /** Brings the list of held reminders up to date. */
-  void listHeld(Agenda agenda) {
+  void listHeld(Reminders agenda) {
     if (!quarantine().active() && post.deadLetters().total() == 0) {
       return;
     }
@@ -116,7 +116,7 @@ final class DeadLetters {
     index(listed());
   }
 
-  void ask(Attempt attempt) {
+  void ask(CallAttempt attempt) {
     try {
       orders.add(new Asked(attempt, DeadLetterOrder.of(attempt.call().arguments())));
     } catch (Malformed e) {
@@ -174,10 +174,10 @@ final class DeadLetters {
     }
     for (Send letter : take(matched)) {
       if (order.action() == Action.RETRY) {
-        post.shard().site().stats().add(Stats.Event.DEAD_LETTER_RETRIED);
+        post.shard().site().stats().add(HostStats.Event.DEAD_LETTER_RETRIED);
         resend.accept(letter);
       } else {
-        post.shard().site().stats().add(Stats.Event.DEAD_LETTER_DROPPED);
+        post.shard().site().stats().add(HostStats.Event.DEAD_LETTER_DROPPED);
       }
     }
     return new Report(matched.size(), List.of());

@@ -4,8 +4,8 @@
  * marks that tell its next owner whom to wake, and when. A letter is applied once whatever any
  * clock says; clocks decide only how soon.
  *
- * <p>{@code Channel} checks that letters are numbered in order, and {@code Senders} that none has a
- * second turn.
+ * <p>{@code LetterChannel} checks that letters are numbered in order, and {@code SenderPositions}
+ * that none has a second turn.
  */
 @NullMarked
 package dev.tern.core.effects;

@@ -5,7 +5,7 @@ import dev.tern.core.activation.Activations;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
-import dev.tern.core.shard.Shelf;
+import dev.tern.core.shard.IdleActorArena;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +18,8 @@ final class CallPrefetch {
   private static final int MOST_CALLS = 32;
 
   private final Loop loop;
-  private final Slots slots;
-  private final Shelf shelf;
+  private final HostedShards slots;
+  private final IdleActorArena shelf;
   private final BiConsumer<Peer, CallMessage> receiver;
   private final Peer[] senders = new Peer[MOST_CALLS];
   private final CallMessage.Call[] calls = new CallMessage.Call[MOST_CALLS];
@@ -32,7 +32,8 @@ final class CallPrefetch {
   /** Only written, so that the compiler keeps the reads. */
   int touched;
 
-  CallPrefetch(Loop loop, Slots slots, Shelf shelf, BiConsumer<Peer, CallMessage> receiver) {
+  CallPrefetch(
+      Loop loop, HostedShards slots, IdleActorArena shelf, BiConsumer<Peer, CallMessage> receiver) {
     this.loop = loop;
     this.slots = slots;
     this.shelf = shelf;
@@ -89,14 +90,16 @@ final class CallPrefetch {
     int sum = 0;
     for (int i = 0; i < count; i++) {
       ActorId actor = calls[i].actor();
-      tables[i] = slots.serving(actor.shard()) instanceof Tenancy it ? it.calledIn(actor) : null;
+      tables[i] = slots.serving(actor.shard()) instanceof OpenShard it ? it.calledIn(actor) : null;
     }
     for (int i = 0; i < count; i++) {
       sum += tables[i] instanceof Activations<?> it ? it.prefetch(calls[i].actor()) : 0;
     }
     for (int i = 0; i < count; i++) {
       items[i] =
-          tables[i] instanceof Activations<?> it ? it.likelyItem(calls[i].actor()) : Shelf.NONE;
+          tables[i] instanceof Activations<?> it
+              ? it.likelyItem(calls[i].actor())
+              : IdleActorArena.NONE;
       tables[i] = null;
     }
     touched = sum + shelf.prefetch(items, count);

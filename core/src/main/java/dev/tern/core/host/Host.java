@@ -6,52 +6,55 @@ import dev.tern.core.Catalog;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.caller.Slumber;
+import dev.tern.core.caller.PauseDetector;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.cluster.Headroom;
-import dev.tern.core.cluster.Tenant;
+import dev.tern.core.cluster.ShardHost;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.RegionCheck;
-import dev.tern.core.link.Envelope;
-import dev.tern.core.link.Links;
-import dev.tern.core.ownership.Exodus;
+import dev.tern.core.link.RegionLinks;
+import dev.tern.core.link.ShardEnvelope;
+import dev.tern.core.ownership.EvacuationPacer;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.quarantine.Quarantine;
-import dev.tern.core.recovery.Desk;
+import dev.tern.core.recovery.RecoveryHandler;
 import dev.tern.core.recovery.RecoveryMessage;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.shard.ActorClock;
-import dev.tern.core.shard.Budget;
-import dev.tern.core.shard.Chores;
+import dev.tern.core.shard.ByteBudget;
+import dev.tern.core.shard.CircuitBreaker;
 import dev.tern.core.shard.CopyMemory;
+import dev.tern.core.shard.EffectTimeSlice;
+import dev.tern.core.shard.HostContext;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.IdleActorArena;
 import dev.tern.core.shard.Outbox;
-import dev.tern.core.shard.Reads;
+import dev.tern.core.shard.PendingReads;
+import dev.tern.core.shard.PendingWork;
 import dev.tern.core.shard.ServingTime;
 import dev.tern.core.shard.Shard;
-import dev.tern.core.shard.SharedTime;
-import dev.tern.core.shard.Shelf;
-import dev.tern.core.shard.Silence;
-import dev.tern.core.shard.Site;
 import dev.tern.core.shard.SlowCalls;
-import dev.tern.core.shard.Stats;
 import dev.tern.core.shard.StopQueue;
 import dev.tern.core.shard.UnjournaledKeys;
 import dev.tern.core.shard.WallClocks;
-import dev.tern.core.sight.Dossier;
-import dev.tern.core.sight.Meters;
+import dev.tern.core.sight.ActorInspection;
+import dev.tern.core.sight.CallMeters;
 import dev.tern.core.state.ActorFailures;
 import dev.tern.core.store.Store;
-import dev.tern.core.witness.MarkDisk;
-import dev.tern.core.witness.MarkExchange;
+import dev.tern.core.witness.CommitMarkGossip;
+import dev.tern.core.witness.CommitMarkStorage;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** One loop's part of a node: its {@link Slots}, the {@link Door} to them, and what they share. */
-public final class Host implements Tenant {
+/**
+ * One loop's part of a node: its {@link HostedShards}, the {@link HostDispatcher} to them, and what
+ * they share.
+ */
+public final class Host implements ShardHost {
   /**
    * Budgets for work in flight have a floor, so that even a tiny host can take the largest call.
    */
@@ -60,14 +63,14 @@ public final class Host implements Tenant {
   /** What stays decoded is copied by each pause of the garbage collector, twice over. */
   private static final long MOST_LINGERING_BYTES = 8 << 20;
 
-  private final Site site;
+  private final HostContext site;
   private final Catalog catalog;
   private final Caller caller;
-  private final Meters meters;
-  private final Slots slots;
-  private final Door door;
-  private final Exodus exodus;
-  private final StrainGauge strain;
+  private final CallMeters meters;
+  private final HostedShards slots;
+  private final HostDispatcher door;
+  private final EvacuationPacer exodus;
+  private final HeadroomGauge strain;
 
   public Host(
       Loop loop,
@@ -78,40 +81,41 @@ public final class Host implements Tenant {
       Catalog catalog,
       HostSettings settings) {
     this.catalog = catalog;
-    exodus = new Exodus(loop, 1000 * settings.leaveS());
+    exodus = new EvacuationPacer(loop, 1000 * settings.leaveS());
     long memory = settings.memoryBytes();
     long working = Math.max(memory / 8, LEAST_WORKING_BYTES);
-    Budget work = new Budget(Math.max(memory / 4, LEAST_WORKING_BYTES));
-    Stats stats = new Stats();
-    Links links = new Links(loop, cluster, this::receiveOwn);
-    Chores chores = new Chores(loop, () -> links.sent() + stats.count(Stats.Event.ACTOR_LOADED));
+    ByteBudget work = new ByteBudget(Math.max(memory / 4, LEAST_WORKING_BYTES));
+    HostStats stats = new HostStats();
+    RegionLinks links = new RegionLinks(loop, cluster, this::receiveOwn);
+    PendingWork chores =
+        new PendingWork(loop, () -> links.sent() + stats.count(HostStats.Event.ACTOR_LOADED));
     site =
-        new Site(
+        new HostContext(
             loop,
             store,
             directory,
             cluster,
             links,
-            new MarkExchange(loop, network, cluster, store::mayFailOverToALateCopy),
+            new CommitMarkGossip(loop, network, cluster, store::mayFailOverToALateCopy),
             chores,
-            new Reads(loop),
-            new Silence(loop),
-            new Silence(loop),
+            new PendingReads(loop),
+            new CircuitBreaker(loop),
+            new CircuitBreaker(loop),
             new RegionCheck(loop, directory),
             new ServingTime(loop),
-            new SharedTime(loop),
+            new EffectTimeSlice(loop),
             new SlowCalls(loop),
             new StopQueue(loop),
             new WallClocks(loop),
-            new Slumber(loop),
+            new PauseDetector(loop),
             new ActorClock(loop),
             stats,
             new ActorFailures(loop::wallMs),
             new Quarantine(loop, network, cluster, catalog, stats),
             new UnjournaledKeys(loop, network, cluster),
-            new Shelf(memory * 3 / 4),
+            new IdleActorArena(memory * 3 / 4),
             // A quarter for the filters in use, and as much for those that sweeps are building.
-            new Budget(memory / 2),
+            new ByteBudget(memory / 2),
             new CopyMemory(loop, chores, memory / 4),
             work,
             work.part(Math.min(memory / 16, MOST_LINGERING_BYTES)),
@@ -123,23 +127,24 @@ public final class Host implements Tenant {
             new Output(4096),
             settings.leaseMs(),
             settings.thresholds());
-    meters = new Meters(loop);
-    strain = new StrainGauge(loop, stats);
+    meters = new CallMeters(loop);
+    strain = new HeadroomGauge(loop, stats);
     caller = new Caller(loop, network, cluster, CallerSettings.withinHost(), site.slumber());
-    slots = new Slots(site, settings, new Landlord());
+    slots = new HostedShards(site, settings, new Landlord());
     site.reads().afterEach(slots::makeRoom);
-    Budget unanswered = work.part(LEAST_WORKING_BYTES);
-    Budget watched = work.part(Math.max(memory / 16, LEAST_WORKING_BYTES));
-    door = new Door(site, catalog, slots, caller, meters, unanswered, watched);
+    ByteBudget unanswered = work.part(LEAST_WORKING_BYTES);
+    ByteBudget watched = work.part(Math.max(memory / 16, LEAST_WORKING_BYTES));
+    door = new HostDispatcher(site, catalog, slots, caller, meters, unanswered, watched);
     CallPrefetch calls = new CallPrefetch(loop, slots, site.resting(), door::receive);
     network.listen(
         Protocol.CALL, (from, message) -> calls.receive(from, CallMessage.read(message)));
-    network.listen(Protocol.SHARD, (from, message) -> door.receive(from, Envelope.read(message)));
-    Desk desk =
-        new Desk(
+    network.listen(
+        Protocol.SHARD, (from, message) -> door.receive(from, ShardEnvelope.read(message)));
+    RecoveryHandler desk =
+        new RecoveryHandler(
             site,
             catalog,
-            shard -> slots.serving(shard) instanceof Tenancy it ? it.contents() : null);
+            shard -> slots.serving(shard) instanceof OpenShard it ? it.contents() : null);
     network.listen(
         Protocol.RECOVERY, (from, message) -> desk.receive(from, RecoveryMessage.read(message)));
     cluster.onChange(this::clusterChanged);
@@ -147,7 +152,7 @@ public final class Host implements Tenant {
   }
 
   /** For a node's first host, which is the one that its neighbours tell their marks. */
-  public void keepMarksOn(MarkDisk disk) {
+  public void keepMarksOn(CommitMarkStorage disk) {
     site.marks().keepOn(disk);
   }
 
@@ -161,7 +166,7 @@ public final class Host implements Tenant {
     return caller;
   }
 
-  public Stats stats() {
+  public HostStats stats() {
     return site.stats();
   }
 
@@ -173,7 +178,7 @@ public final class Host implements Tenant {
     return site.quarantine();
   }
 
-  public Meters meters() {
+  public CallMeters meters() {
     return meters;
   }
 
@@ -181,7 +186,7 @@ public final class Host implements Tenant {
    * Looks an actor up without creating, claiming or moving it. Does nothing if its shard is
    * elsewhere.
    */
-  public void inspect(ActorId actor, Consumer<Dossier> then) {
+  public void inspect(ActorId actor, Consumer<ActorInspection> then) {
     slots.deliver(actor.shard(), tenancy -> tenancy.inspect(actor, then));
   }
 
@@ -197,12 +202,12 @@ public final class Host implements Tenant {
 
   /** How many actors, copies and pointers are at rest in memory. */
   public long actorsInMemory() {
-    return slots.serving().mapToLong(Tenancy::actorsInMemory).sum();
+    return slots.serving().mapToLong(OpenShard::actorsInMemory).sum();
   }
 
   /** Whether this host has a copy of the actor whose unfinished business is only in the store. */
   public boolean copyOnlyInStore(ActorId actor) {
-    return slots.serving(actor.shard()) instanceof Tenancy it
+    return slots.serving(actor.shard()) instanceof OpenShard it
         && it.contents().copies().onlyInStore(actor);
   }
 
@@ -245,7 +250,7 @@ public final class Host implements Tenant {
 
   @Override
   public boolean serves(int shard) {
-    return slots.serving(shard) instanceof Tenancy tenancy && tenancy.ready();
+    return slots.serving(shard) instanceof OpenShard tenancy && tenancy.ready();
   }
 
   @Override
@@ -255,12 +260,12 @@ public final class Host implements Tenant {
 
   @Override
   public boolean emptied(int shard) {
-    return slots.serving(shard) instanceof Tenancy tenancy && tenancy.emptied();
+    return slots.serving(shard) instanceof OpenShard tenancy && tenancy.emptied();
   }
 
   @Override
   public String obstacle(int shard) {
-    return slots.serving(shard) instanceof Tenancy tenancy ? tenancy.obstacle() : "";
+    return slots.serving(shard) instanceof OpenShard tenancy ? tenancy.obstacle() : "";
   }
 
   @Override
@@ -289,7 +294,7 @@ public final class Host implements Tenant {
   }
 
   /** Takes what one of this host's shards has sent to its own region. */
-  private void receiveOwn(Envelope envelope) {
+  private void receiveOwn(ShardEnvelope envelope) {
     door.receive(_ -> false, envelope);
   }
 
@@ -303,10 +308,10 @@ public final class Host implements Tenant {
             });
   }
 
-  private final class Landlord implements Slot.Landlord {
+  private final class Landlord implements ShardLifecycle.Landlord {
     @Override
-    public Tenancy open(Shard shard, List<Outbox.Sender> senders) {
-      Tenancy tenancy = new Tenancy(shard, catalog, caller, senders);
+    public OpenShard open(Shard shard, List<Outbox.Sender> senders) {
+      OpenShard tenancy = new OpenShard(shard, catalog, caller, senders);
       site.reads().shardOpened();
       site.quarantine().shardOpened(shard);
       tenancy.departIfLeaving(exodus);

@@ -1,6 +1,6 @@
 package dev.tern.core.host;
 
-import dev.tern.core.shard.Thresholds;
+import dev.tern.core.shard.HostThresholds;
 
 /**
  * How one host spends memory and time.
@@ -19,12 +19,12 @@ public record HostSettings(
     long idleS,
     long leaseMs,
     long leaveS,
-    Thresholds thresholds) {
+    HostThresholds thresholds) {
   /** A loop that is held for longer than this may lose its shards. */
   private static final long SAFE_RUN_MS = 550;
 
   public static HostSettings defaults(long memoryBytes) {
-    return new HostSettings(memoryBytes, 4_000_000, 30 * 60, 0, 30, Thresholds.DEFAULTS);
+    return new HostSettings(memoryBytes, 4_000_000, 30 * 60, 0, 30, HostThresholds.DEFAULTS);
   }
 
   public HostSettings withCommitIntervalNanos(long nanos) {
@@ -51,7 +51,7 @@ public record HostSettings(
     return ms <= SAFE_RUN_MS ? this : withThresholds(thresholds.withOffloadedUpdates(1));
   }
 
-  public HostSettings withThresholds(Thresholds sizes) {
+  public HostSettings withThresholds(HostThresholds sizes) {
     return new HostSettings(memoryBytes, commitIntervalNanos, idleS, leaseMs, leaveS, sizes);
   }
 }

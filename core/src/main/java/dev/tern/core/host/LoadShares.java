@@ -1,7 +1,7 @@
 package dev.tern.core.host;
 
 import dev.tern.core.ActorId;
-import dev.tern.core.access.Visit;
+import dev.tern.core.access.AuthorizedConnection;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.port.Peer;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
@@ -59,7 +59,7 @@ final class LoadShares {
 
   /** The token's subject, over however many connections; or without one, the connection. */
   private static Object callerOf(CallMessage.Call call, Peer from) {
-    String name = from instanceof Visit client ? client.subject() : call.caller();
+    String name = from instanceof AuthorizedConnection client ? client.subject() : call.caller();
     return name.isEmpty() ? from : name;
   }
 }

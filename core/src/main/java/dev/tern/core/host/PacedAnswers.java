@@ -1,6 +1,6 @@
 package dev.tern.core.host;
 
-import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.SlowCalls;
 import java.util.ArrayDeque;
@@ -12,12 +12,12 @@ import java.util.Queue;
  */
 final class PacedAnswers {
   private final Shard shard;
-  private final Attempt task;
+  private final CallAttempt task;
 
   /** The first is being given, or awaits its turn. */
   private final Queue<Runnable> waiting = new ArrayDeque<>(1);
 
-  PacedAnswers(Shard shard, Attempt task) {
+  PacedAnswers(Shard shard, CallAttempt task) {
     this.shard = shard;
     this.task = task;
   }

@@ -7,11 +7,11 @@ import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
-import dev.tern.core.shard.Attempt;
-import dev.tern.core.shard.Memory;
-import dev.tern.core.shard.Postmark;
+import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardClock;
+import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.core.shard.TaskStorage;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -41,25 +41,25 @@ final class RunningTasks {
 
   private final Shard shard;
   private final Caller caller;
-  private final Relays relays;
+  private final TaskUpdateRelay relays;
   private final Catalog catalog;
 
   /** Oldest first. */
-  private final Map<Name, Task> runs = new LinkedHashMap<>();
+  private final Map<Name, TaskRun> runs = new LinkedHashMap<>();
 
   /** The numbers of the runs that have no key. */
   private final Map<Client, TreeSet<Long>> numbers = new HashMap<>();
 
   private boolean sweeping;
 
-  RunningTasks(Shard shard, Caller caller, Relays relays, Catalog catalog) {
+  RunningTasks(Shard shard, Caller caller, TaskUpdateRelay relays, Catalog catalog) {
     this.shard = shard;
     this.caller = caller;
     this.relays = relays;
     this.catalog = catalog;
   }
 
-  void call(Attempt attempt, Supplier<TaskStorage> storage) {
+  void call(CallAttempt attempt, Supplier<TaskStorage> storage) {
     CallMessage.Call call = attempt.call();
     if (call.ifVersion() != Request.ANY_VERSION) {
       attempt.answer(
@@ -72,9 +72,9 @@ final class RunningTasks {
       return;
     }
     Name name = new Name(call.actor(), call.id());
-    Task earlier = runs.get(name);
+    TaskRun earlier = runs.get(name);
     if (earlier != null && earlier.method() != call.method()) {
-      attempt.answer(earlier.hasReadLog() ? Memory.OTHER_METHOD : KEY_IN_QUESTION);
+      attempt.answer(earlier.hasReadLog() ? StoredOutcome.OTHER_METHOD : KEY_IN_QUESTION);
       return;
     }
     if (earlier != null && earlier.ageMs() <= PATIENCE_MS) {
@@ -84,7 +84,7 @@ final class RunningTasks {
     // An answer of doubt would make every later attempt a repeat, which could then never run.
     if (shard.meta().lostLately()
         && !call.repeated()
-        && Postmark.dayOfCallingTask(call).isPresent()) {
+        && TaskKeyStamp.dayOfCallingTask(call).isPresent()) {
       shard.meta().saveClockIfAheadS(ShardClock.SLACK_S);
       attempt.refuse(
           Answer.Cause.TIMED_OUT, "a loss was accepted in the last 15 minutes; try again later");
@@ -104,7 +104,7 @@ final class RunningTasks {
       earlier.abandon();
     }
     TaskLog log = new TaskLog(shard, records, call, floorOf(call));
-    Task run = new Task(shard, caller, relays, catalog, attempt, log, () -> remove(name));
+    TaskRun run = new TaskRun(shard, caller, relays, catalog, attempt, log, () -> remove(name));
     add(name, run);
     if (!sweeping) {
       sweeping = true;
@@ -122,7 +122,7 @@ final class RunningTasks {
     return running != null && running.first() < call.floor() ? 0 : call.floor();
   }
 
-  private void add(Name name, Task run) {
+  private void add(Name name, TaskRun run) {
     runs.put(name, run);
     if (!name.id().named()) {
       numbers
@@ -146,9 +146,9 @@ final class RunningTasks {
   /** A run whose future never completes would otherwise keep its actor in memory for ever. */
   private void sweep() {
     runs.values().stream()
-        .takeWhile(run -> run.ageMs() > Task.LONGEST_RUN_MS)
+        .takeWhile(run -> run.ageMs() > TaskRun.LONGEST_RUN_MS)
         .toList()
-        .forEach(Task::abandon);
+        .forEach(TaskRun::abandon);
     sweeping = !runs.isEmpty();
     if (sweeping) {
       shard.schedule(SWEEP_EVERY_MS, this::sweep);

@@ -17,8 +17,8 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.host.TaskCall.Kind;
 import dev.tern.core.port.Loop;
-import dev.tern.core.shard.Attempt;
-import dev.tern.core.shard.Postmark;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.TaskKeyStamp;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All that a task's code sees of Tern. It numbers the code's calls, gives them ids and keeps their
- * fingerprint, but sends none: the {@link Task} decides when that is safe.
+ * fingerprint, but sends none: the {@link TaskRun} decides when that is safe.
  */
 final class TaskCalls implements TaskContext {
   private final Loop loop;
@@ -65,7 +65,7 @@ final class TaskCalls implements TaskContext {
       Caller caller,
       Services services,
       TaskLog log,
-      Attempt attempt,
+      CallAttempt attempt,
       Consumer<TaskCall> onCall,
       Function<Throwable, String> reporter) {
     this.reporter = reporter;
@@ -167,7 +167,7 @@ final class TaskCalls implements TaskContext {
     if (id.awaited()) {
       update.awaited = new TaskCall.Awaited(callee, List.of(id));
     } else if (request.idempotencyKey() != null && call.id().named()) {
-      update.postmark = Postmark.insteadOf(log.childId(-count));
+      update.postmark = TaskKeyStamp.insteadOf(log.childId(-count));
       update.awaited = new TaskCall.Awaited(callee, update.postmark.ids(id));
     }
     if (!multi && callee.equals(call.actor())) {

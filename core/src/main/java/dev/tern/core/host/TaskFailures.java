@@ -7,11 +7,11 @@ import dev.tern.api.Rejected;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.Limits;
-import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.state.ActorFailures;
 
 /** Notes what one task's code throws, and words it for its caller. */
-record TaskFailures(ActorFailures failures, Attempt first) {
+record TaskFailures(ActorFailures failures, CallAttempt first) {
   /** It is not invalid, for that would say that nothing has changed. */
   static final Answer RESULT_TOO_LARGE =
       new Answer.Rejected(

@@ -8,14 +8,14 @@ import dev.tern.core.CallId;
 import dev.tern.core.SecretRandom;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
-import dev.tern.core.shard.Attempt;
-import dev.tern.core.shard.Memory;
-import dev.tern.core.shard.Memory.Term;
-import dev.tern.core.shard.Postmark;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostContext;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardClock;
-import dev.tern.core.shard.Site;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.shard.StoredOutcome.Term;
+import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.core.shard.TaskStorage;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TaskLog {
   /** Any later, a sweep may have begun on the steps, and the task is given up. */
-  private static final long FINISHABLE_FOR_S = Memory.LASTING_S / 2;
+  private static final long FINISHABLE_FOR_S = StoredOutcome.LASTING_S / 2;
 
   /** What the first run drew or read, and every later run takes over. */
   private record Origin(long seed, long wallMs, int birthRegion) {}
@@ -50,7 +50,7 @@ final class TaskLog {
   private final Shard shard;
   private final TaskStorage storage;
   private final CallMessage.Call call;
-  private final OutcomePlace outcomePlace;
+  private final TaskOutcomeLocation outcomePlace;
   private final List<TaskStep> earlier = new ArrayList<>(0);
 
   /** A run may outlast a restore, which then may have undone what it did at first. */
@@ -72,9 +72,9 @@ final class TaskLog {
     this.shard = shard;
     this.storage = storage;
     this.call = call;
-    this.outcomePlace = new OutcomePlace(storage, call, recordId(0, -1));
+    this.outcomePlace = new TaskOutcomeLocation(storage, call, recordId(0, -1));
     this.beganInEra = era();
-    Site site = shard.site();
+    HostContext site = shard.site();
     this.origin =
         new Origin(
             site.loop().random().nextLong(),
@@ -88,7 +88,7 @@ final class TaskLog {
         found -> {
           if (found == null) {
             loadStep(then);
-          } else if (answerFrom(found).equals(TaskDoubts.STRANDED)) {
+          } else if (answerFrom(found).equals(UnfinishedTaskAnswers.STRANDED)) {
             then.accept(giveUp());
           } else {
             then.accept(answerFrom(found));
@@ -107,8 +107,8 @@ final class TaskLog {
   }
 
   /** The exposure of an update that leaves now. */
-  Exposure now() {
-    return new Exposure(shard.site().cluster().region(), storage.generation(), shard.clockS());
+  InDoubtUpdate now() {
+    return new InDoubtUpdate(shard.site().cluster().region(), storage.generation(), shard.clockS());
   }
 
   /** Adds a step to the open batch, or returns false if that cannot be done here and now. */
@@ -150,7 +150,7 @@ final class TaskLog {
   }
 
   /** Runs an update of the task's own actor, whose writes then follow those of the last step. */
-  void callActor(Attempt attempt) {
+  void callActor(CallAttempt attempt) {
     storage.callActor(attempt);
   }
 
@@ -161,7 +161,7 @@ final class TaskLog {
 
   /** What callers are told of this run's outcome, which is what a repeat would be told. */
   Answer unlessOutdated(Answer outcome) {
-    return answerFrom(new Memory(shard.clockS(), call.method(), outcome, beganInEra));
+    return answerFrom(new StoredOutcome(shard.clockS(), call.method(), outcome, beganInEra));
   }
 
   void release() {
@@ -235,8 +235,8 @@ final class TaskLog {
               return;
             }
             if (memory.predatesLossIn(shard)) {
-              keepOutcome(TaskDoubts.END_LOST, Term.LASTING);
-              then.accept(TaskDoubts.END_LOST);
+              keepOutcome(UnfinishedTaskAnswers.END_LOST, Term.LASTING);
+              then.accept(UnfinishedTaskAnswers.END_LOST);
               return;
             }
             TaskStep step =
@@ -254,7 +254,7 @@ final class TaskLog {
 
   /** Only a task that has not begun may be told that its key is another call's. */
   private @Nullable Answer objectionToFirstRun() {
-    return outcomePlace.ofAnotherMethod() instanceof Memory other
+    return outcomePlace.ofAnotherMethod() instanceof StoredOutcome other
         ? answerFrom(other)
         : doubtOfFirstRun();
   }
@@ -266,10 +266,10 @@ final class TaskLog {
   private @Nullable Answer doubtOfFirstRun() {
     // A task that awaits this one may repeat it for days, and says whether it does.
     if (call.repeated()
-        && Postmark.dayOfCallingTask(call).stream()
+        && TaskKeyStamp.dayOfCallingTask(call).stream()
             .anyMatch(shard.meta().forgottenDays()::lostSince)) {
-      shard.site().stats().add(Stats.Event.TASK_MAYBE_FORGOTTEN);
-      return TaskDoubts.LOG_LOST;
+      shard.site().stats().add(HostStats.Event.TASK_MAYBE_FORGOTTEN);
+      return UnfinishedTaskAnswers.LOG_LOST;
     }
     boolean mayBeRepeat = call.id().named() || call.repeated();
     if (!mayBeRepeat || !(storage.mayLackRecords(0) || shard.meta().lostLately())) {
@@ -277,14 +277,14 @@ final class TaskLog {
     }
     // Otherwise each failover of an idle shard would start the wait again.
     shard.meta().saveClockIfAheadS(ShardClock.SLACK_S);
-    shard.site().stats().add(Stats.Event.TASK_MAYBE_FORGOTTEN);
-    return TaskDoubts.FORGOTTEN;
+    shard.site().stats().add(HostStats.Event.TASK_MAYBE_FORGOTTEN);
+    return UnfinishedTaskAnswers.FORGOTTEN;
   }
 
   /** Each repeat starts this outcome's term afresh, so the task is never forgotten by one. */
   private Answer giveUp() {
-    keepOutcome(TaskDoubts.STRANDED, Term.LASTING);
-    return TaskDoubts.STRANDED;
+    keepOutcome(UnfinishedTaskAnswers.STRANDED, Term.LASTING);
+    return UnfinishedTaskAnswers.STRANDED;
   }
 
   private boolean keepOutcome(Answer outcome, Term term) {
@@ -293,15 +293,16 @@ final class TaskLog {
 
   private boolean keep(CallId id, Answer value, Term term) {
     return !shard.batchFull()
-        && storage.keep(id, new Memory(shard.clockS(), call.method(), value, beganInEra, term));
+        && storage.keep(
+            id, new StoredOutcome(shard.clockS(), call.method(), value, beganInEra, term));
   }
 
   /** The log tells of other actors, which a restore may have taken back without it. */
-  private Answer answerFrom(Memory record) {
+  private Answer answerFrom(StoredOutcome record) {
     if (!record.outdatedIn(era())) {
       return record.answerTo(call);
     }
-    shard.site().stats().add(Stats.Event.OUTCOME_OUTDATED);
+    shard.site().stats().add(HostStats.Event.OUTCOME_OUTDATED);
     return new Answer.InDoubt(
         "a lost region has been restored since this task ran, which may have undone some of its updates; read the actors, and if need be run it under a new key");
   }

@@ -3,7 +3,7 @@ package dev.tern.core.host;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
-import dev.tern.core.call.Answers;
+import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.shard.WallClocks;
 import java.util.LinkedHashMap;
@@ -20,12 +20,13 @@ import java.util.Map;
  * @param amended by number, updates of earlier steps whose exposure has changed. An entry that has
  *     any is an {@linkplain #amendment amendment}, and holds nothing else.
  */
-record TaskStep(List<Told> heard, long fingerprint, Exposure sent, Map<Integer, Exposure> amended) {
+record TaskStep(
+    List<Told> heard, long fingerprint, InDoubtUpdate sent, Map<Integer, InDoubtUpdate> amended) {
   /** An answer to one of the task's calls, which are numbered from 0 as they are made. */
   record Told(int call, Answer answer) {
     private static Told read(Input in) {
       int call = in.readVarInt();
-      Answer answer = Answers.read(in);
+      Answer answer = AnswerCodec.read(in);
       return new Told(
           call,
           in.readBoolean()
@@ -34,7 +35,7 @@ record TaskStep(List<Told> heard, long fingerprint, Exposure sent, Map<Integer, 
     }
 
     private void write(Output out) {
-      Answers.write(answer, out.writeVarLong(call));
+      AnswerCodec.write(answer, out.writeVarLong(call));
       if (answer instanceof Answer.Tentative it && it.receipt() != null) {
         out.writeBoolean(true).writeString(it.receipt().token());
       } else {
@@ -43,11 +44,11 @@ record TaskStep(List<Told> heard, long fingerprint, Exposure sent, Map<Integer, 
     }
   }
 
-  TaskStep(List<Told> heard, long fingerprint, Exposure sent) {
+  TaskStep(List<Told> heard, long fingerprint, InDoubtUpdate sent) {
     this(heard, fingerprint, sent, Map.of());
   }
 
-  static TaskStep amendment(Exposure now, Map<Integer, Exposure> amended) {
+  static TaskStep amendment(InDoubtUpdate now, Map<Integer, InDoubtUpdate> amended) {
     return new TaskStep(List.of(), 0, now, amended);
   }
 
@@ -65,13 +66,13 @@ record TaskStep(List<Told> heard, long fingerprint, Exposure sent, Map<Integer, 
     int region = in.readVarInt();
     if (in.remaining() == 0) {
       // Disk format 3 had no more.
-      return new TaskStep(heard, fingerprint, new Exposure(region, 0, nowS - ageS));
+      return new TaskStep(heard, fingerprint, new InDoubtUpdate(region, 0, nowS - ageS));
     }
     long writtenAtS = nowS - Math.max(ageS, wall.secondsSince(WallClocks.Reading.read(in)));
-    Exposure sent = new Exposure(region, in.readVarLong(), writtenAtS);
-    Map<Integer, Exposure> amended = new LinkedHashMap<>();
+    InDoubtUpdate sent = new InDoubtUpdate(region, in.readVarLong(), writtenAtS);
+    Map<Integer, InDoubtUpdate> amended = new LinkedHashMap<>();
     for (int left = in.readCount(); left > 0; left--) {
-      amended.put(in.readVarInt(), Exposure.read(in, writtenAtS));
+      amended.put(in.readVarInt(), InDoubtUpdate.read(in, writtenAtS));
     }
     return new TaskStep(heard, fingerprint, sent, amended);
   }

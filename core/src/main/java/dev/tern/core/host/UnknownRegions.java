@@ -1,7 +1,7 @@
 package dev.tern.core.host;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.core.shard.Attempt;
+import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.Shard;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ final class UnknownRegions {
           Answer.Cause.REGION_UNREACHABLE,
           "the key names a region that this one has not heard of; use a key as it was minted");
 
-  private record Held(Attempt attempt, Consumer<Attempt> resume) {}
+  private record Held(CallAttempt attempt, Consumer<CallAttempt> resume) {}
 
   private final Shard shard;
 
@@ -43,7 +43,7 @@ final class UnknownRegions {
   }
 
   /** Whether a call may go on now. If not, it is refused or resumed within a second. */
-  boolean admits(Attempt attempt, Consumer<Attempt> resume) {
+  boolean admits(CallAttempt attempt, Consumer<CallAttempt> resume) {
     int region = attempt.call().actor().birthRegion();
     if (known(region)) {
       // The topology may have come first, and this call must not pass those that wait.

@@ -1,7 +1,7 @@
 package dev.tern.core.host;
 
 import dev.tern.core.Limits;
-import dev.tern.core.call.Answers;
+import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.host.TaskStep.Told;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ final class UnloggedAnswers {
 
   /** Takes an answer that the code is about to be told. */
   void add(Told told) {
-    int bytes = Answers.payloadBytes(told.answer());
+    int bytes = AnswerCodec.payloadBytes(told.answer());
     if (latestBytes + bytes > MOST_STEP_BYTES) {
       full.add(latestPart());
       clearLatest();

@@ -3,16 +3,16 @@ package dev.tern.core.ownership;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
-import dev.tern.core.call.Answers;
+import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.CallMessage;
-import dev.tern.core.shard.Attempt;
-import dev.tern.core.shard.Memory;
-import dev.tern.core.shard.Memory.Term;
-import dev.tern.core.shard.Passes;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.ReplayingRunner;
 import dev.tern.core.shard.Shard;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.shard.StoredOutcome.Term;
 import dev.tern.core.state.LiveState;
-import dev.tern.core.state.Update;
+import dev.tern.core.state.RecordedUpdate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,16 +25,20 @@ final class CallRun {
           Answer.Cause.OVERLOADED, "the calls before this one returned too much; try again");
 
   final Answer[] answers;
-  private final Resident resident;
+  private final OwnedActor resident;
   private final Shard shard;
-  private final Clientele clientele;
-  private final List<Attempt> attempts;
+  private final ClientTable clientele;
+  private final List<CallAttempt> attempts;
 
   /** For each update that ran, its index among the attempts. */
   private final Map<CallId, Integer> ran;
 
   CallRun(
-      Resident resident, Shard shard, Clientele clientele, List<Attempt> attempts, Passes passes) {
+      OwnedActor resident,
+      Shard shard,
+      ClientTable clientele,
+      List<CallAttempt> attempts,
+      ReplayingRunner passes) {
     this.resident = resident;
     this.shard = shard;
     this.clientele = clientele;
@@ -53,13 +57,14 @@ final class CallRun {
       withheld = withheld != null ? withheld : shard.site().quarantine().objection(attempts.get(i));
       answers[i] =
           !attempts.get(i).isQuery()
-              ? update(i, Update.of(call, wallMs), passes, withheld)
+              ? update(i, RecordedUpdate.of(call, wallMs), passes, withheld)
               : withheld != null ? withheld : resident.query(call, wallMs);
-      resultBytes += Answers.payloadBytes(answers[i]);
+      resultBytes += AnswerCodec.payloadBytes(answers[i]);
     }
   }
 
-  private Answer update(int index, Update update, Passes passes, @Nullable Answer withheld) {
+  private Answer update(
+      int index, RecordedUpdate update, ReplayingRunner passes, @Nullable Answer withheld) {
     Answer earlier = update.id().named() ? null : clientele.recall(update.id());
     Integer twin = earlier == null ? ran.putIfAbsent(update.id(), index) : null;
     if (earlier == null && twin == null) {
@@ -76,10 +81,10 @@ final class CallRun {
       }
       return passes.apply(running, update, attempts.get(index));
     }
-    shard.site().stats().add(Stats.Event.CALL_REPEATED);
+    shard.site().stats().add(HostStats.Event.CALL_REPEATED);
     return earlier != null
         ? earlier
-        : new Memory(0, attempts.get(twin).call().method(), answers[twin])
+        : new StoredOutcome(0, attempts.get(twin).call().method(), answers[twin])
             .answerTo(attempts.get(index).call());
   }
 
@@ -90,7 +95,7 @@ final class CallRun {
     for (int index : ran.values()) {
       CallMessage.Call call = attempts.get(index).call();
       if (answers[index] instanceof Answer.Refused
-          || Answers.turnedAway(answers[index])
+          || AnswerCodec.turnedAway(answers[index])
           || (answers[index] instanceof Answer.Invalid it && it.flaw() == Answer.Flaw.MALFORMED)) {
         continue;
       }
@@ -98,7 +103,7 @@ final class CallRun {
       if (call.id().named()) {
         shard
             .memories()
-            .keep(resident.outcomeKey(call.id()), Memory.of(call, answers[index], nowS));
+            .keep(resident.outcomeKey(call.id()), StoredOutcome.of(call, answers[index], nowS));
         resident.hasMemoriesUntil(nowS + Term.of(call.id()).lengthS());
       } else {
         clientele.add(call, answers[index], nowS);

@@ -2,15 +2,15 @@ package dev.tern.core.ownership;
 
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Location;
-import dev.tern.core.link.Retry;
+import dev.tern.core.link.Backoff;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.JoinedScan;
-import dev.tern.core.shard.Keys;
-import dev.tern.core.shard.Memory;
 import dev.tern.core.shard.OutcomeHolds;
 import dev.tern.core.shard.Shard;
-import dev.tern.core.state.Image;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,10 +25,10 @@ final class Handover {
   private final Shard shard;
   private final Ownership ownership;
   private final ActorId id;
-  private final Image image;
+  private final StoredState image;
   private final Location destination;
-  private final Resident resident;
-  private final Retry retry = new Retry();
+  private final OwnedActor resident;
+  private final Backoff retry = new Backoff();
   private final OutcomeHolds holds = new OutcomeHolds();
 
   /** Null until all earlier pages have been taken. */
@@ -40,9 +40,9 @@ final class Handover {
       Shard shard,
       Ownership ownership,
       ActorId id,
-      Image image,
+      StoredState image,
       Location destination,
-      Resident resident) {
+      OwnedActor resident) {
     this.shard = shard;
     this.ownership = ownership;
     this.id = id;
@@ -54,7 +54,7 @@ final class Handover {
   /** Call this once the actor's giving up is confirmed. */
   void start() {
     if (resident.hasMemories()) {
-      sendMemories(Keys.memories(id));
+      sendMemories(StoreKeys.memories(id));
     } else {
       ready(List.of());
     }
@@ -94,7 +94,7 @@ final class Handover {
     JoinedScan.run(
         shard,
         from,
-        Keys.beyond(Keys.memories(id)),
+        StoreKeys.beyond(StoreKeys.memories(id)),
         MEMORY_PAGE_BYTES,
         page -> {
           if (page.more() && !ended) {
@@ -102,7 +102,7 @@ final class Handover {
                 destination.region(),
                 toSend(page.entries()),
                 List.of(),
-                () -> sendMemories(Keys.after(page.entries().getLast().key())));
+                () -> sendMemories(StoreKeys.after(page.entries().getLast().key())));
           } else {
             ready(page.entries());
           }
@@ -114,12 +114,12 @@ final class Handover {
     long nowS = shard.clockS();
     List<Store.Entry> sent = new ArrayList<>(stored.size());
     for (Store.Entry entry : stored) {
-      Memory memory = Memory.read(entry.value());
+      StoredOutcome memory = StoredOutcome.read(entry.value());
       holds.meet(entry.key(), memory, nowS);
-      if (!Keys.isOutcome(entry.key())) {
+      if (!StoreKeys.isOutcome(entry.key())) {
         sent.add(entry);
       } else if (!memory.expired(nowS) || holds.hold(entry.key()) || resident.sequencer() != null) {
-        Memory leaving = memory.leaving(shard, destination.generation());
+        StoredOutcome leaving = memory.leaving(shard, destination.generation());
         sent.add(new Store.Entry(entry.key(), leaving.toBytes()));
       }
     }

@@ -1,8 +1,8 @@
 package dev.tern.core.ownership;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.core.shard.Attempt;
-import dev.tern.core.shard.Budget;
+import dev.tern.core.shard.ByteBudget;
+import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.Shard;
 
 /**
@@ -13,22 +13,22 @@ final class LargeUpdates {
   /** As it is stored, and as it runs. */
   private static final int HEAP_BYTES_A_STATE_BYTE = 2;
 
-  private final Home home;
+  private final OwnershipRecord home;
   private final Shard shard;
   private long heldBytes;
   private int awaitedCommits;
 
-  LargeUpdates(Home home, Shard shard) {
+  LargeUpdates(OwnershipRecord home, Shard shard) {
     this.home = home;
     this.shard = shard;
   }
 
   /** If not, the call has been refused. */
-  boolean admits(Attempt attempt) {
+  boolean admits(CallAttempt attempt) {
     if (attempt.isQuery() || !home.large() || shard.storeTrouble() != null) {
       return true;
     }
-    Budget budget = shard.site().updating();
+    ByteBudget budget = shard.site().updating();
     if (heldBytes == 0) {
       if (budget.exceeded()) {
         attempt.refuse(

@@ -14,7 +14,7 @@ final class MoveDelay {
   private static final long LONGEST_MS = 500;
 
   private final Shard shard;
-  private final Home home;
+  private final OwnershipRecord home;
 
   /** By region, the requests for the actor that were put off. */
   private final Map<Integer, Runnable> pulls = new LinkedHashMap<>(2);
@@ -22,7 +22,7 @@ final class MoveDelay {
   private int tasks;
   private long untilMs = Long.MAX_VALUE;
 
-  MoveDelay(Shard shard, Home home) {
+  MoveDelay(Shard shard, OwnershipRecord home) {
     this.shard = shard;
     this.home = home;
   }

@@ -2,11 +2,11 @@ package dev.tern.core.ownership;
 
 import dev.tern.core.CallId;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.shard.Attempt;
-import dev.tern.core.shard.Memories;
-import dev.tern.core.shard.Memory;
-import dev.tern.core.shard.Postmark;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.OutcomeStore;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.core.shard.TaskStorage;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class OwnedTaskStorage implements TaskStorage {
   private final Shard shard;
-  private final Home home;
-  private final Resident resident;
+  private final OwnershipRecord home;
+  private final OwnedActor resident;
   private final Runnable unpin;
   private boolean delaysMove;
 
-  OwnedTaskStorage(Shard shard, Home home, Resident resident) {
+  OwnedTaskStorage(Shard shard, OwnershipRecord home, OwnedActor resident) {
     this.shard = shard;
     this.home = home;
     this.resident = resident;
@@ -30,8 +30,8 @@ final class OwnedTaskStorage implements TaskStorage {
   }
 
   /** Goes on with an attempt once its postmark is checked, and then releases this storage. */
-  void checkPostmark(Attempt attempt, Runnable goOn) {
-    Postmark.check(
+  void checkPostmark(CallAttempt attempt, Runnable goOn) {
+    TaskKeyStamp.check(
         shard,
         attempt,
         this,
@@ -46,12 +46,12 @@ final class OwnedTaskStorage implements TaskStorage {
   }
 
   @Override
-  public void recall(CallId id, Consumer<@Nullable Memory> then) {
+  public void recall(CallId id, Consumer<@Nullable StoredOutcome> then) {
     shard.memories().recall(resident.outcomeKey(id), then);
   }
 
   @Override
-  public Memories.Lookup lookUp(CallId id) {
+  public OutcomeStore.Lookup lookUp(CallId id) {
     return shard.memories().lookUp(resident.outcomeKey(id));
   }
 
@@ -74,7 +74,7 @@ final class OwnedTaskStorage implements TaskStorage {
   }
 
   @Override
-  public boolean keep(CallId id, Memory record) {
+  public boolean keep(CallId id, StoredOutcome record) {
     if (!home.houses(resident)) {
       return false;
     }
@@ -94,7 +94,7 @@ final class OwnedTaskStorage implements TaskStorage {
   }
 
   @Override
-  public void callActor(Attempt attempt) {
+  public void callActor(CallAttempt attempt) {
     home.submit(() -> home.call(attempt));
   }
 

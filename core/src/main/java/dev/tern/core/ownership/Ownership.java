@@ -6,22 +6,22 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.activation.Activations;
-import dev.tern.core.copy.Estate;
-import dev.tern.core.effects.Alarms;
+import dev.tern.core.copy.InheritedReceipts;
 import dev.tern.core.effects.DeadLetterIndex;
-import dev.tern.core.effects.Post;
-import dev.tern.core.link.Retry;
+import dev.tern.core.effects.EffectsContext;
+import dev.tern.core.effects.ReminderIndex;
+import dev.tern.core.link.Backoff;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Bequeathed;
 import dev.tern.core.link.ShardMessage.Bequest;
 import dev.tern.core.link.ShardMessage.Moved;
 import dev.tern.core.link.ShardMessage.Release;
-import dev.tern.core.shard.Attempt;
-import dev.tern.core.shard.Chores;
-import dev.tern.core.shard.Keys;
-import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.PendingWork;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardClock;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.store.Store;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -40,25 +40,30 @@ import java.util.function.Supplier;
 public final class Ownership {
   private final Shard shard;
   private final Catalog catalog;
-  private final Post post;
-  private final BiConsumer<Attempt, Supplier<TaskStorage>> tasks;
-  private final Activations<Home> homes;
-  private final Transfers transfers;
-  private final Forwarding forwarding;
+  private final EffectsContext post;
+  private final BiConsumer<CallAttempt, Supplier<TaskStorage>> tasks;
+  private final Activations<OwnershipRecord> homes;
+  private final HandoverProtocol transfers;
+  private final CallForwarder forwarding;
   private final Long2ObjectOpenHashMap<LongConsumer> bequests = new Long2ObjectOpenHashMap<>(2);
 
   /** {@code tasks} takes the calls of tasks whose actors are here. */
   public Ownership(
-      Shard shard, Catalog catalog, Tern caller, BiConsumer<Attempt, Supplier<TaskStorage>> tasks) {
+      Shard shard,
+      Catalog catalog,
+      Tern caller,
+      BiConsumer<CallAttempt, Supplier<TaskStorage>> tasks) {
     this.tasks = tasks;
     this.shard = shard;
     this.catalog = catalog;
     this.homes =
         new Activations<>(
-            shard, Keys.Role.HOME, (among, type, actor) -> new Home(this, among, type, actor));
-    this.transfers = new Transfers(shard);
-    this.forwarding = new Forwarding(shard, this, transfers);
-    this.post = new Post(shard, catalog, caller, new Alarms(shard, this::ring));
+            shard,
+            StoreKeys.Role.HOME,
+            (among, type, actor) -> new OwnershipRecord(this, among, type, actor));
+    this.transfers = new HandoverProtocol(shard);
+    this.forwarding = new CallForwarder(shard, this, transfers);
+    this.post = new EffectsContext(shard, catalog, caller, new ReminderIndex(shard, this::ring));
     if (catalog.hasEffects() || shard.site().cluster().topology().schemas().hadEffects()) {
       post.alarms().resume();
     }
@@ -72,11 +77,11 @@ public final class Ownership {
     return post.deadLetters();
   }
 
-  public Activations<Home> homes() {
+  public Activations<OwnershipRecord> homes() {
     return homes;
   }
 
-  public void call(Attempt attempt) {
+  public void call(CallAttempt attempt) {
     if (shard.loadTrouble() instanceof Answer.Refused trouble
         && !homes.inMemory(attempt.call().actor())) {
       attempt.answer(trouble);
@@ -84,7 +89,8 @@ public final class Ownership {
     }
     // Only the catalog's own type has the services that its constructor takes.
     ActorId actor = attempt.call().actor();
-    Home home = homes.activate(Objects.requireNonNull(catalog.type(actor.type())), actor);
+    OwnershipRecord home =
+        homes.activate(Objects.requireNonNull(catalog.type(actor.type())), actor);
     home.submit(attempt.place(), () -> home.call(attempt));
   }
 
@@ -117,7 +123,7 @@ public final class Ownership {
       case Release it when it.atCopy() ->
           shard
               .memories()
-              .release(Keys.memory(it.actor(), shard.site().cluster().region(), it.id()));
+              .release(StoreKeys.memory(it.actor(), shard.site().cluster().region(), it.id()));
       case Release it -> visit(it.actor(), home -> release(home, it));
       case Bequest it -> inherit(from, it);
       case Bequeathed it -> {
@@ -146,15 +152,15 @@ public final class Ownership {
    * Runs a turn on an actor's home. If this build lacks the type, the sender is left to repeat
    * itself.
    */
-  public void visit(ActorId actor, Consumer<Home> turn) {
+  public void visit(ActorId actor, Consumer<OwnershipRecord> turn) {
     if (!lacks(actor)) {
       visitAny(actor, turn);
     }
   }
 
   /** Even if this build lacks the type, so the turn must not create or run the actor. */
-  void visitAny(ActorId actor, Consumer<Home> turn) {
-    Home home = homes.activate(typeOf(actor), actor);
+  void visitAny(ActorId actor, Consumer<OwnershipRecord> turn) {
+    OwnershipRecord home = homes.activate(typeOf(actor), actor);
     home.submit(() -> turn.accept(home));
   }
 
@@ -174,7 +180,7 @@ public final class Ownership {
   }
 
   /** The same, on another region's word. That region may be lost by when the home has loaded. */
-  private void visitFor(int from, ActorId actor, Consumer<Home> turn) {
+  private void visitFor(int from, ActorId actor, Consumer<OwnershipRecord> turn) {
     visitAny(
         actor,
         home -> {
@@ -184,20 +190,20 @@ public final class Ownership {
         });
   }
 
-  /** See {@link Forwarding#followOwners}. */
+  /** See {@link CallForwarder#followOwners}. */
   public void followOwners() {
     forwarding.followOwners();
   }
 
-  Forwarding forwarding() {
+  CallForwarder forwarding() {
     return forwarding;
   }
 
-  void startTask(Attempt attempt, Home home, Resident resident) {
+  void startTask(CallAttempt attempt, OwnershipRecord home, OwnedActor resident) {
     tasks.accept(attempt, () -> new OwnedTaskStorage(shard, home, resident));
   }
 
-  Post post() {
+  EffectsContext post() {
     return post;
   }
 
@@ -226,8 +232,8 @@ public final class Ownership {
   private void deliver(
       int region, List<Store.Entry> memories, List<Moved> pointers, LongConsumer then) {
     Bequest bequest = new Bequest(shard.nextTicket(), memories, pointers);
-    Retry retry = new Retry();
-    Chores.Chore delivery =
+    Backoff retry = new Backoff();
+    PendingWork.Chore delivery =
         nowMs -> {
           if (shard.closed() || !bequests.containsKey(bequest.ticket())) {
             return false;
@@ -243,9 +249,9 @@ public final class Ownership {
     shard.site().chores().add(delivery);
   }
 
-  private void release(Home home, Release it) {
+  private void release(OwnershipRecord home, Release it) {
     if (home.occupied()) {
-      shard.memories().release(Keys.outcome(it.actor(), home.location().era(), it.id()));
+      shard.memories().release(StoreKeys.outcome(it.actor(), home.location().era(), it.id()));
     } else if (home.region() != 0 && it.hopsLeft() > 0) {
       shard.send(home.region(), new Release(it.actor(), it.id(), false, it.hopsLeft() - 1));
     }
@@ -262,8 +268,8 @@ public final class Ownership {
     List<Store.Entry> memories = new ArrayList<>(bequest.memories());
     memories.removeIf(shard.witnesses()::inherit);
     for (Store.Entry entry : memories) {
-      if (Keys.isOutcome(entry.key())) {
-        outcomes.computeIfAbsent(Keys.actorOf(entry.key()), _ -> new ArrayList<>()).add(entry);
+      if (StoreKeys.isOutcome(entry.key())) {
+        outcomes.computeIfAbsent(StoreKeys.actorOf(entry.key()), _ -> new ArrayList<>()).add(entry);
       } else {
         shard.memories().inherit(List.of(entry));
       }
@@ -275,7 +281,7 @@ public final class Ownership {
             shard.afterCommit(() -> shard.send(from, taken));
           }
         };
-    Estate.adoptKeys(shard, from, memories, saved);
+    InheritedReceipts.adoptKeys(shard, from, memories, saved);
     outcomes.forEach(
         (actor, entries) ->
             visitFor(
@@ -283,7 +289,7 @@ public final class Ownership {
                 actor,
                 home -> {
                   // Once their handover has come, a key may have been forgotten and used again.
-                  entries.removeIf(it -> home.hasHad(Memory.read(it.value()).generation()));
+                  entries.removeIf(it -> home.hasHad(StoredOutcome.read(it.value()).generation()));
                   shard.memories().inherit(entries);
                   saved.run();
                 }));

@@ -4,9 +4,9 @@
  * its birth region, and it arrives only after its last owner has durably given it up. The highest
  * generation wins.
  *
- * <p>{@code Home} checks that a generation never falls and that only an actor that was given up is
- * dropped. {@code Resident} checks that an actor is saved only while it is here, and that its
- * version only rises.
+ * <p>{@code OwnershipRecord} checks that a generation never falls and that only an actor that was
+ * given up is dropped. {@code OwnedActor} checks that an actor is saved only while it is here, and
+ * that its version only rises.
  */
 @NullMarked
 package dev.tern.core.ownership;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One method that some callers may not run, on one actor or on all of its type, in one build.
  *
- * @param caller one of {@link Callers}, or a group of them
+ * @param caller one of {@link CallerNames}, or a group of them
  * @param key null for every actor of the type
  * @param sinceMs on the wall clock
  */
@@ -28,25 +28,26 @@ public record Ban(
     return HexFormat.of().toHexDigits(CallId.digestOf(out.toBytes()).client());
   }
 
-  boolean covers(Offence offence) {
+  boolean covers(StopReport offence) {
     return build == offence.build()
         && type == offence.actor().type()
         && method == offence.method()
         && (key == null || key.equals(offence.actor().key()))
-        && (caller.equals(offence.caller()) || caller.equals(Callers.groupOf(offence.caller())));
+        && (caller.equals(offence.caller())
+            || caller.equals(CallerNames.groupOf(offence.caller())));
   }
 
   /** Whether it names many callers on many actors, which one player could bring about. */
   boolean isWide() {
-    return key == null && !Callers.isOne(caller);
+    return key == null && !CallerNames.isOne(caller);
   }
 
   /** One that guards a node against its end stays, unless it is wide. */
   boolean lapsedAt(long wallMs) {
-    if (caller.equals(Callers.ANYONE_FOR_NOW)) {
+    if (caller.equals(CallerNames.ANYONE_FOR_NOW)) {
       return wallMs - sinceMs > SUSPICION_LASTS_MS;
     }
-    boolean guardsNode = caller.equals(Callers.ANYONE) || Callers.isLetters(caller);
+    boolean guardsNode = caller.equals(CallerNames.ANYONE) || CallerNames.isLetters(caller);
     return wallMs - sinceMs > LASTS_MS && (!guardsNode || isWide());
   }
 

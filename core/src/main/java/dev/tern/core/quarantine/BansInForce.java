@@ -46,11 +46,11 @@ final class BansInForce {
   }
 
   boolean condemnsAnyOf(ActorId actor) {
-    return (naming(Callers.ANYONE) != null || naming(Callers.ANYONE_FOR_NOW) != null)
+    return (naming(CallerNames.ANYONE) != null || naming(CallerNames.ANYONE_FOR_NOW) != null)
         && oldestFirst.stream()
             .anyMatch(
                 it ->
-                    Callers.isAnyone(it.caller())
+                    CallerNames.isAnyone(it.caller())
                         && it.type() == actor.type()
                         && actor.key().equals(it.key()));
   }
@@ -61,7 +61,8 @@ final class BansInForce {
       return null;
     }
     for (String who :
-        List.of(caller, Callers.groupOf(caller), Callers.ANYONE, Callers.ANYONE_FOR_NOW)) {
+        List.of(
+            caller, CallerNames.groupOf(caller), CallerNames.ANYONE, CallerNames.ANYONE_FOR_NOW)) {
       for (String key : new String[] {actor.key(), null}) {
         if (byUndated.get(new Ban(build, who, actor.type(), method, key, 0)) instanceof Ban ban) {
           return ban;

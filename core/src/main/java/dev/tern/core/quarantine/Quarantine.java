@@ -14,11 +14,11 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
-import dev.tern.core.shard.Attempt;
-import dev.tern.core.shard.Conviction;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
-import dev.tern.core.shard.Stats;
-import dev.tern.core.state.Stop;
+import dev.tern.core.shard.StoppedRun;
+import dev.tern.core.state.StopCause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What one host declines to run. Its own offences count at once, with no wait for a store or
- * another host, and it reports them to the {@link BanKeeper}, whose bans then replace its own.
+ * another host, and it reports them to the {@link BanRegistry}, whose bans then replace its own.
  */
 public final class Quarantine {
   /** In place of a ban's id. */
@@ -45,25 +45,25 @@ public final class Quarantine {
   private final Network network;
   private final Routes routes;
   private final Catalog catalog;
-  private final Stats stats;
-  private final OffenceLog log = new OffenceLog();
-  private final List<Offence> unreported = new ArrayList<>();
-  private final DistressCalls distress;
+  private final HostStats stats;
+  private final StopReportLog log = new StopReportLog();
+  private final List<StopReport> unreported = new ArrayList<>();
+  private final StuckRunReporter distress;
   private volatile long build;
   private long heardVersion;
   private long restUntilMs = Long.MIN_VALUE;
   private boolean reporting;
-  private @Nullable BanKeeper keeper;
+  private @Nullable BanRegistry keeper;
   private volatile BansInForce inForce = BansInForce.NONE;
 
-  public Quarantine(Loop loop, Network network, Routes routes, Catalog catalog, Stats stats) {
+  public Quarantine(Loop loop, Network network, Routes routes, Catalog catalog, HostStats stats) {
     this.loop = loop;
     this.network = network;
     this.routes = routes;
     this.catalog = catalog;
     this.stats = stats;
     this.build = catalog.schema().fingerprint();
-    this.distress = new DistressCalls(routes, () -> build);
+    this.distress = new StuckRunReporter(routes, () -> build);
     network.listen(Protocol.QUARANTINE, this::receive);
   }
 
@@ -73,8 +73,8 @@ public final class Quarantine {
   }
 
   public void shardOpened(Shard shard) {
-    if (shard.number() == BanKeeper.SHARD) {
-      keeper = new BanKeeper(shard, network, build);
+    if (shard.number() == BanRegistry.SHARD) {
+      keeper = new BanRegistry(shard, network, build);
     }
   }
 
@@ -87,13 +87,13 @@ public final class Quarantine {
    * Null if a new call may run. A wide ban closes nothing, unless leaks have ended nodes: it only
    * makes calls leave the loop to others after each stop.
    */
-  public @Nullable Answer objection(Attempt attempt) {
+  public @Nullable Answer objection(CallAttempt attempt) {
     if (!active()) {
       return null;
     }
     String caller = attempt.caller();
     ActorId actor = attempt.call().actor();
-    if (covering(Callers.lettersOf(caller), actor, attempt.call().method()) instanceof Ban it) {
+    if (covering(CallerNames.lettersOf(caller), actor, attempt.call().method()) instanceof Ban it) {
       return refusal(it);
     }
     if (attempt.mayHaveSequencerSend() && objectionToEffects(attempt) instanceof Answer banned) {
@@ -101,7 +101,7 @@ public final class Quarantine {
     }
     Ban ban = covering(caller, actor, attempt.call().method());
     if (ban == null || ban.isWide()) {
-      return ban != null && resting() ? Stop.REFUSAL : null;
+      return ban != null && resting() ? StopCause.REFUSAL : null;
     }
     return refusal(ban);
   }
@@ -110,14 +110,17 @@ public final class Quarantine {
    * Null if a new call may leave letters, reminders or timers. They would have to be run, so this
    * is where one whose letters keep being stopped is held back. A service's count as the actor's.
    */
-  public @Nullable Answer objectionToEffects(Attempt attempt) {
+  public @Nullable Answer objectionToEffects(CallAttempt attempt) {
     if (!active()) {
       return null;
     }
     String caller = attempt.caller();
-    String sender = Callers.isService(caller) ? nameOf(attempt.call().actor()) : caller;
-    Ban ban = inForce.naming(Callers.sendingBy(sender));
-    ban = ban == null && Callers.isOne(sender) ? inForce.naming(Callers.lettersOf(sender)) : ban;
+    String sender = CallerNames.isService(caller) ? nameOf(attempt.call().actor()) : caller;
+    Ban ban = inForce.naming(CallerNames.sendingBy(sender));
+    ban =
+        ban == null && CallerNames.isOne(sender)
+            ? inForce.naming(CallerNames.lettersOf(sender))
+            : ban;
     return ban == null ? null : refusal(ban);
   }
 
@@ -126,7 +129,7 @@ public final class Quarantine {
    * has been stopped before, or one rogue could have every slower call rejected.
    */
   public boolean excuses(RunStopped stop, String caller) {
-    return stop.cutShort() && Callers.isOne(caller) && !log.names(caller);
+    return stop.cutShort() && CallerNames.isOne(caller) && !log.names(caller);
   }
 
   private boolean resting() {
@@ -134,7 +137,7 @@ public final class Quarantine {
   }
 
   private Answer refusal(Ban ban) {
-    stats.add(Stats.Event.RUN_QUARANTINED);
+    stats.add(HostStats.Event.RUN_QUARANTINED);
     return new Answer.Invalid(
         Answer.Flaw.FORBIDDEN,
         "this call is quarantined and was not run, because calls like it had to be stopped; a new build releases it, as does 'tern quarantine release %s'"
@@ -154,18 +157,18 @@ public final class Quarantine {
   /** Whether a reminder or a timer must wait for the end of a ban. It holds up no other. */
   public boolean holds(String caller, ActorId actor, int method) {
     return active()
-        && (covering(Callers.sendingBy(caller), actor, method) != null
+        && (covering(CallerNames.sendingBy(caller), actor, method) != null
             || guardsNodesFrom(caller, actor, method));
   }
 
   private boolean guardsNodesFrom(String caller, ActorId actor, int method) {
-    return covering(Callers.lettersOf(caller), actor, method) != null
-        || covering(Callers.backlogOf(caller), actor, method) != null;
+    return covering(CallerNames.lettersOf(caller), actor, method) != null
+        || covering(CallerNames.backlogOf(caller), actor, method) != null;
   }
 
   /** Whether a run of the method has cost a node, so that all accepted work of it must wait. */
   public boolean condemns(ActorId actor, int method) {
-    return covering(Callers.ANYONE, actor, method) != null;
+    return covering(CallerNames.ANYONE, actor, method) != null;
   }
 
   /** The same, of any method of the actor. */
@@ -182,47 +185,48 @@ public final class Quarantine {
     if (!player.isEmpty()) {
       return player;
     }
-    return sender.equals(receiver) ? Callers.SCHEDULE : nameOf(sender);
+    return sender.equals(receiver) ? CallerNames.SCHEDULE : nameOf(sender);
   }
 
   private String nameOf(ActorId sender) {
-    return Callers.ofActor(nameOfType(sender.type()), sender.key());
+    return CallerNames.ofActor(nameOfType(sender.type()), sender.key());
   }
 
   /** Call it besides {@link #stopped}, if the run was that of a letter, a reminder or a timer. */
-  public void letterStopped(Conviction of) {
-    if (Callers.isOne(of.caller())) {
-      stopped(Callers.sendingBy(of.caller()), of.actor(), of.method());
+  public void letterStopped(StoppedRun of) {
+    if (CallerNames.isOne(of.caller())) {
+      stopped(CallerNames.sendingBy(of.caller()), of.actor(), of.method());
       if (of.kind() == RunStopped.Kind.MEMORY) {
-        stopped(Callers.backlogOf(of.caller()), of.actor(), of.method());
+        stopped(CallerNames.backlogOf(of.caller()), of.actor(), of.method());
       }
     }
   }
 
-  public void stopped(Attempt attempt) {
+  public void stopped(CallAttempt attempt) {
     stopped(attempt.caller(), attempt.call().actor(), attempt.call().method());
   }
 
   /** Holds a run that was stopped against its caller. */
   public void stopped(String caller, ActorId actor, int method) {
     restUntilMs = loop.millis() + REST_MS;
-    count(new Offence(loop.random().nextLong(), build, caller, actor, method, loop.wallMs()));
+    count(new StopReport(loop.random().nextLong(), build, caller, actor, method, loop.wallMs()));
   }
 
   /** The same again, if it took too much memory, in case that is found to have stayed taken. */
   public void filledHeap(String caller, ActorId actor, int method) {
-    distress.noteFilledHeap(new Offence(0, build, caller, actor, method, loop.wallMs()));
+    distress.noteFilledHeap(new StopReport(0, build, caller, actor, method, loop.wallMs()));
   }
 
   /** Any thread may use these. */
-  public DistressCalls distressCalls() {
+  public StuckRunReporter distressCalls() {
     return distress;
   }
 
   /** Bans a method of one actor for everybody, for a run that cost the node its last life. */
   public void condemnHere(ActorId actor, int method) {
     count(
-        new Offence(loop.random().nextLong(), build, Callers.ANYONE, actor, method, loop.wallMs()));
+        new StopReport(
+            loop.random().nextLong(), build, CallerNames.ANYONE, actor, method, loop.wallMs()));
   }
 
   /** Takes what another region's keeper has passed on. */
@@ -240,8 +244,8 @@ public final class Quarantine {
         .toList();
   }
 
-  private void count(Offence offence) {
-    if (unreported.size() == OffenceLog.MOST_OFFENCES) {
+  private void count(StopReport offence) {
+    if (unreported.size() == StopReportLog.MOST_OFFENCES) {
       unreported.removeFirst();
     }
     unreported.add(offence);
@@ -297,7 +301,7 @@ public final class Quarantine {
     }
     if (unreported.removeIf(
         it ->
-            it.caller().equals(Callers.ANYONE_FOR_NOW)
+            it.caller().equals(CallerNames.ANYONE_FOR_NOW)
                 && distress.suspicionId(it.actor(), it.method()).equals(release.id()))) {
       tellKeeper(release);
     }
@@ -348,7 +352,7 @@ public final class Quarantine {
   }
 
   private void tellKeeper(QuarantineMessage message) {
-    if (routes.owner(BanKeeper.SHARD) instanceof Address owner) {
+    if (routes.owner(BanRegistry.SHARD) instanceof Address owner) {
       network.peer(owner).send(message);
     }
   }

@@ -7,13 +7,13 @@ import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
 import java.util.List;
 
-/** Between each host and its region's {@link BanKeeper}. The keeper answers with its bans. */
+/** Between each host and its region's {@link BanRegistry}. The keeper answers with its bans. */
 sealed interface QuarantineMessage extends Message {
   /** Offences that the keeper has not acknowledged. With none, it only asks for the bans. */
-  record Report(List<Offence> offences) implements QuarantineMessage {}
+  record Report(List<StopReport> offences) implements QuarantineMessage {}
 
   /** From a node that is about to die of a run, to every host, which reports it as its own. */
-  record Fatal(Offence offence) implements QuarantineMessage {}
+  record Fatal(StopReport offence) implements QuarantineMessage {}
 
   /** Lifts the ban with this id, or {@link Quarantine#ALL}. */
   record Release(String id) implements QuarantineMessage {}
@@ -34,7 +34,7 @@ sealed interface QuarantineMessage extends Message {
   @Override
   default void write(Output out) {
     switch (this) {
-      case Report it -> out.writeByte(0).writeList(it.offences(), Offence::write);
+      case Report it -> out.writeByte(0).writeList(it.offences(), StopReport::write);
       case Release it -> out.writeByte(1).writeString(it.id());
       case Fatal it -> it.offence().write(out.writeByte(3));
       case Bans it ->
@@ -47,10 +47,10 @@ sealed interface QuarantineMessage extends Message {
 
   static QuarantineMessage read(Input in) {
     return switch (in.readByte()) {
-      case 0 -> new Report(in.readList(Offence::read));
+      case 0 -> new Report(in.readList(StopReport::read));
       case 1 -> new Release(in.readString());
       case 2 -> new Bans(in.readLong(), in.readList(Ban::read), in.readList(Input::readLong));
-      case 3 -> new Fatal(Offence.read(in));
+      case 3 -> new Fatal(StopReport.read(in));
       default -> throw new Malformed("unknown kind of quarantine message");
     };
   }

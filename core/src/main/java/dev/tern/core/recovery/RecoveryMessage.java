@@ -5,7 +5,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Message;
@@ -18,21 +18,23 @@ public sealed interface RecoveryMessage extends Message {
   int ANY_REGION = 0;
 
   /** It names the region by id, because another incarnation may listen at the address. */
-  record Request(long ticket, int region, int shard, Errand errand) implements RecoveryMessage {
+  record Request(long ticket, int region, int shard, RecoveryRequest errand)
+      implements RecoveryMessage {
     @Override
     public void write(Output out) {
       out.writeBoolean(true).writeVarLong(ticket).writeVarLong(region).writeVarLong(shard);
       switch (errand) {
-        case Errand.Look _ -> out.writeByte(0);
-        case Errand.Propose it -> it.next().write(out.writeByte(1));
-        case Errand.Capture _ -> out.writeByte(2);
-        case Errand.Survey it ->
+        case RecoveryRequest.Look _ -> out.writeByte(0);
+        case RecoveryRequest.Propose it -> it.next().write(out.writeByte(1));
+        case RecoveryRequest.Capture _ -> out.writeByte(2);
+        case RecoveryRequest.Survey it ->
             out.writeByte(3).writeVarLong(it.topologyVersion()).writeVarLong(it.era());
-        case Errand.Turn it -> out.writeByte(4).writeVarLong(it.session()).writeVarLong(it.page());
-        case Errand.Install it ->
-            new Envelope(0, region, shard, it.parcel())
+        case RecoveryRequest.Turn it ->
+            out.writeByte(4).writeVarLong(it.session()).writeVarLong(it.page());
+        case RecoveryRequest.Install it ->
+            new ShardEnvelope(0, region, shard, it.parcel())
                 .write(out.writeByte(5).writeVarLong(it.session()));
-        case Errand.Hold it ->
+        case RecoveryRequest.Hold it ->
             out.writeByte(6).writeLong(it.backup()).writeByte(it.step().ordinal());
       }
     }
@@ -44,21 +46,25 @@ public sealed interface RecoveryMessage extends Message {
       if (shard >= Limits.SHARDS) {
         throw new Malformed("there is no shard " + shard);
       }
-      Errand errand =
+      RecoveryRequest errand =
           switch (in.readByte()) {
-            case 0 -> new Errand.Look();
-            case 1 -> new Errand.Propose(Topology.read(in));
-            case 2 -> new Errand.Capture();
-            case 3 -> new Errand.Survey(in.readVarLong(), in.readVarInt());
-            case 4 -> new Errand.Turn(in.readVarLong(), in.readVarInt());
-            case 5 -> new Errand.Install(in.readVarLong(), parcelFor(shard, Envelope.read(in)));
-            case 6 -> new Errand.Hold(in.readLong(), in.readEnum(Errand.Hold.Step.values()));
+            case 0 -> new RecoveryRequest.Look();
+            case 1 -> new RecoveryRequest.Propose(Topology.read(in));
+            case 2 -> new RecoveryRequest.Capture();
+            case 3 -> new RecoveryRequest.Survey(in.readVarLong(), in.readVarInt());
+            case 4 -> new RecoveryRequest.Turn(in.readVarLong(), in.readVarInt());
+            case 5 ->
+                new RecoveryRequest.Install(
+                    in.readVarLong(), parcelFor(shard, ShardEnvelope.read(in)));
+            case 6 ->
+                new RecoveryRequest.Hold(
+                    in.readLong(), in.readEnum(RecoveryRequest.Hold.Step.values()));
             default -> throw new Malformed("unknown kind of errand");
           };
       return new Request(ticket, region, shard, errand);
     }
 
-    private static ShardMessage parcelFor(int shard, Envelope envelope) {
+    private static ShardMessage parcelFor(int shard, ShardEnvelope envelope) {
       if (envelope.shard() != shard) {
         throw new Malformed("a parcel is for another shard than its request");
       }
@@ -66,49 +72,50 @@ public sealed interface RecoveryMessage extends Message {
     }
   }
 
-  record Reply(long ticket, Finding finding) implements RecoveryMessage {
+  record Reply(long ticket, RecoveryResponse finding) implements RecoveryMessage {
     @Override
     public void write(Output out) {
       out.writeBoolean(false).writeVarLong(ticket);
       switch (finding) {
-        case Finding.Outlook it -> it.topology().write(out.writeByte(0));
-        case Finding.Rows it ->
+        case RecoveryResponse.Outlook it -> it.topology().write(out.writeByte(0));
+        case RecoveryResponse.Rows it ->
             begin(1, it, out)
                 .writeVarLong(it.clockS())
                 .writeList(it.present(), Store.Entry::write)
                 .writeList(it.deleted(), (key, to) -> to.writeBytes(key));
-        case Finding.Sightings it -> begin(2, it, out).writeList(it.seen(), Sighting::write);
-        case Finding.Done _ -> out.writeByte(3);
-        case Finding.Elsewhere it -> it.owner().write(out.writeByte(4));
-        case Finding.Trouble it ->
+        case RecoveryResponse.Sightings it ->
+            begin(2, it, out).writeList(it.seen(), LocationReport::write);
+        case RecoveryResponse.Done _ -> out.writeByte(3);
+        case RecoveryResponse.Elsewhere it -> it.owner().write(out.writeByte(4));
+        case RecoveryResponse.Trouble it ->
             out.writeByte(5).writeString(it.reason()).writeBoolean(it.lasting());
-        case Finding.Lapsed _ -> out.writeByte(6);
+        case RecoveryResponse.Lapsed _ -> out.writeByte(6);
       }
     }
 
-    private static Output begin(int tag, Finding.Page page, Output out) {
+    private static Output begin(int tag, RecoveryResponse.Page page, Output out) {
       return out.writeByte(tag).writeVarLong(page.session()).writeBoolean(page.more());
     }
 
     private static Reply read(Input in) {
       long ticket = in.readVarLong();
-      Finding finding =
+      RecoveryResponse finding =
           switch (in.readByte()) {
-            case 0 -> new Finding.Outlook(Topology.read(in));
+            case 0 -> new RecoveryResponse.Outlook(Topology.read(in));
             case 1 ->
-                new Finding.Rows(
+                new RecoveryResponse.Rows(
                     in.readVarLong(),
                     in.readBoolean(),
                     in.readVarLong(),
                     in.readList(Store.Entry::read),
                     in.readList(Input::readBytes));
             case 2 ->
-                new Finding.Sightings(
-                    in.readVarLong(), in.readBoolean(), in.readList(Sighting::read));
-            case 3 -> new Finding.Done();
-            case 4 -> new Finding.Elsewhere(Address.read(in));
-            case 5 -> new Finding.Trouble(in.readString(), in.readBoolean());
-            case 6 -> new Finding.Lapsed();
+                new RecoveryResponse.Sightings(
+                    in.readVarLong(), in.readBoolean(), in.readList(LocationReport::read));
+            case 3 -> new RecoveryResponse.Done();
+            case 4 -> new RecoveryResponse.Elsewhere(Address.read(in));
+            case 5 -> new RecoveryResponse.Trouble(in.readString(), in.readBoolean());
+            case 6 -> new RecoveryResponse.Lapsed();
             default -> throw new Malformed("unknown kind of finding");
           };
       return new Reply(ticket, finding);

@@ -49,7 +49,7 @@ public final class Schema {
     return of(
         types.stream().anyMatch(ActorType::hasEffects),
         types.stream().map(Schema::stored).sorted(Comparator.comparing(StoredType::name)).toList(),
-        Marks.ALL);
+        TypeQualifiers.ALL);
   }
 
   private static StoredType stored(ActorType<?> type) {
@@ -65,9 +65,10 @@ public final class Schema {
   }
 
   /** To change an initial value is to change only code, so the fingerprint leaves those out. */
-  private static Schema of(boolean hasEffects, List<StoredType> types, Marks marks) {
+  private static Schema of(boolean hasEffects, List<StoredType> types, TypeQualifiers marks) {
     byte[] bytes = encode(hasEffects, types, marks);
-    byte[] stored = marks == Marks.ALL ? encode(hasEffects, types, Marks.COLLECTIONS) : bytes;
+    byte[] stored =
+        marks == TypeQualifiers.ALL ? encode(hasEffects, types, TypeQualifiers.COLLECTIONS) : bytes;
     try {
       return new Schema(
           bytes, ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(stored)).getLong());
@@ -76,7 +77,7 @@ public final class Schema {
     }
   }
 
-  private static byte[] encode(boolean hasEffects, List<StoredType> types, Marks marks) {
+  private static byte[] encode(boolean hasEffects, List<StoredType> types, TypeQualifiers marks) {
     ShapeTable shapes = new ShapeTable(marks);
     int flags = (hasEffects ? HAS_EFFECTS : 0) | (marks.ofCollections() ? HAS_ALL_MARKS : 0);
     Output out = new Output().writeByte(flags);
@@ -102,14 +103,16 @@ public final class Schema {
   }
 
   /** The same source, as a release that had only these marks recorded it. */
-  public Schema withOnly(Marks marks) {
+  public Schema withOnly(TypeQualifiers marks) {
     return of(hasEffects(), types(), marks);
   }
 
   /** Its fingerprint, and those that the same source had in earlier releases. */
   List<Long> fingerprints() {
     return List.of(
-        fingerprint, withOnly(Marks.CLASSES).fingerprint, withOnly(Marks.NONE).fingerprint);
+        fingerprint,
+        withOnly(TypeQualifiers.CLASSES).fingerprint,
+        withOnly(TypeQualifiers.NONE).fingerprint);
   }
 
   boolean hasAllMarks() {
@@ -139,7 +142,7 @@ public final class Schema {
   }
 
   private ShapeTable reader() {
-    return new ShapeTable(hasAllMarks() ? Marks.ALL : Marks.CLASSES);
+    return new ShapeTable(hasAllMarks() ? TypeQualifiers.ALL : TypeQualifiers.CLASSES);
   }
 
   private List<StoredType> types(ShapeTable shapes) {

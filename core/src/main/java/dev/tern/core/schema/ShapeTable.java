@@ -45,9 +45,9 @@ final class ShapeTable {
   private final Map<StructKey, Integer> written = new HashMap<>();
   private final List<Shape.Struct> read = new ArrayList<>();
 
-  private final Marks marks;
+  private final TypeQualifiers marks;
 
-  ShapeTable(Marks marks) {
+  ShapeTable(TypeQualifiers marks) {
     this.marks = marks;
   }
 
@@ -64,7 +64,9 @@ final class ShapeTable {
       }
       case Shape.Struct it ->
           writeStruct(
-              it, it.isClass() && marks != Marks.NONE ? CLASS : "", begin(Kind.STRUCT, out));
+              it,
+              it.isClass() && marks != TypeQualifiers.NONE ? CLASS : "",
+              begin(Kind.STRUCT, out));
       case Shape.ListOf it -> write(it.element(), begin(marked ? Kind.DEQUE : Kind.LIST, out));
       case Shape.SetOf it -> write(it.element(), begin(marked ? Kind.SORTED_SET : Kind.SET, out));
       case Shape.MapOf it -> {
@@ -93,14 +95,14 @@ final class ShapeTable {
 
   private void writeField(Field field, Output out) {
     write(field.shape(), out.writeString(field.storedName()));
-    if (marks == Marks.ALL) {
+    if (marks == TypeQualifiers.ALL) {
       out.writeString(field.initial());
     }
   }
 
   private Field readField(String owner, Input in) {
     Field field = Field.of(owner, in.readString(), read(in));
-    return marks == Marks.ALL ? field.startingAs(in.readString()) : field;
+    return marks == TypeQualifiers.ALL ? field.startingAs(in.readString()) : field;
   }
 
   Shape read(Input in) {

@@ -1,6 +1,6 @@
 package dev.tern.core.sequencer;
 
-import dev.tern.core.state.Image;
+import dev.tern.core.state.StoredState;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a hot actor's saves cheap: how long to pause after one, and whether to seek a delta. */
@@ -39,7 +39,7 @@ final class SaveCosts {
       searchesToSkip--;
       return null;
     }
-    byte[] change = Image.change(saved, state);
+    byte[] change = StoredState.change(saved, state);
     searchesToSkip = change == null ? SAVES_WITHOUT_SEARCH : 0;
     return change;
   }

@@ -1,12 +1,14 @@
 package dev.tern.core.shard;
 
-/** What one holder, such as an epoch, has taken from a {@link Budget}. All goes back at its end. */
+/**
+ * What one holder, such as an epoch, has taken from a {@link ByteBudget}. All goes back at its end.
+ */
 public final class BudgetShare {
-  private final Budget budget;
+  private final ByteBudget budget;
   private long takenBytes;
   private boolean ended;
 
-  public BudgetShare(Budget budget) {
+  public BudgetShare(ByteBudget budget) {
     this.budget = budget;
   }
 

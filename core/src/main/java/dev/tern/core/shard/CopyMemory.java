@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * so there is a reserve for the light ones, and for reading those that have no backlog. What a
  * shard's last owner left begins dormant too, so a host can take over any number of journals.
  */
-public final class CopyMemory implements Chores.Chore {
+public final class CopyMemory implements PendingWork.Chore {
   /** A copy that has entries in the outbox, and is not in memory. */
   public interface Sleeper {
     /** False once a call has woken it, or its shard is lost. */
@@ -44,12 +44,12 @@ public final class CopyMemory implements Chores.Chore {
   /** However full the host is, so that no backlog can keep the others from their verdicts. */
   private static final int WAKES_ONE_EVERY_MS = 1000;
 
-  private final Chores chores;
+  private final PendingWork chores;
   private final long shareBytes;
-  private final Budget awake;
-  private final Budget reserve;
-  private final Budget light;
-  private final Budget names;
+  private final ByteBudget awake;
+  private final ByteBudget reserve;
+  private final ByteBudget light;
+  private final ByteBudget names;
   private final ArrayDeque<Sleeper> sleepers = new ArrayDeque<>();
   private final ArrayDeque<Sleeper> loads = new ArrayDeque<>();
 
@@ -59,18 +59,18 @@ public final class CopyMemory implements Chores.Chore {
   private long wokeAtMs;
   private boolean enlisted;
 
-  public CopyMemory(Loop loop, Chores chores, long shareBytes) {
+  public CopyMemory(Loop loop, PendingWork chores, long shareBytes) {
     this.chores = chores;
     this.shareBytes = shareBytes;
-    this.awake = new Budget(Math.max(shareBytes, LEAST_LIMIT_BYTES));
-    this.reserve = new Budget(awake.limitBytes() / 4);
+    this.awake = new ByteBudget(Math.max(shareBytes, LEAST_LIMIT_BYTES));
+    this.reserve = new ByteBudget(awake.limitBytes() / 4);
     this.light = reserve.part(awake.limitBytes() / 8);
-    this.names = new Budget(awake.limitBytes() / 2);
+    this.names = new ByteBudget(awake.limitBytes() / 2);
     this.wokeAtMs = loop.millis();
   }
 
   /** For the copies that are in memory. */
-  public Budget awake() {
+  public ByteBudget awake() {
     return awake;
   }
 
@@ -79,7 +79,7 @@ public final class CopyMemory implements Chores.Chore {
    *
    * @param readWhenFull whether only the reserve had room to read it
    */
-  public @Nullable Budget reserveOf(long ownBytes, boolean readWhenFull) {
+  public @Nullable ByteBudget reserveOf(long ownBytes, boolean readWhenFull) {
     return isLight(ownBytes) ? light : readWhenFull ? reserve : null;
   }
 
@@ -88,7 +88,7 @@ public final class CopyMemory implements Chores.Chore {
   }
 
   /** For what is left of the dormant ones. */
-  public Budget names() {
+  public ByteBudget names() {
     return names;
   }
 

@@ -44,7 +44,7 @@ public final class JoinedScan {
       leftBytes -= entry.key().length + entry.value().length;
     }
     if (page.more() && leftBytes > 0 && reads < MOST_READS) {
-      read(Keys.after(found.getLast().key()));
+      read(StoreKeys.after(found.getLast().key()));
     } else {
       then.accept(new Store.Page(found, page.more()));
     }

@@ -8,8 +8,8 @@ package dev.tern.core.shard;
  * a Bloom filter. Once the budget is spent nothing grows, and mistakes become ever more common.
  */
 final class KeyFilter {
-  private final Budget budget;
-  private final Stats stats;
+  private final ByteBudget budget;
+  private final HostStats stats;
 
   /** 11 to 21 bytes a key. */
   private final KeyHashes ofCopies = new KeyHashes();
@@ -26,7 +26,7 @@ final class KeyFilter {
   private boolean discarded;
 
   /** {@code firstKeys} fit a Bloom filter whatever is left of the budget. */
-  KeyFilter(Budget budget, Stats stats, int firstKeys) {
+  KeyFilter(ByteBudget budget, HostStats stats, int firstKeys) {
     this.budget = budget;
     this.stats = stats;
     this.ofMoreCopies = new BloomFilter(firstKeys, 32, 12);
@@ -48,7 +48,7 @@ final class KeyFilter {
 
   void add(byte[] key) {
     long hash = BloomFilter.hash(key);
-    boolean ofCopy = Keys.regional(key);
+    boolean ofCopy = StoreKeys.regional(key);
     if (discarded || mayContain(ofCopy, hash)) {
       return;
     }
@@ -58,16 +58,16 @@ final class KeyFilter {
     if (ofCopy && (!ofCopies.full() || usedBytes < budget.limitBytes() / 2)) {
       ofCopies.add(hash);
     } else if (!bloom.full() || usedBytes < budget.limitBytes()) {
-      stats.add(Stats.Event.KEY_FILTER_GROWN, bloom.add(hash) ? 1 : 0);
+      stats.add(HostStats.Event.KEY_FILTER_GROWN, bloom.add(hash) ? 1 : 0);
     } else {
-      stats.add(Stats.Event.KEY_FILTER_OVERFILLED);
+      stats.add(HostStats.Event.KEY_FILTER_OVERFILLED);
       bloom.overfill(hash);
     }
     budget.take(sizeBytes() - beforeBytes);
   }
 
   boolean mayContain(byte[] key) {
-    return discarded || mayContain(Keys.regional(key), BloomFilter.hash(key));
+    return discarded || mayContain(StoreKeys.regional(key), BloomFilter.hash(key));
   }
 
   boolean isEmpty() {

@@ -20,14 +20,14 @@ public final class Outbox {
   private static final int ENTRY_PAGE_BYTES = 2 << 20;
 
   /** An activation with entries in the outbox. */
-  public record Sender(Keys.Role role, ActorId actor) {}
+  public record Sender(StoreKeys.Role role, ActorId actor) {}
 
   private Outbox() {}
 
   /** Passes the values of one sender's entries to {@code each}, in key order, a page a turn. */
   public static void read(Shard shard, Sender sender, Consumer<byte[]> each, Runnable done) {
-    byte[] mark = Keys.outbox(sender.role(), sender.actor());
-    read(shard, Keys.after(mark), Keys.beyond(mark), each, done);
+    byte[] mark = StoreKeys.outbox(sender.role(), sender.actor());
+    read(shard, StoreKeys.after(mark), StoreKeys.beyond(mark), each, done);
   }
 
   private static void read(
@@ -39,7 +39,7 @@ public final class Outbox {
         page -> {
           // The store finds the next page while this one is taken up.
           if (page.more()) {
-            read(shard, Keys.after(page.entries().getLast().key()), to, each, done);
+            read(shard, StoreKeys.after(page.entries().getLast().key()), to, each, done);
           }
           page.entries().forEach(entry -> each.accept(entry.value()));
           if (!page.more()) {
@@ -49,7 +49,7 @@ public final class Outbox {
   }
 
   static void survey(Shard shard, BiConsumer<ShardMeta.Stored, List<Sender>> done) {
-    survey(shard, Keys.META, ShardMeta.Stored.FRESH, new ArrayList<>(), done);
+    survey(shard, StoreKeys.META, ShardMeta.Stored.FRESH, new ArrayList<>(), done);
   }
 
   /**
@@ -64,12 +64,12 @@ public final class Outbox {
       BiConsumer<ShardMeta.Stored, List<Sender>> done) {
     shard.scan(
         from,
-        Keys.OUTBOX_END,
+        StoreKeys.OUTBOX_END,
         SURVEY_PAGE_BYTES,
         page -> {
           ShardMeta.Stored meta = known;
           for (Store.Entry entry : page.entries()) {
-            if (Arrays.equals(entry.key(), Keys.META)) {
+            if (Arrays.equals(entry.key(), StoreKeys.META)) {
               meta = ShardMeta.Stored.read(new Input(entry.value()));
               continue;
             }
@@ -79,7 +79,8 @@ public final class Outbox {
             if (shard.witnesses().restore(entry) || shard.lapses().unsaved().restore(entry)) {
               continue;
             }
-            Sender sender = new Sender(Keys.roleOf(entry.key()), Keys.actorOf(entry.key()));
+            Sender sender =
+                new Sender(StoreKeys.roleOf(entry.key()), StoreKeys.actorOf(entry.key()));
             if (senders.isEmpty() || !senders.getLast().equals(sender)) {
               senders.add(sender);
             }
@@ -87,10 +88,15 @@ public final class Outbox {
           if (!page.more()) {
             done.accept(meta, senders);
           } else if (senders.isEmpty()) {
-            survey(shard, Keys.after(page.entries().getLast().key()), meta, senders, done);
+            survey(shard, StoreKeys.after(page.entries().getLast().key()), meta, senders, done);
           } else {
             Sender last = senders.getLast();
-            survey(shard, Keys.beyond(Keys.outbox(last.role(), last.actor())), meta, senders, done);
+            survey(
+                shard,
+                StoreKeys.beyond(StoreKeys.outbox(last.role(), last.actor())),
+                meta,
+                senders,
+                done);
           }
         });
   }

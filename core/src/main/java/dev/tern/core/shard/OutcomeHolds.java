@@ -23,24 +23,24 @@ public final class OutcomeHolds {
     return new CallId(true, 0, number);
   }
 
-  /** It lasts until it is {@linkplain Memories#release released}, or for a week. */
-  static Memory holdOn(CallId named, long nowS) {
+  /** It lasts until it is {@linkplain OutcomeStore#release released}, or for a week. */
+  static StoredOutcome holdOn(CallId named, long nowS) {
     byte[] id = new Output().writeLong(named.client()).writeLong(named.sequence()).toBytes();
-    return new Memory(nowS, 0, new Answer.Confirmed(0, id), 0, Memory.Term.LASTING);
+    return new StoredOutcome(nowS, 0, new Answer.Confirmed(0, id), 0, StoredOutcome.Term.LASTING);
   }
 
   /**
    * Takes note of a memory, if it is a hold. One that was released counts for the usual term, in
    * which an attempt that was held up may still arrive.
    */
-  public void meet(byte[] key, Memory memory, long nowS) {
+  public void meet(byte[] key, StoredOutcome memory, long nowS) {
     if (memory.expired(nowS)
         || memory.method() != 0
         || !(memory.answer() instanceof Answer.Confirmed it)
         || !(it.result() instanceof byte[] id && id.length == ID_BYTES)) {
       return;
     }
-    byte[] scope = Arrays.copyOf(key, Keys.startOfCall(key));
+    byte[] scope = Arrays.copyOf(key, StoreKeys.startOfCall(key));
     byte[] holds = new Output().writeRaw(scope).writeBoolean(true).writeLong(0).toBytes();
     if (Arrays.mismatch(holds, key) == holds.length) {
       Input in = new Input(id);

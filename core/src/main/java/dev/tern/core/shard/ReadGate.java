@@ -27,9 +27,9 @@ final class ReadGate {
   /** A check that the store has passed, and what follows once its witnesses have. */
   private record Unwitnessed(WitnessWait witnesses, Runnable then) {}
 
-  private final Site site;
+  private final HostContext site;
   private final int group;
-  private final Cadence cadence;
+  private final CommitPacer cadence;
   private final BooleanSupplier laneIdle;
   private final BooleanSupplier sealDue;
   private final Output packed = new Output();
@@ -47,7 +47,11 @@ final class ReadGate {
   private Loop.@Nullable Timer timer;
 
   ReadGate(
-      Site site, int group, Cadence cadence, BooleanSupplier laneIdle, BooleanSupplier sealDue) {
+      HostContext site,
+      int group,
+      CommitPacer cadence,
+      BooleanSupplier laneIdle,
+      BooleanSupplier sealDue) {
     this.sealDue = sealDue;
     this.site = site;
     this.group = group;
@@ -157,7 +161,7 @@ final class ReadGate {
     OutputGate held = gate;
     inFlight = held;
     startNext();
-    site.stats().add(Stats.Event.READ_CHECK);
+    site.stats().add(HostStats.Event.READ_CHECK);
     site.store()
         .check(group, new Commit(packed.toBytes()), result -> checked(held, checked, result));
   }
@@ -179,7 +183,7 @@ final class ReadGate {
     if (result instanceof Result.Ok<int[]>(int[] stale) && stale.length == 0) {
       held.open();
     } else {
-      site.stats().add(Stats.Event.READ_CHECK_FAILED);
+      site.stats().add(HostStats.Event.READ_CHECK_FAILED);
       held.moveToOpenCommit();
     }
     schedule();

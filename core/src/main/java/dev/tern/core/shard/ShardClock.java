@@ -1,7 +1,7 @@
 package dev.tern.core.shard;
 
 import dev.tern.core.port.Loop;
-import dev.tern.core.state.Outcomes;
+import dev.tern.core.state.ClientOutcomes;
 
 /**
  * Seconds for which a shard has had an owner, by which its outcomes expire. It never runs fast,
@@ -39,7 +39,7 @@ public final class ShardClock {
    * then have waited as long, so it must not leave the shard before {@link Shard#confirmClock}.
    */
   public boolean longUnconfirmed() {
-    return nowS() - confirmedS > Outcomes.KEPT_S / 4;
+    return nowS() - confirmedS > ClientOutcomes.KEPT_S / 4;
   }
 
   /**

@@ -4,7 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.state.Outcomes;
+import dev.tern.core.state.ClientOutcomes;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ public final class ShardMeta {
 
   /** No sweep has deleted the outcome of a receipt that was this young when the clock was saved. */
   private static final long KEPT_BEFORE_SAVE_S =
-      Outcomes.KEPT_S - ShardClock.SLACK_S - CLOCK_SAVE_S;
+      ClientOutcomes.KEPT_S - ShardClock.SLACK_S - CLOCK_SAVE_S;
 
   private static final long AFTER_OUTAGE_S = 15 * 60;
 
@@ -34,7 +34,7 @@ public final class ShardMeta {
   record Lull(long lastReceiptS, long toS) {}
 
   /**
-   * The value under {@link Keys#META}.
+   * The value under {@link StoreKeys#META}.
    *
    * @param hasMemories whether it has ever stored a memory or a page of a copy's archive, which
    *     expire and must be swept
@@ -65,7 +65,7 @@ public final class ShardMeta {
       long writtenOffS,
       long outageCountsUntilS,
       long unnotedMarksUntilS,
-      ForgottenDays forgottenDays,
+      ExpiredTaskDays forgottenDays,
       LossWindow lossWindow) {
     static final Stored FRESH =
         new Stored(
@@ -82,7 +82,7 @@ public final class ShardMeta {
             0,
             0,
             0,
-            ForgottenDays.NONE,
+            ExpiredTaskDays.NONE,
             LossWindow.NONE);
 
     static Stored read(Input in) {
@@ -102,8 +102,8 @@ public final class ShardMeta {
           in.remaining() > 0 ? in.readVarLong() : Math.max(0, clockS - KEPT_BEFORE_SAVE_S),
           // And format 4 here.
           in.remaining() > 0 ? in.readVarLong() : 0,
-          in.remaining() > 0 ? in.readVarLong() : clockS + CLOCK_SAVE_S + Outcomes.KEPT_S,
-          in.remaining() > 0 ? ForgottenDays.read(in) : ForgottenDays.NONE,
+          in.remaining() > 0 ? in.readVarLong() : clockS + CLOCK_SAVE_S + ClientOutcomes.KEPT_S,
+          in.remaining() > 0 ? ExpiredTaskDays.read(in) : ExpiredTaskDays.NONE,
           in.remaining() > 0 ? LossWindow.read(in) : LossWindow.NONE);
     }
 
@@ -134,7 +134,7 @@ public final class ShardMeta {
   private final StoredCopies storedCopies;
   private Stored stored = Stored.FRESH;
   private long writtenOffS;
-  private ForgottenDays forgottenDays = ForgottenDays.NONE;
+  private ExpiredTaskDays forgottenDays = ExpiredTaskDays.NONE;
   private LossWindow lossWindow = LossWindow.NONE;
   private boolean savedInEpoch;
   private boolean copiesHeld;
@@ -161,11 +161,11 @@ public final class ShardMeta {
   /** What a backup holds of such a count. */
   public static List<Store.Entry> rowsOf(long losses) {
     byte[] count = new Output().writeVarLong(losses).toBytes();
-    return losses == 0 ? List.of() : List.of(new Store.Entry(Keys.acceptedLosses(), count));
+    return losses == 0 ? List.of() : List.of(new Store.Entry(StoreKeys.acceptedLosses(), count));
   }
 
   private static Stored storedIn(List<Store.Entry> entries) {
-    return StoppedStore.valueIn(entries, Keys.META)
+    return StoppedStore.valueIn(entries, StoreKeys.META)
         .map(value -> Stored.read(new Input(value)))
         .orElse(Stored.FRESH);
   }
@@ -192,7 +192,7 @@ public final class ShardMeta {
 
   /** Whether they are closed for good, so that the heir may have some of their records. */
   public boolean bequeathing() {
-    return heir() != 0 && !shard.flags().has(Flags.Flag.COPIES_STAY);
+    return heir() != 0 && !shard.flags().has(ShardFlags.Flag.COPIES_STAY);
   }
 
   /** Closes a sealed shard's copies or opens them again, for this epoch only. */
@@ -203,7 +203,7 @@ public final class ShardMeta {
   /** From this batch on, and in every later epoch, the shard takes no new actor. */
   public void seal(int heir) {
     if (heir() == 0) {
-      shard.flags().raise(Flags.Flag.COPIES_STAY);
+      shard.flags().raise(ShardFlags.Flag.COPIES_STAY);
     }
     save(stored.hasMemories(), heir, stored.topologyVersion());
   }
@@ -279,12 +279,12 @@ public final class ShardMeta {
     }
   }
 
-  public ForgottenDays forgottenDays() {
+  public ExpiredTaskDays forgottenDays() {
     return forgottenDays;
   }
 
   /** From this batch on, and in every later epoch, these days are forgotten too. */
-  void forget(ForgottenDays days) {
+  void forget(ExpiredTaskDays days) {
     if (!forgottenDays.with(days).equals(forgottenDays)) {
       forgottenDays = forgottenDays.with(days);
       save(stored.hasMemories(), stored.heir(), stored.topologyVersion());
@@ -352,7 +352,7 @@ public final class ShardMeta {
 
   private List<Lull> lullsUntil(long nowS) {
     List<Lull> lulls = new ArrayList<>(stored.lulls());
-    lulls.removeIf(it -> nowS - it.toS() > Outcomes.KEPT_S);
+    lulls.removeIf(it -> nowS - it.toS() > ClientOutcomes.KEPT_S);
     if (nowS - stored.clockS() > LONG_LULL_S) {
       // An update that one epoch answered and lost may have been repeated to the next.
       long lastReceiptS = Math.max(stored.clockS() + CLOCK_SAVE_S, stored.earlierCapS());
@@ -389,7 +389,7 @@ public final class ShardMeta {
             lossWindow);
     savedInEpoch = true;
     stored = next;
-    shard.put(Keys.META, next.toBytes());
+    shard.put(StoreKeys.META, next.toBytes());
     shard.afterCommit(() -> clock.confirmed(next.clockS(), capS));
   }
 }

@@ -51,7 +51,7 @@ public final class SlowCalls {
     }
   }
 
-  private record Waiting(Attempt attempt, Consumer<Boolean> then, long sinceNanos) {}
+  private record Waiting(CallAttempt attempt, Consumer<Boolean> then, long sinceNanos) {}
 
   private final Loop loop;
   private final ArrayDeque<SlowRun> recent = new ArrayDeque<>();
@@ -77,7 +77,7 @@ public final class SlowCalls {
   }
 
   /** Whether an actor that has this call to run must {@link #await} its turn. */
-  public boolean delays(Attempt attempt) {
+  public boolean delays(CallAttempt attempt) {
     return turnIsSpent() || (rests > 0 && suspicionOf(attempt) != Suspicion.NONE);
   }
 
@@ -85,12 +85,12 @@ public final class SlowCalls {
    * Queues an actor for a call that is {@linkplain #delays delayed}. It is told true when its calls
    * may run, or false if they are to be refused.
    */
-  public void await(Attempt attempt, Consumer<Boolean> then) {
+  public void await(CallAttempt attempt, Consumer<Boolean> then) {
     bySuspicion.get(suspicionOf(attempt).ordinal()).add(new Waiting(attempt, then, loop.nanos()));
   }
 
   /** For a call that has no place in an order: awaits its turn if need be, and is counted. */
-  public void pace(Attempt attempt, Consumer<Boolean> then) {
+  public void pace(CallAttempt attempt, Consumer<Boolean> then) {
     Consumer<Boolean> counted =
         mayRun -> {
           long beganNanos = loop.nanos();
@@ -120,7 +120,7 @@ public final class SlowCalls {
   }
 
   /** As {@link #spend}, for a run of calls that ended with this one. */
-  public void ran(Attempt last, long beganNanos) {
+  public void ran(CallAttempt last, long beganNanos) {
     long tookNanos = spend(beganNanos);
     if (tookNanos < SLOW_NANOS) {
       return;
@@ -138,7 +138,7 @@ public final class SlowCalls {
   }
 
   /** One culprit does not make a method suspect, or a player could slow it down for all. */
-  private Suspicion suspicionOf(Attempt attempt) {
+  private Suspicion suspicionOf(CallAttempt attempt) {
     ActorId actor = attempt.call().actor();
     String player = attempt.player();
     Suspicion found = Suspicion.NONE;

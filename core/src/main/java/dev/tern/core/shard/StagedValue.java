@@ -43,7 +43,7 @@ public final class StagedValue {
   public void write(byte[] state, Runnable save) {
     Check.that(!inUse, "a shard staged two states at once");
     inUse = true;
-    shard.flags().raise(Flags.Flag.STAGING);
+    shard.flags().raise(ShardFlags.Flag.STAGING);
     writePiece(state, 0, save);
   }
 
@@ -84,8 +84,8 @@ public final class StagedValue {
   }
 
   void dropLeftovers() {
-    if (shard.flags().has(Flags.Flag.STAGING)) {
-      shard.flags().lower(Flags.Flag.STAGING);
+    if (shard.flags().has(ShardFlags.Flag.STAGING)) {
+      shard.flags().lower(ShardFlags.Flag.STAGING);
       shard.delete(Commit.stagingKey());
     }
   }

@@ -35,7 +35,7 @@ public final class StoredCopies {
 
   /** Takes up a stored entry, and returns whether it is a page of the list. */
   boolean restore(Store.Entry entry) {
-    if (!Keys.isCopyList(entry.key())) {
+    if (!StoreKeys.isCopyList(entry.key())) {
       return false;
     }
     for (Input in = new Input(entry.value()); in.remaining() > 0; stored++) {
@@ -49,7 +49,7 @@ public final class StoredCopies {
     memory.take((long) Integer.BYTES * stored);
     whole = stored > 0 || shard.epoch() == 1;
     if (!whole) {
-      scanLater(Keys.images(Keys.Role.COPY));
+      scanLater(StoreKeys.images(StoreKeys.Role.COPY));
     }
   }
 
@@ -76,15 +76,15 @@ public final class StoredCopies {
 
   /** The shards of a failover take turns. */
   private void scanLater(byte[] from) {
-    byte[] to = Keys.beyond(Keys.images(Keys.Role.COPY));
+    byte[] to = StoreKeys.beyond(StoreKeys.images(StoreKeys.Role.COPY));
     shard.schedule(
         SCAN_EVERY_MS + shard.number(), () -> shard.scan(from, to, SCAN_BYTES, this::scanned));
   }
 
   private void scanned(Store.Page page) {
-    page.entries().forEach(entry -> add(Keys.actorOf(entry.key())));
+    page.entries().forEach(entry -> add(StoreKeys.actorOf(entry.key())));
     if (page.more() && hashes.size() < MOST_HASHES) {
-      scanLater(Keys.after(page.entries().getLast().key()));
+      scanLater(StoreKeys.after(page.entries().getLast().key()));
     } else {
       whole = true;
       save();
@@ -98,7 +98,7 @@ public final class StoredCopies {
       for (; stored < hashes.size() && stored / PAGE_HASHES == page; stored++) {
         added.writeInt(hashes.getInt(stored));
       }
-      shard.write(Commit.Operation.APPEND, Keys.copyList(page), added.array(), added.size());
+      shard.write(Commit.Operation.APPEND, StoreKeys.copyList(page), added.array(), added.size());
     }
   }
 

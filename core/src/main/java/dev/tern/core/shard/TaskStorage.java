@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 /** Where one run of a task keeps its records, among the memories of its actor. */
 public interface TaskStorage {
   /** Finds a record, which may be unconfirmed. */
-  void recall(CallId id, Consumer<@Nullable Memory> then);
+  void recall(CallId id, Consumer<@Nullable StoredOutcome> then);
 
   /** The same, and follows what is kept there later. The caller must close the lookup. */
-  Memories.Lookup lookUp(CallId id);
+  OutcomeStore.Lookup lookUp(CallId id);
 
   /** Whether an update waits to run, and will then keep its outcome under this id. */
   boolean hasQueued(CallId id);
@@ -23,7 +23,7 @@ public interface TaskStorage {
   boolean mayLackRecords(int knownEra);
 
   /** Adds a record to the open batch, or returns false if the actor has moved away. */
-  boolean keep(CallId id, Memory record);
+  boolean keep(CallId id, StoredOutcome record);
 
   /** Deletes a record that will not be recalled again. Call it only after a {@link #keep}. */
   void delete(CallId id);
@@ -32,7 +32,7 @@ public interface TaskStorage {
   long generation();
 
   /** Runs an update of the task's own single-instance actor, in this epoch or not at all. */
-  void callActor(Attempt attempt);
+  void callActor(CallAttempt attempt);
 
   /** Asks that the actor stay in this region until the run ends, if that is soon. */
   void delayMove();
@@ -45,13 +45,13 @@ public interface TaskStorage {
     int region = shard.site().cluster().region();
     return new TaskStorage() {
       @Override
-      public void recall(CallId id, Consumer<@Nullable Memory> then) {
-        shard.memories().recall(Keys.memory(actor, region, id), then);
+      public void recall(CallId id, Consumer<@Nullable StoredOutcome> then) {
+        shard.memories().recall(StoreKeys.memory(actor, region, id), then);
       }
 
       @Override
-      public Memories.Lookup lookUp(CallId id) {
-        return shard.memories().lookUp(Keys.memory(actor, region, id));
+      public OutcomeStore.Lookup lookUp(CallId id) {
+        return shard.memories().lookUp(StoreKeys.memory(actor, region, id));
       }
 
       @Override
@@ -65,14 +65,14 @@ public interface TaskStorage {
       }
 
       @Override
-      public boolean keep(CallId id, Memory record) {
-        shard.memories().keep(Keys.memory(actor, region, id), record);
+      public boolean keep(CallId id, StoredOutcome record) {
+        shard.memories().keep(StoreKeys.memory(actor, region, id), record);
         return true;
       }
 
       @Override
       public void delete(CallId id) {
-        shard.delete(Keys.memory(actor, region, id));
+        shard.delete(StoreKeys.memory(actor, region, id));
       }
 
       @Override
@@ -81,7 +81,7 @@ public interface TaskStorage {
       }
 
       @Override
-      public void callActor(Attempt attempt) {
+      public void callActor(CallAttempt attempt) {
         throw new IllegalStateException("a multi-instance actor is updated through its copy");
       }
 

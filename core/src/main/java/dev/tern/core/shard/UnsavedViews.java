@@ -68,7 +68,7 @@ public final class UnsavedViews {
 
   /** Takes up a stored entry, and returns whether it is the note. */
   boolean restore(Store.Entry entry) {
-    if (!Arrays.equals(entry.key(), Keys.unsavedViews())) {
+    if (!Arrays.equals(entry.key(), StoreKeys.unsavedViews())) {
       return false;
     }
     Input in = new Input(entry.value());
@@ -89,7 +89,7 @@ public final class UnsavedViews {
     List<ActorId> except =
         settled.stream().filter(it -> inherits(it) && !shown.containsKey(it)).toList();
     Output note = new Output().writeVarLong(shard.epoch()).writeLong(doubted);
-    shard.put(Keys.unsavedViews(), note.writeList(except, ActorId::write).toBytes());
+    shard.put(StoreKeys.unsavedViews(), note.writeList(except, ActorId::write).toBytes());
   }
 
   private boolean inherits(ActorId actor) {

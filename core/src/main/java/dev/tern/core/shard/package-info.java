@@ -4,9 +4,9 @@
  * before a commit or fence check that began after it has succeeded.
  *
  * <p>{@code Shard} checks that batches are confirmed in order and only once sealed, and {@code
- * Budget} that no more is given back than was taken. A failed check ends the epoch, so that what
- * waits at the gate never leaves. What an output depends on is known only to the code that holds
- * it, so the simulator tests that, by killing nodes just after they have sent something.
+ * ByteBudget} that no more is given back than was taken. A failed check ends the epoch, so that
+ * what waits at the gate never leaves. What an output depends on is known only to the code that
+ * holds it, so the simulator tests that, by killing nodes just after they have sent something.
  */
 @NullMarked
 package dev.tern.core.shard;

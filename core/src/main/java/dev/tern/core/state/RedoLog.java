@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class RedoLog {
   private static final int CHUNK_UPDATES = 256;
 
-  private record Applied(Update update, byte[] result) {}
+  private record Applied(RecordedUpdate update, byte[] result) {}
 
   private final List<Stretch> stretches = new ArrayList<>();
   private final List<Applied> latest = new ArrayList<>();
@@ -34,7 +34,7 @@ final class RedoLog {
     return size == 0;
   }
 
-  void add(Update update, byte[] result) {
+  void add(RecordedUpdate update, byte[] result) {
     if (latest.size() == CHUNK_UPDATES) {
       pack();
     }
@@ -43,7 +43,7 @@ final class RedoLog {
   }
 
   /** Adds the update at an index of a source, which must be beyond any added from it before. */
-  void add(Updates source, int index, byte[] result) {
+  void add(RecordedUpdates source, int index, byte[] result) {
     if (!latest.isEmpty()) {
       pack();
     }
@@ -70,7 +70,7 @@ final class RedoLog {
    * Runs every update again, and returns whether all had the results that they had before. {@code
    * run} gives null for one that failed.
    */
-  boolean redo(Function<Update, byte @Nullable []> run) {
+  boolean redo(Function<RecordedUpdate, byte @Nullable []> run) {
     boolean same = true;
     for (Stretch stretch : stretches) {
       same &= stretch.redo(run);
@@ -81,8 +81,8 @@ final class RedoLog {
     return same;
   }
 
-  List<Update> updates() {
-    List<Update> all = new ArrayList<>(size);
+  List<RecordedUpdate> updates() {
+    List<RecordedUpdate> all = new ArrayList<>(size);
     for (Stretch stretch : stretches) {
       stretch.source.forEach(
           (update, at) -> {
@@ -112,11 +112,11 @@ final class RedoLog {
 
   /** Those of a source's updates that were applied, and a checksum of their results. */
   private static final class Stretch {
-    final Updates source;
+    final RecordedUpdates source;
     private final BitSet applied = new BitSet();
     private final CRC32C results = new CRC32C();
 
-    Stretch(Updates source) {
+    Stretch(RecordedUpdates source) {
       this.source = source;
     }
 
@@ -126,7 +126,7 @@ final class RedoLog {
       results.update(result);
     }
 
-    boolean redo(Function<Update, byte @Nullable []> run) {
+    boolean redo(Function<RecordedUpdate, byte @Nullable []> run) {
       Stretch again = new Stretch(source);
       source.forEach(
           (update, at) -> {
@@ -138,17 +138,17 @@ final class RedoLog {
     }
   }
 
-  private record Chunk(Output packed) implements Updates {
+  private record Chunk(Output packed) implements RecordedUpdates {
     static final int MOST_OVERHEAD_BYTES = 50;
 
-    static void write(Update update, Output out) {
+    static void write(RecordedUpdate update, Output out) {
       update.id().write(out);
       out.writeInt(update.method()).writeLong(update.ifVersion()).writeLong(update.wallMs());
       out.writeBytes(update.bytes(), update.argumentsAt(), update.argumentsLength());
     }
 
     @Override
-    public void forEach(ObjIntConsumer<Update> action) {
+    public void forEach(ObjIntConsumer<RecordedUpdate> action) {
       Input in = new Input(packed.array(), 0, packed.size());
       for (int index = 0; in.remaining() > 0; index++) {
         CallId id = CallId.read(in);
@@ -157,7 +157,8 @@ final class RedoLog {
         long wallMs = in.readLong();
         int length = in.readCount();
         action.accept(
-            new Update(id, method, ifVersion, wallMs, in.array(), in.skip(length), length), index);
+            new RecordedUpdate(id, method, ifVersion, wallMs, in.array(), in.skip(length), length),
+            index);
       }
     }
   }

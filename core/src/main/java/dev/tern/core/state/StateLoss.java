@@ -32,8 +32,8 @@ final class StateLoss {
    * For a view that failed to load while its updates were being run again. A later load would go on
    * without some, so it is as spoiled as if the undo had been stopped, and must start that over.
    */
-  static Stop undoCutShort() {
-    return new Stop(new RunStopped(RunStopped.Kind.BLOCKED), Stop.During.REDO, null);
+  static StopCause undoCutShort() {
+    return new StopCause(new RunStopped(RunStopped.Kind.BLOCKED), StopCause.During.REDO, null);
   }
 
   static Answer unsavable(boolean wasWritten, String where) {

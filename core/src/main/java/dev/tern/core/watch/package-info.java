@@ -1,12 +1,12 @@
 /**
- * The host's side of watching: one {@link dev.tern.core.watch.Topic} for each question that someone
- * in the region awaits.
+ * The host's side of watching: one {@link dev.tern.core.watch.StandingQuery} for each question that
+ * someone in the region awaits.
  *
  * <p>A topic never reads an actor's state. It makes ordinary queries, so each value has passed the
  * same fence and output gate as any read. Nothing here is durable: watchers keep their own marks,
  * and ask again. A shard that nobody watches holds nothing of this package.
  *
- * <p>{@code Topic} checks that a linearizable value never goes back in time.
+ * <p>{@code StandingQuery} checks that a linearizable value never goes back in time.
  */
 @NullMarked
 package dev.tern.core.watch;

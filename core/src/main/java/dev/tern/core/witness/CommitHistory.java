@@ -2,8 +2,8 @@ package dev.tern.core.witness;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
-import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoreKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,12 +57,13 @@ final class CommitHistory {
       begun = true;
       List<CommitMark> kept =
           earlier.subList(Math.max(0, earlier.size() - KEPT_EPOCHS), earlier.size());
-      shard.put(Keys.earlierMarks(), new Output().writeList(kept, CommitMark::write).toBytes());
+      shard.put(
+          StoreKeys.earlierMarks(), new Output().writeList(kept, CommitMark::write).toBytes());
     }
     CommitMark mark = new CommitMark(shard.epoch(), run, sequence);
     Output value = new Output(24);
     mark.write(value);
-    shard.put(Keys.lastMark(), value.toBytes());
+    shard.put(StoreKeys.lastMark(), value.toBytes());
     unconfirmed.add(mark);
   }
 

@@ -58,7 +58,7 @@ final class LocalWitnesses {
   private record Waiter(CommitMark mark, Runnable then) {}
 
   private final Shard shard;
-  private final MarkExchange exchange;
+  private final CommitMarkGossip exchange;
   private final CommitHistory history;
   private final DatabaseWitnesses region;
   private final boolean ofDatabase;
@@ -77,7 +77,7 @@ final class LocalWitnesses {
   private boolean trusted;
   private boolean tooFew;
 
-  LocalWitnesses(Shard shard, MarkExchange exchange, CommitHistory history, Runnable attend) {
+  LocalWitnesses(Shard shard, CommitMarkGossip exchange, CommitHistory history, Runnable attend) {
     this.shard = shard;
     this.exchange = exchange;
     this.history = history;
@@ -178,7 +178,7 @@ final class LocalWitnesses {
     current().stream().filter(it -> history.committed().isAfter(it.told)).forEach(this::tell);
   }
 
-  void heard(MarkNote answer) {
+  void heard(CommitMarkMessage answer) {
     CommitMark taken = answer.sender().committed();
     CommitMark held = answer.receiver().committed();
     for (Neighbour it : neighbours) {
@@ -283,9 +283,9 @@ final class LocalWitnesses {
     it.nextNoteMs = nowMs() + TELL_EVERY_MS;
     exchange.send(
         it.host,
-        MarkNote.toLocalWitness(
+        CommitMarkMessage.toLocalWitness(
             shard.number(),
-            new Postmark(shard.epoch(), it.told),
+            new CommitStamp(shard.epoch(), it.told),
             ofDatabase ? it.shown : CommitMark.NONE,
             it.question,
             round,

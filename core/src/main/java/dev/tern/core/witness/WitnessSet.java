@@ -2,8 +2,8 @@ package dev.tern.core.witness;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
-import dev.tern.core.shard.Keys;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoreKeys;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -103,7 +103,7 @@ final class WitnessSet {
     unsaved = false;
     saving = true;
     Output value = new Output().writeList(names, WitnessSet::write);
-    shard.put(Keys.witnessNames(), value.writeList(former, WitnessSet::write).toBytes());
+    shard.put(StoreKeys.witnessNames(), value.writeList(former, WitnessSet::write).toBytes());
     shard.afterCommit(
         () -> {
           saving = false;

@@ -55,11 +55,17 @@ final class ClusterMessageTest {
             .map(address -> new Member(address, 7, "node", "zone"))
             .toList();
     ShardMap owners = ShardMap.of(shard -> shard * hosts / Limits.SHARDS);
-    News news =
-        new News(
+    ViewUpdate news =
+        new ViewUpdate(
             null,
             new Assignment(
-                1, 1, members, owners, ShardMap.EMPTY, ShardNumbers.of(_ -> 1), Rivals.NONE));
+                1,
+                1,
+                members,
+                owners,
+                ShardMap.EMPTY,
+                ShardNumbers.of(_ -> 1),
+                StaleLeaseHolders.NONE));
     Output out = new Output();
     new Report(
             members.getFirst().address(),
@@ -69,7 +75,7 @@ final class ClusterMessageTest {
             0,
             1,
             0,
-            Clearance.NOT_YET,
+            LeaseBarrier.NOT_YET,
             news,
             List.of(),
             ClusterMessage.Lease.NONE)

@@ -35,7 +35,7 @@ final class ConvergenceTest {
     world = new World(seed);
     world.run(world.random.nextInt(1000));
     store = world.store("a");
-    int count = 1 + world.random.nextInt(7) + (seed > 0 ? 0 : Uplink.MOST_DIRECT);
+    int count = 1 + world.random.nextInt(7) + (seed > 0 ? 0 : HeartbeatRoute.MOST_DIRECT);
     nodes = world.start("a", count, 1 + world.random.nextInt(3));
   }
 

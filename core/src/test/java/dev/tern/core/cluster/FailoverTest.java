@@ -150,7 +150,7 @@ final class FailoverTest {
     for (long pauseMs : new long[] {5000, 1300}) {
       follower.pause(pauseMs);
       world.within(1000, () -> serveAll(without(nodes, follower)));
-      world.run(pauseMs == 5000 ? 15_000 : Roll.INDULGED_FOR_MS + 1000);
+      world.run(pauseMs == 5000 ? 15_000 : FailureDetector.INDULGED_FOR_MS + 1000);
     }
     follower.pause(5000);
     world.within(1000, () -> serveAll(without(nodes, follower)));
@@ -415,7 +415,7 @@ final class FailoverTest {
   void theNextOwnerWaitsForTheLastButNotForEver() {
     follower.hosts.forEach(host -> host.releaseMs = 60_000);
     follower.terminate();
-    world.throughout(Holdings.EXPECT_MS, () -> store.fences() == Limits.SHARDS);
+    world.throughout(AssignmentApplier.EXPECT_MS, () -> store.fences() == Limits.SHARDS);
     world.within(200, () -> serveAll(without(nodes, follower)));
     world.within(5000, follower::dead);
   }

@@ -12,7 +12,7 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /** A real {@link Membership} with a tenant that does nothing but fence. */
-final class FakeHost implements Tenant {
+final class FakeHost implements ShardHost {
   final FakeLoop loop;
   final Membership membership;
   IntToLongFunction workPerS = _ -> 0;

@@ -17,7 +17,13 @@ final class LocalWitnessTest {
             .toList();
     Assignment assignment =
         new Assignment(
-            1, 1, members, ShardMap.EMPTY, ShardMap.EMPTY, ShardNumbers.of(_ -> 1), Rivals.NONE);
+            1,
+            1,
+            members,
+            ShardMap.EMPTY,
+            ShardMap.EMPTY,
+            ShardNumbers.of(_ -> 1),
+            StaleLeaseHolders.NONE);
 
     assertThat(LocalWitness.among(assignment))
         .extracting(it -> it.run() / 3)

@@ -21,17 +21,17 @@ final class TaskStepTest {
     TaskStep.Told told = new TaskStep.Told(1, new Answer.Confirmed(7, new byte[] {9}));
     assertThat(TaskStep.read(in, 320, 20, NOON))
         .usingRecursiveComparison()
-        .isEqualTo(new TaskStep(List.of(told), -3, new Exposure(2, 0, 300)));
+        .isEqualTo(new TaskStep(List.of(told), -3, new InDoubtUpdate(2, 0, 300)));
   }
 
   @Test
   void anAmendmentKeepsItsAgesOnAnotherClock() {
-    Exposure early = new Exposure(1, 4, 100);
+    InDoubtUpdate early = new InDoubtUpdate(1, 4, 100);
     Output out = new Output();
-    TaskStep.amendment(new Exposure(2, 5, 700), Map.of(0, early, 3, early.takenBack()))
+    TaskStep.amendment(new InDoubtUpdate(2, 5, 700), Map.of(0, early, 3, early.takenBack()))
         .write(out, NOON);
 
     assertThat(TaskStep.read(new Input(out.toBytes()), 70, 20, NOON).amended())
-        .isEqualTo(Map.of(0, new Exposure(1, 4, -550), 3, early.takenBack()));
+        .isEqualTo(Map.of(0, new InDoubtUpdate(1, 4, -550), 3, early.takenBack()));
   }
 }

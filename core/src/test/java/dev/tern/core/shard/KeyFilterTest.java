@@ -13,7 +13,7 @@ final class KeyFilterTest {
 
   @Test
   void withRoomItMistakesNoKeyOfACopy() {
-    KeyFilter filter = filled(new Budget(256 << 20), 0);
+    KeyFilter filter = filled(new ByteBudget(256 << 20), 0);
 
     assertThat(known(filter, 0)).isEqualTo(KEYS);
     assertThat(known(filter, KEYS)).isZero();
@@ -21,7 +21,7 @@ final class KeyFilterTest {
 
   @Test
   void itStopsGrowingAtItsBudgetAndStillKnowsEveryKey() {
-    Budget budget = new Budget(1 << 20);
+    ByteBudget budget = new ByteBudget(1 << 20);
     KeyFilter filter = filled(budget, 0);
 
     assertThat(known(filter, 0)).isEqualTo(KEYS);
@@ -32,7 +32,7 @@ final class KeyFilterTest {
 
   @Test
   void theFilterThatASweepBuildsIsNotStarvedByTheOneItReplaces() {
-    Budget budget = new Budget(64 << 20);
+    ByteBudget budget = new ByteBudget(64 << 20);
     KeyFilter old = filled(budget, 0);
 
     assertThat(filled(budget, old.sizeBytes()).sizeBytes()).isEqualTo(old.sizeBytes());
@@ -41,10 +41,10 @@ final class KeyFilterTest {
   @Test
   void aFilterThatIsSizedLikeTheLastMistakesFewerKeys() {
     int keys = 100_000;
-    Budget budget = new Budget(64 << 20);
-    KeyFilter grown = new KeyFilter(budget, new Stats(), 4096);
+    ByteBudget budget = new ByteBudget(64 << 20);
+    KeyFilter grown = new KeyFilter(budget, new HostStats(), 4096);
     IntStream.range(0, keys).forEach(i -> grown.add(ownersKey(i)));
-    KeyFilter sized = new KeyFilter(budget, new Stats(), 4096);
+    KeyFilter sized = new KeyFilter(budget, new HostStats(), 4096);
     sized.sizeLike(grown);
     IntStream.range(0, keys).forEach(i -> sized.add(ownersKey(i)));
 
@@ -55,11 +55,11 @@ final class KeyFilterTest {
   }
 
   private static byte[] ownersKey(int number) {
-    return Keys.outcome(ACTOR, 0, CallId.named("key-" + number));
+    return StoreKeys.outcome(ACTOR, 0, CallId.named("key-" + number));
   }
 
-  private static KeyFilter filled(Budget budget, long replacedBytes) {
-    KeyFilter filter = new KeyFilter(budget, new Stats(), 4096);
+  private static KeyFilter filled(ByteBudget budget, long replacedBytes) {
+    KeyFilter filter = new KeyFilter(budget, new HostStats(), 4096);
     filter.replacing(replacedBytes);
     IntStream.range(0, KEYS).forEach(i -> filter.add(key(i)));
     return filter;
@@ -70,6 +70,6 @@ final class KeyFilterTest {
   }
 
   private static byte[] key(int number) {
-    return Keys.memory(ACTOR, 1, CallId.named("key-" + number));
+    return StoreKeys.memory(ACTOR, 1, CallId.named("key-" + number));
   }
 }

@@ -45,7 +45,7 @@ final class LoadQueueTest {
   void aReadWithNoPlacePassesTheQueue() {
     fillTheWindow();
 
-    add(Attempt.NO_PLACE, "bystander");
+    add(CallAttempt.NO_PLACE, "bystander");
 
     assertThat(started).containsExactly("bystander");
   }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
-import dev.tern.core.state.Outcomes;
+import dev.tern.core.state.ClientOutcomes;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,19 +13,19 @@ import org.junit.jupiter.api.Test;
 final class OldRecordsTest {
   @Test
   void anOutcomeIsReadAndHasItsUsualTerm() {
-    Memory memory = Memory.read(bytes("ac020000004d000702090002"));
+    StoredOutcome memory = StoredOutcome.read(bytes("ac020000004d000702090002"));
 
     assertThat(memory)
         .usingRecursiveComparison()
-        .isEqualTo(new Memory(300, 77, new Answer.Confirmed(7, new byte[] {9}), 2));
-    assertThat(memory.expired(300 + Outcomes.KEPT_S)).isFalse();
-    assertThat(memory.expired(301 + Outcomes.KEPT_S)).isTrue();
+        .isEqualTo(new StoredOutcome(300, 77, new Answer.Confirmed(7, new byte[] {9}), 2));
+    assertThat(memory.expired(300 + ClientOutcomes.KEPT_S)).isFalse();
+    assertThat(memory.expired(301 + ClientOutcomes.KEPT_S)).isTrue();
   }
 
   @Test
   void aRejectionIsRead() {
-    assertThat(Memory.read(bytes("ac020000004d02026e6f0002")))
-        .isEqualTo(new Memory(300, 77, new Answer.Rejected("no", false), 2));
+    assertThat(StoredOutcome.read(bytes("ac020000004d02026e6f0002")))
+        .isEqualTo(new StoredOutcome(300, 77, new Answer.Rejected("no", false), 2));
   }
 
   @Test
@@ -48,7 +48,7 @@ final class OldRecordsTest {
                 0,
                 0,
                 1530,
-                ForgottenDays.NONE,
+                ExpiredTaskDays.NONE,
                 LossWindow.NONE));
   }
 

@@ -9,8 +9,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SamplingTest {
-  private final Sampler sampler = new Sampler();
-  private final Heat heat = new Heat();
+  private final CallSampler sampler = new CallSampler();
+  private final HotActors heat = new HotActors();
 
   @Test
   void fewCallsAreAllPickedAgainOnceASurgeIsOver() {
@@ -45,8 +45,8 @@ class SamplingTest {
         }
       }
       sampler.nextPeriod();
-      List<Heat.Spot> hottest = heat.take();
-      assertThat(hottest).extracting(Heat.Spot::actor).containsExactly(hot);
+      List<HotActors.Spot> hottest = heat.take();
+      assertThat(hottest).extracting(HotActors.Spot::actor).containsExactly(hot);
       estimate += hottest.getFirst().calls();
     }
 

@@ -15,7 +15,7 @@ class DeltaTest {
   @Property(tries = 300)
   void anySeriesOfEditsSurvivesTheStore(@ForAll long seed) {
     Random random = new Random(seed);
-    Image image = Image.ABSENT;
+    StoredState image = StoredState.ABSENT;
     Output stored = new Output();
     byte[] header = noise(random, random.nextInt(1500));
     byte[] state = noise(random, random.nextInt(5000));
@@ -23,10 +23,10 @@ class DeltaTest {
       header = edit(random, header);
       state = random.nextInt(5) == 0 ? state : edit(random, state);
       Output written = new Output();
-      image = image.next(header, state, Image.change(image.state(), state), written);
+      image = image.next(header, state, StoredState.change(image.state(), state), written);
       stored.truncate(image.tailLength() == 0 ? 0 : stored.size()).writeRaw(written.toBytes());
 
-      Image loaded = Image.load(stored.toBytes());
+      StoredState loaded = StoredState.load(stored.toBytes());
       assertThat(loaded.header()).isEqualTo(header);
       assertThat(loaded.state()).isEqualTo(state);
       assertThat(loaded.tailLength()).isEqualTo(image.tailLength());
@@ -42,7 +42,7 @@ class DeltaTest {
     for (int i = 0; i < 20; i++) {
       after = splice(after, random.nextInt(after.length), 0, noise(random, 30));
     }
-    byte[] delta = Image.change(before, after);
+    byte[] delta = StoredState.change(before, after);
     assertThat(delta).hasSizeLessThan(2000);
     assertThat(Delta.apply(before, new Input(delta))).isEqualTo(after);
   }
@@ -50,13 +50,13 @@ class DeltaTest {
   @Test
   void aStateThatChangedThroughoutIsSavedWhole() {
     Random random = new Random(2);
-    assertThat(Image.change(noise(random, 9000), noise(random, 9000))).isNull();
+    assertThat(StoredState.change(noise(random, 9000), noise(random, 9000))).isNull();
   }
 
   @Test
   void aDeltaForAnotherBaseIsNotApplied() {
     byte[] before = noise(new Random(3), 9000);
-    byte[] delta = Image.change(before, splice(before, 10, 1, new byte[] {7}));
+    byte[] delta = StoredState.change(before, splice(before, 10, 1, new byte[] {7}));
     assertThatThrownBy(() -> Delta.apply(new byte[100], new Input(delta)))
         .isInstanceOf(Malformed.class);
   }

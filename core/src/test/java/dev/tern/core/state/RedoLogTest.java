@@ -18,7 +18,8 @@ final class RedoLogTest {
   /** Updates that came alone, then every third of a source, then more alone than stay unpacked. */
   RedoLogTest() {
     IntStream.range(0, 10).forEach(this::addAlone);
-    Updates source = each -> IntStream.range(0, 30).forEach(i -> each.accept(update(10 + i), i));
+    RecordedUpdates source =
+        each -> IntStream.range(0, 30).forEach(i -> each.accept(update(10 + i), i));
     for (int i = 0; i < 30; i += 3) {
       log.add(source, i, resultOf(update(10 + i)));
       added.add(describe(update(10 + i)));
@@ -54,16 +55,16 @@ final class RedoLogTest {
     added.add(describe(update(number)));
   }
 
-  private static Update update(int i) {
+  private static RecordedUpdate update(int i) {
     byte[] bytes = {9, (byte) i, (byte) (i >> 8), 9};
-    return new Update(new CallId(i % 2 == 0, 7, i), -i, i - 1, 1000L * i, bytes, 1, 2);
+    return new RecordedUpdate(new CallId(i % 2 == 0, 7, i), -i, i - 1, 1000L * i, bytes, 1, 2);
   }
 
-  private static byte[] resultOf(Update update) {
+  private static byte[] resultOf(RecordedUpdate update) {
     return update.arguments().readRaw(update.argumentsLength());
   }
 
-  private static String describe(Update update) {
+  private static String describe(RecordedUpdate update) {
     return List.of(update.id(), update.method(), update.ifVersion(), update.wallMs())
         + Arrays.toString(resultOf(update));
   }

@@ -6,7 +6,7 @@ import dev.tern.api.Rejected;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
-import dev.tern.core.call.Answers;
+import dev.tern.core.call.AnswerCodec;
 import org.junit.jupiter.api.Test;
 
 final class RejectionTest {
@@ -15,8 +15,8 @@ final class RejectionTest {
   void aReasonThatIsCutThroughAnEmojiIsTheSameOnceStored() {
     Answer told = ActorFailures.rejection(new Rejected("x" + "😀".repeat(1000)));
     Output stored = new Output();
-    Answers.write(told, stored);
+    AnswerCodec.write(told, stored);
 
-    assertThat(Answers.read(new Input(stored.toBytes()))).isEqualTo(told);
+    assertThat(AnswerCodec.read(new Input(stored.toBytes()))).isEqualTo(told);
   }
 }

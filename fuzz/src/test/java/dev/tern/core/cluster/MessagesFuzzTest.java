@@ -5,18 +5,18 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.call.CallMessage;
-import dev.tern.core.call.Mark;
-import dev.tern.core.call.Question;
+import dev.tern.core.call.WatchCursor;
+import dev.tern.core.call.WatchKey;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Message;
-import dev.tern.core.recovery.Errand;
-import dev.tern.core.recovery.Finding;
+import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.recovery.RecoveryMessage;
-import dev.tern.core.recovery.Sighting;
+import dev.tern.core.recovery.RecoveryRequest;
+import dev.tern.core.recovery.RecoveryResponse;
 import dev.tern.fuzz.Decoding;
 import dev.tern.store.raft.wire.StoreMessage;
 import dev.tern.testkit.probe.SingleProbeRef;
@@ -40,7 +40,7 @@ final class MessagesFuzzTest {
             0,
             0,
             0,
-            News.NONE,
+            ViewUpdate.NONE,
             Collections.nCopies(1000, Assignment.NONE),
             ClusterMessage.Lease.NONE)
         .write(out);
@@ -50,20 +50,22 @@ final class MessagesFuzzTest {
   /** Those that a fuzzer is slow to spell out for itself. */
   private static Stream<Message> deepMessages() {
     ActorId actor = ActorId.of(1, "k");
-    Mark mark = new Mark(1, 2, 3, 4, 5, 6);
-    Question question = Question.of(SingleProbeRef.Requests.look("k"));
+    WatchCursor mark = new WatchCursor(1, 2, 3, 4, 5, 6);
+    WatchKey question = WatchKey.of(SingleProbeRef.Requests.look("k"));
     ShardMessage pointers =
         new ShardMessage.Bequest(
             0, List.of(), List.of(new ShardMessage.Moved(actor, new Location(1, 2))));
     return Stream.of(
         new CallMessage.Await(1, question, mark),
         new CallMessage.Change(1, new Answer.Confirmed(1, new byte[1]), mark),
-        new RecoveryMessage.Request(1, 1, actor.shard(), new Errand.Install(1, pointers)),
-        new RecoveryMessage.Request(1, 1, 0, new Errand.Propose(Topology.afterFormer(2))),
+        new RecoveryMessage.Request(1, 1, actor.shard(), new RecoveryRequest.Install(1, pointers)),
+        new RecoveryMessage.Request(1, 1, 0, new RecoveryRequest.Propose(Topology.afterFormer(2))),
         new RecoveryMessage.Reply(
             1,
-            new Finding.Sightings(
-                1, true, List.of(new Sighting(actor, Sighting.Kind.COPY, new Location(1, 2))))));
+            new RecoveryResponse.Sightings(
+                1,
+                true,
+                List.of(new LocationReport(actor, LocationReport.Kind.COPY, new Location(1, 2))))));
   }
 
   @MethodSource("crafted")
@@ -72,7 +74,7 @@ final class MessagesFuzzTest {
     Decoding.message(bytes, CallMessage::read);
     Decoding.message(bytes, ClusterMessage::read);
     Decoding.message(bytes, RecoveryMessage::read);
-    Decoding.message(bytes, Envelope::read);
+    Decoding.message(bytes, ShardEnvelope::read);
     Decoding.message(bytes, StoreMessage::read);
   }
 }

@@ -8,8 +8,8 @@ import com.code_intelligence.jazzer.junit.DictionaryEntries;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
-import dev.tern.core.call.Mark;
 import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.call.WatchCursor;
 import dev.tern.fuzz.LoggedErrors;
 import dev.tern.lanternfall.probe.MultiLogRef;
 import java.io.InputStream;
@@ -50,7 +50,7 @@ final class SocketFuzzTest {
             "'op':'watch',"
                 + log
                 + "'entries','view':'latest','after':'"
-                + Mark.START.token()
+                + WatchCursor.START.token()
                 + "'",
             "'op':'follow','receipt':'" + receipt + "'",
             "'op':'unwatch'",

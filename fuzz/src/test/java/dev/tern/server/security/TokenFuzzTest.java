@@ -35,7 +35,7 @@ final class TokenFuzzTest {
       "{\"sub\":\"ana\",\"aud\":\"game\",\"exp\":99999999999,\"roles\":[\"admin\"]}";
 
   private static OctetSequenceKey secret;
-  private static Tokens tokens;
+  private static TokenVerifier tokens;
 
   @BeforeAll
   static void trustAKeyOfEachKind(@TempDir Path folder) throws Exception {
@@ -48,7 +48,7 @@ final class TokenFuzzTest {
                 new ECKeyGenerator(Curve.P_256).generate()));
     TokenKeys keys =
         TokenKeys.read(Files.writeString(folder.resolve("keys"), trusted.toString(false)));
-    tokens = new Tokens(() -> keys, null, "game");
+    tokens = new TokenVerifier(() -> keys, null, "game");
   }
 
   static Stream<byte[]> parts() {

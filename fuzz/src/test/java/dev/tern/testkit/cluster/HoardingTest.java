@@ -6,8 +6,8 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
-import dev.tern.core.shard.Keys;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeRef;
@@ -69,7 +69,7 @@ final class HoardingTest {
           .send(new CallMessage.Track(0, actor, client, 0, Long.MAX_VALUE, List.of(), 0));
       siege.world.runForMs(300);
     }
-    assertThat(siege.cluster.count(Stats.Event.UPDATE_LOST)).isPositive();
+    assertThat(siege.cluster.count(HostStats.Event.UPDATE_LOST)).isPositive();
     siege.restart();
     siege.requireService();
   }
@@ -97,7 +97,7 @@ final class HoardingTest {
 
   private int memoriesOf(ActorId actor) {
     return siege.cluster.everyRegion().stream()
-        .mapToInt(it -> it.store().keys(actor.shard(), Keys.memories(actor)).size())
+        .mapToInt(it -> it.store().keys(actor.shard(), StoreKeys.memories(actor)).size())
         .sum();
   }
 

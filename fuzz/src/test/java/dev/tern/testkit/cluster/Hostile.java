@@ -7,9 +7,9 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
-import dev.tern.core.call.Mark;
-import dev.tern.core.call.Question;
 import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.call.WatchCursor;
+import dev.tern.core.call.WatchKey;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import java.util.Arrays;
@@ -53,7 +53,7 @@ final class Hostile {
       case 6 -> new CallMessage.Verdict(actor, id, answer());
       case 10, 11 ->
           new CallMessage.Await(
-              number(), Question.of(request.withView(data.pickValue(View.values()))), mark());
+              number(), WatchKey.of(request.withView(data.pickValue(View.values()))), mark());
       case 12 -> new CallMessage.Change(number(), answer(), mark());
       default ->
           new CallMessage.Call(
@@ -87,8 +87,8 @@ final class Hostile {
     };
   }
 
-  private Mark mark() {
-    return new Mark(
+  private WatchCursor mark() {
+    return new WatchCursor(
         number(), data.consumeInt(0, 3), number(), number(), data.consumeInt(0, 1), number());
   }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
-import dev.tern.core.call.Answers;
+import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Address;
@@ -13,7 +13,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import dev.tern.fuzz.LoggedErrors;
@@ -98,7 +98,7 @@ final class Siege {
   private void hear(CallMessage message) {
     if (message instanceof CallMessage.Reply reply) {
       assertThat(unanswered.remove(reply.ticket())).as("the first reply to %s", reply).isTrue();
-      resultBytes += Answers.payloadBytes(reply.answer());
+      resultBytes += AnswerCodec.payloadBytes(reply.answer());
     }
   }
 
@@ -114,8 +114,8 @@ final class Siege {
     }
     world.runUntil(() -> ends.size() == 2 * requests.size(), 2000);
     LoggedErrors.requireNone();
-    assertThat(cluster.count(Stats.Event.SHARD_CRASHED)).isZero();
-    assertThat(cluster.count(Stats.Event.CHECKSUM_MISMATCH)).isZero();
+    assertThat(cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
+    assertThat(cluster.count(HostStats.Event.CHECKSUM_MISMATCH)).isZero();
     assertThat(ends).hasSize(2 * requests.size()).hasOnlyElementsOfType(Answer.Confirmed.class);
   }
 }

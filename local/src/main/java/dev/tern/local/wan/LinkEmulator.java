@@ -57,7 +57,7 @@ public final class LinkEmulator implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    channel.pipeline().addLast(new Handshake(links, dialer));
+                    channel.pipeline().addLast(new ProxyConnect(links, dialer));
                   }
                 })
             .bind(LOOPBACK, proxyPort)

@@ -28,7 +28,7 @@ public record HostConfig(
 
   private static final int LEAST_MEMORY_MIB = 16;
 
-  static HostConfig read(Settings settings, Path base) {
+  static HostConfig read(SettingsReader settings, Path base) {
     // Half of the cores, up to a point: the store needs some, and fewer loops make fuller batches.
     int byCores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     long heapMib = Runtime.getRuntime().maxMemory() >> 20;
@@ -38,7 +38,7 @@ public record HostConfig(
     return new HostConfig(
         loops,
         (long) settings.number("host.memory_mib", memoryMib, LEAST_MEMORY_MIB, 1 << 24) << 20,
-        settings.list("host.apps", List.of(), path -> base.resolve(Values.text(path))),
+        settings.list("host.apps", List.of(), path -> base.resolve(ValueParsers.text(path))),
         settings.number("host.commit_interval_us", 4000, 0, 1_000_000) * 1000L,
         // Packs more messages into a write: in an echo at 130,000 a second, 1 ms cut their CPU from
         // about 3 µs each to 0.67. The gain of a whole node was not measured. Off, since it added

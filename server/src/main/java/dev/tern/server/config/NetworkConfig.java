@@ -30,9 +30,9 @@ public record NetworkConfig(
     List<String> allowedOrigins,
     List<String> allowedHosts) {
 
-  static NetworkConfig read(Settings settings, String region, boolean secured) {
-    String host = settings.get("network.host", "127.0.0.1", Values::text);
-    InetAddress bind = resolve(settings.get("network.bind", host, Values::text));
+  static NetworkConfig read(SettingsReader settings, String region, boolean secured) {
+    String host = settings.get("network.host", "127.0.0.1", ValueParsers::text);
+    InetAddress bind = resolve(settings.get("network.bind", host, ValueParsers::text));
     int port = settings.number("network.port", 7100, 1, 65_535);
     int httpPort = settings.number("network.http_port", 7101, 1, 65_535);
     // trust_everyone lets a node listen beyond loopback unsecured, which spares the 18% of calls a
@@ -57,18 +57,21 @@ public record NetworkConfig(
     // Reaches other regions where only a proxy may; it has no measured gain. Off, since it adds a
     // hop that can fail. Set it on such a network, or to emulate distant links. See
     // journal/local-cluster.md.
-    Address proxy = settings.optional("network.region_proxy", it -> Values.addressIn(region, it));
+    Address proxy =
+        settings.optional("network.region_proxy", it -> ValueParsers.addressIn(region, it));
     return new NetworkConfig(
         host,
         bind,
         port,
         httpPort,
         SocketLimit.read(settings, OpenFiles.HERE, secured),
-        settings.list("network.seeds", List.of(), seed -> Values.addressIn(region, seed)),
+        settings.list("network.seeds", List.of(), seed -> ValueParsers.addressIn(region, seed)),
         proxy == null ? null : InetSocketAddress.createUnresolved(proxy.host(), proxy.port()),
         settings.list("network.allowed_origins", List.of(), NetworkConfig::origin),
         settings.list(
-            "network.allowed_hosts", List.of(), it -> Values.text(it).toLowerCase(Locale.ROOT)));
+            "network.allowed_hosts",
+            List.of(),
+            it -> ValueParsers.text(it).toLowerCase(Locale.ROOT)));
   }
 
   private static String origin(Object value) {

@@ -1,7 +1,7 @@
 package dev.tern.server.config;
 
 import dev.tern.core.port.Address;
-import dev.tern.transport.Rates;
+import dev.tern.transport.RateLimits;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,7 @@ public record NodeConfig(
     HostConfig host,
     StoreConfig store,
     SightConfig sight,
-    Rates limits,
+    RateLimits limits,
     @Nullable SecurityConfig security) {
 
   /** What a node does. Every node also answers HTTP. */
@@ -39,13 +39,14 @@ public record NodeConfig(
 
   /** Relative paths start at {@code base}. */
   static NodeConfig of(Map<?, ?> values, Path base) {
-    Settings settings = new Settings(values);
-    String name = settings.required("name", Values::name);
-    String region = settings.required("region", Values::name);
-    String zone = settings.get("zone", name, Values::name);
+    SettingsReader settings = new SettingsReader(values);
+    String name = settings.required("name", ValueParsers::name);
+    String region = settings.required("region", ValueParsers::name);
+    String zone = settings.get("zone", name, ValueParsers::name);
     List<Role> roles =
-        settings.list("roles", List.of(Role.values()), role -> Values.choice(role, Role.values()));
-    String cluster = settings.get("cluster", "tern", Values::name);
+        settings.list(
+            "roles", List.of(Role.values()), role -> ValueParsers.choice(role, Role.values()));
+    String cluster = settings.get("cluster", "tern", ValueParsers::name);
     SecurityConfig security = SecurityConfig.read(settings, cluster, base);
     NetworkConfig network = NetworkConfig.read(settings, region, security != null);
     Address self = new Address(region, network.host(), network.port(), 0);
@@ -56,7 +57,7 @@ public record NodeConfig(
             region,
             zone,
             Set.copyOf(roles),
-            settings.required("data_dir", path -> base.resolve(Values.text(path))),
+            settings.required("data_dir", path -> base.resolve(ValueParsers.text(path))),
             settings.number("former_regions", 0, 0, 10_000),
             network,
             HostConfig.read(settings, base),
@@ -69,12 +70,12 @@ public record NodeConfig(
     return config;
   }
 
-  private static Rates readLimits(Settings settings) {
-    return new Rates(
+  private static RateLimits readLimits(SettingsReader settings) {
+    return new RateLimits(
         settings.number("limits.subject_calls", 60, 1, 10_000_000),
         settings.number("limits.stranger_requests", 20, 1, 10_000_000),
         settings.number("limits.stranger_connections", 10, 1, 10_000_000),
-        settings.list("limits.proxies", List.of(), it -> Rates.range(Values.text(it))));
+        settings.list("limits.proxies", List.of(), it -> RateLimits.range(ValueParsers.text(it))));
   }
 
   private void checkRoles() {

@@ -1,7 +1,7 @@
 package dev.tern.server.config;
 
+import dev.tern.core.access.AccessRule;
 import dev.tern.core.access.KeyPattern;
-import dev.tern.core.access.Rule;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -23,14 +23,14 @@ public record SecurityConfig(
     Path tokenKeys,
     @Nullable String issuer,
     String audience,
-    List<Rule> rules) {
+    List<AccessRule> rules) {
   private static final Set<String> RULE_FIELDS = Set.of("role", "actor", "key", "methods");
 
   /**
    * Null if there is no such table. Half of one is an error: tokens without certificates would let
    * anyone pose as a node, and certificates without tokens would let anyone in as a client.
    */
-  static @Nullable SecurityConfig read(Settings settings, String cluster, Path base) {
+  static @Nullable SecurityConfig read(SettingsReader settings, String cluster, Path base) {
     // The table brings TLS, tokens and rules. Off, since it needs certificates and keys; it also
     // costs 18% of the calls a CPU-second, and about 1 ms. Give it wherever an untrusted machine
     // can reach a node. See journal/security.md.
@@ -46,22 +46,22 @@ public record SecurityConfig(
         settings.secretPath("security.http_certificate", base, certificate),
         settings.secretPath("security.http_key", base, key),
         settings.secretPath("security.token_keys", base, null),
-        settings.optional("security.issuer", Values::text),
-        settings.get("security.audience", cluster, Values::text),
+        settings.optional("security.issuer", ValueParsers::text),
+        settings.get("security.audience", cluster, ValueParsers::text),
         settings.list("security.rules", List.of(), SecurityConfig::rule));
   }
 
-  private static Rule rule(Object value) {
+  private static AccessRule rule(Object value) {
     if (value instanceof Map<?, ?> fields
         && RULE_FIELDS.containsAll(fields.keySet())
         && fields.get("actor") instanceof String actor
         && fields.get("key") instanceof String key
         && fields.get("methods") instanceof List<?> methods) {
-      return new Rule(
-          fields.containsKey("role") ? Values.text(fields.get("role")) : Rule.ANY,
+      return new AccessRule(
+          fields.containsKey("role") ? ValueParsers.text(fields.get("role")) : AccessRule.ANY,
           actor,
           KeyPattern.parse(key),
-          methods.stream().map(Values::text).collect(Collectors.toUnmodifiableSet()));
+          methods.stream().map(ValueParsers::text).collect(Collectors.toUnmodifiableSet()));
     }
     throw new IllegalArgumentException(
         "expected entries such as { actor = \"Player\", key = \"{sub}\", methods = [\"*\"] },"

@@ -18,10 +18,10 @@ public record SightConfig(
     JSON
   }
 
-  static SightConfig read(Settings settings) {
+  static SightConfig read(SettingsReader settings) {
     return new SightConfig(
         settings.get(
-            "sight.log_format", LogFormat.TEXT, it -> Values.choice(it, LogFormat.values())),
+            "sight.log_format", LogFormat.TEXT, it -> ValueParsers.choice(it, LogFormat.values())),
         // Shows where a call's time went, across nodes. Off, since it needs a collector; what a
         // traced call costs was not measured. Set it if you run one. See journal/sight.md.
         settings.optional("sight.otlp_url", SightConfig::collector),

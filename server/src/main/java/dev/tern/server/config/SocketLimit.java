@@ -18,7 +18,7 @@ final class SocketLimit {
   private SocketLimit() {}
 
   /** Refuses a setting by which sockets could take the files that the store needs. */
-  static int read(Settings settings, OpenFiles files, boolean secured) {
+  static int read(SettingsReader settings, OpenFiles files, boolean secured) {
     int usual = of(Runtime.getRuntime().maxMemory(), files, secured);
     int sockets = settings.number("network.max_sockets", usual, 1, 10_000_000);
     long most = Math.max(usual, files.sockets());

@@ -27,10 +27,10 @@ public record StoreConfig(
     ScrubSettings scrub,
     @Nullable String postgresUrl) {
 
-  static StoreConfig read(Settings settings, Address self) {
+  static StoreConfig read(SettingsReader settings, Address self) {
     String region = self.region();
-    String name = settings.required("name", Values::name);
-    Node alone = new Node(name, settings.get("zone", name, Values::name), self);
+    String name = settings.required("name", ValueParsers::name);
+    Node alone = new Node(name, settings.get("zone", name, ValueParsers::name), self);
     List<Node> founders =
         settings.list("store.founders", List.of(alone), it -> founder(it, region));
     if (founders.isEmpty()
@@ -41,14 +41,14 @@ public record StoreConfig(
     }
     List<Address> firstThree = founders.stream().limit(3).map(Node::address).toList();
     List<Address> directory =
-        settings.list("store.directory", firstThree, it -> Values.address(it, region));
+        settings.list("store.directory", firstThree, it -> ValueParsers.address(it, region));
     if (directory.isEmpty()) {
       throw new BadConfig("store.directory is empty; list the directory's first members");
     }
     int thirdOfHeapMib = Math.clamp((Runtime.getRuntime().maxMemory() / 3) >> 20, 128, 768);
     return new StoreConfig(
         founders,
-        settings.list("store.seeds", List.of(), seed -> Values.addressIn(region, seed)),
+        settings.list("store.seeds", List.of(), seed -> ValueParsers.addressIn(region, seed)),
         settings.number("store.groups", 1, 1, Limits.SHARDS),
         directory,
         (long) settings.number("store.memory_mib", thirdOfHeapMib, 32, 1 << 24) << 20,
@@ -59,7 +59,9 @@ public record StoreConfig(
         // 112,000. Turn it on only if restarts must be short and CPU is plentiful. See
         // journal/store.md and journal/collector.md.
         settings.get(
-            "store.write_path", WritePath.FOLDED, it -> Values.choice(it, WritePath.values())),
+            "store.write_path",
+            WritePath.FOLDED,
+            it -> ValueParsers.choice(it, WritePath.values())),
         settings.number("store.batch_gap_us", 2000, 0, 20_000),
         new ScrubSettings(
             settings.number("store.scrub_interval_s", 3600, 1, 31_536_000) * 1000L,
@@ -67,12 +69,12 @@ public record StoreConfig(
         postgresUrl(settings));
   }
 
-  private static @Nullable String postgresUrl(Settings settings) {
+  private static @Nullable String postgresUrl(SettingsReader settings) {
     // Keeps the shards in a database that the studio already runs. It gains no speed, and is off
     // since it needs that server, took about 1.5 times the CPU of three Raft replicas, and had a
     // longer tail. Set it when founding a region whose data must be in PostgreSQL. See
     // journal/postgres.md.
-    String url = settings.optional("store.postgres_url", Values::text);
+    String url = settings.optional("store.postgres_url", ValueParsers::text);
     // Checked here, because a parser's complaint would repeat the value.
     if (url != null && url.toLowerCase(Locale.ROOT).contains("password=")) {
       throw new BadConfig(
@@ -85,9 +87,9 @@ public record StoreConfig(
     if (value instanceof Map<?, ?> fields
         && fields.keySet().equals(Set.of("name", "zone", "address"))) {
       return new Node(
-          Values.name(fields.get("name")),
-          Values.name(fields.get("zone")),
-          Values.addressIn(region, fields.get("address")));
+          ValueParsers.name(fields.get("name")),
+          ValueParsers.name(fields.get("zone")),
+          ValueParsers.addressIn(region, fields.get("address")));
     }
     throw new IllegalArgumentException(
         "expected entries such as { name = \"virginia-1\", zone = \"a\", address ="

@@ -26,17 +26,17 @@ final class RunMemory {
     if (number != run) {
       run = number;
       allocatedBeforeBytes = allocatedBytes;
-      mostRoomBytes = HeapRoom.bytes();
+      mostRoomBytes = HeapReserve.bytes();
     }
     long takenBytes = allocatedBytes - allocatedBeforeBytes;
-    if (takenBytes <= HeapRoom.RESERVE_BYTES / 2) {
+    if (takenBytes <= HeapReserve.RESERVE_BYTES / 2) {
       return false;
     }
-    long roomBytes = HeapRoom.bytes();
+    long roomBytes = HeapReserve.bytes();
     mostRoomBytes = Math.max(mostRoomBytes, roomBytes);
-    long budgetBytes = Math.max(HeapRoom.FULL_BYTES, mostRoomBytes / 2);
+    long budgetBytes = Math.max(HeapReserve.FULL_BYTES, mostRoomBytes / 2);
     return (Math.min(takenBytes, mostRoomBytes - roomBytes) > budgetBytes
-            && mostRoomBytes - HeapRoom.bytesAfterCollection() > budgetBytes)
-        || (HeapRoom.reserveSpent() && HeapRoom.isFull());
+            && mostRoomBytes - HeapReserve.bytesAfterCollection() > budgetBytes)
+        || (HeapReserve.reserveSpent() && HeapReserve.isFull());
   }
 }

@@ -51,7 +51,7 @@ final class StaticFields {
   }
 
   void check() {
-    if (HeapRoom.bytesAfterCollection() < HEAP_BYTES / 2) {
+    if (HeapReserve.bytesAfterCollection() < HEAP_BYTES / 2) {
       classes().forEach(this::nameLargeFields);
     }
   }
@@ -59,7 +59,7 @@ final class StaticFields {
   private void nameLargeFields(Class<?> type) {
     try {
       for (Field field : type.getDeclaredFields()) {
-        long bytes = Modifier.isStatic(field.getModifiers()) ? SizeGuess.bytesOf(field) : 0;
+        long bytes = Modifier.isStatic(field.getModifiers()) ? SizeEstimator.bytesOf(field) : 0;
         if (bytes >= namedAtBytes.getOrDefault(field, 0L) + STEP_BYTES) {
           namedAtBytes.put(field, bytes);
           LOG.error(

@@ -40,7 +40,7 @@ final class AcceptQueue {
   /** These three are the accepting thread's. */
   private final ByteBuffer start = ByteBuffer.allocateDirect(START_BYTES);
 
-  private final ByteBuffer refusal = closing(Punctuality.BEHIND);
+  private final ByteBuffer refusal = closing(LoadShedder.BEHIND);
   private boolean looking;
 
   AcceptQueue(Loop loop, Runnable onRefusal, Taker taker) {
@@ -93,7 +93,7 @@ final class AcceptQueue {
   }
 
   private void look(Channel port) {
-    long dueMs = loop.millis() - Punctuality.REFUSE_FROM_MS;
+    long dueMs = loop.millis() - LoadShedder.REFUSE_FROM_MS;
     while (waiting.peekFirst() instanceof Waiting oldest && oldest.acceptedAtMs() <= dueMs) {
       if (waiting.removeFirstOccurrence(oldest)) {
         refuseOrPassOn(oldest);

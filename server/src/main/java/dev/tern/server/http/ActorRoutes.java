@@ -11,9 +11,9 @@ import dev.tern.api.spi.Trace;
 import dev.tern.api.spi.Utf8;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
+import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.access.GuardedCaller;
-import dev.tern.core.access.Pass;
-import dev.tern.core.access.Policy;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.server.json.JsonCalls;
 import dev.tern.server.json.OpenApi;
@@ -38,11 +38,11 @@ final class ActorRoutes {
   private static final List<String> MOVES = List.of("no", "here");
   private static final Pattern CHARSET = Pattern.compile("(?i)charset=\"?([^\";\\s]*)");
 
-  private final Policy policy;
+  private final AccessPolicy policy;
   private final Catalog catalog;
   private final Gateway gateway;
 
-  ActorRoutes(Policy policy, Gateway gateway) {
+  ActorRoutes(AccessPolicy policy, Gateway gateway) {
     this.policy = policy;
     this.catalog = policy.catalog();
     this.gateway = gateway;
@@ -50,7 +50,11 @@ final class ActorRoutes {
 
   /** {@code /v1/actors/{type}/{key}/{method}} */
   void call(
-      Pass pass, Target target, HttpHeaders headers, byte[] body, Consumer<Response> respond) {
+      VerifiedToken pass,
+      RequestTarget target,
+      HttpHeaders headers,
+      byte[] body,
+      Consumer<Response> respond) {
     requireUtf8(headers, body);
     Request request =
         request(target, idempotencyKey(headers), () -> JsonCalls.parse(body))
@@ -67,7 +71,7 @@ final class ActorRoutes {
   }
 
   /** The call that a target names, whether it came in a URL or over a socket. */
-  Request request(Target target, @Nullable String idempotencyKey, Supplier<JsonNode> body) {
+  Request request(RequestTarget target, @Nullable String idempotencyKey, Supplier<JsonNode> body) {
     target.allowOnly(PARAMETERS);
     ActorMethod method = method(target.path().get(2), target.path().get(4));
     String key = key(target.path().get(3));
@@ -83,7 +87,7 @@ final class ActorRoutes {
   }
 
   /** The version that a target says its caller has been told, or 0. */
-  static long leastVersion(Target target, ActorMethod method) {
+  static long leastVersion(RequestTarget target, ActorMethod method) {
     if (!(target.parameters().get("minVersion") instanceof String least)) {
       return 0;
     }
@@ -96,7 +100,7 @@ final class ActorRoutes {
   }
 
   /** {@code /v1/receipts/{receipt}} */
-  void inquire(Pass pass, String token, int bodyBytes, Consumer<Response> respond) {
+  void inquire(VerifiedToken pass, String token, int bodyBytes, Consumer<Response> respond) {
     GuardedCaller caller = callerFor(pass, bodyBytes);
     ActorMethod method = methodOf(caller.own(token));
     caller.inquire(token, answer -> respond.accept(AnswerJson.of(method, answer)));
@@ -111,7 +115,7 @@ final class ActorRoutes {
     return Response.text(200, Response.JSON, OpenApi.of(catalog));
   }
 
-  GuardedCaller callerFor(Pass pass, int heldBytes) {
+  GuardedCaller callerFor(VerifiedToken pass, int heldBytes) {
     return new GuardedCaller(
         gateway.caller(),
         gateway.endpoint(),

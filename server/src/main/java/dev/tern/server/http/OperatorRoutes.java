@@ -1,8 +1,8 @@
 package dev.tern.server.http;
 
 import dev.tern.core.effects.DeadLetterOrder;
-import dev.tern.server.config.Values;
-import dev.tern.server.http.Operations.Progress;
+import dev.tern.server.config.ValueParsers;
+import dev.tern.server.http.OperatorApi.Progress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,10 +27,10 @@ final class OperatorRoutes {
 
   static final Response HEALTHY = Response.text(200, TEXT, "ok\n");
 
-  private final Operations operations;
+  private final OperatorApi operations;
   private final String region;
 
-  OperatorRoutes(Operations operations, String region) {
+  OperatorRoutes(OperatorApi operations, String region) {
     this.operations = operations;
     this.region = region;
   }
@@ -43,7 +43,7 @@ final class OperatorRoutes {
    * With {@code ?strict=true}, a warning makes the node unready too. With {@code ?tentative=true},
    * it is ready without its store, as its copies in memory still serve.
    */
-  CompletableFuture<Response> ready(Target target) {
+  CompletableFuture<Response> ready(RequestTarget target) {
     boolean strict = "true".equals(target.parameters().get("strict"));
     boolean tentative = "true".equals(target.parameters().get("tentative"));
     return respond(
@@ -70,7 +70,7 @@ final class OperatorRoutes {
     return respond(operations.status(), json -> new Response(200, Response.JSON, json));
   }
 
-  CompletableFuture<Response> overview(Target target) {
+  CompletableFuture<Response> overview(RequestTarget target) {
     target.allowOnly(List.of("seconds"));
     String seconds = target.parameters().getOrDefault("seconds", "10");
     if (!seconds.matches("[0-9]{1,6}")) {
@@ -80,18 +80,18 @@ final class OperatorRoutes {
     return survey(operations.overview(Integer.parseInt(seconds)));
   }
 
-  CompletableFuture<Response> inspect(Target target) {
+  CompletableFuture<Response> inspect(RequestTarget target) {
     target.allowOnly(List.of());
     return survey(operations.inspect(target.path().get(2), target.path().get(3)));
   }
 
-  CompletableFuture<Response> deadLetterSenders(Target target) {
+  CompletableFuture<Response> deadLetterSenders(RequestTarget target) {
     target.allowOnly(List.of("after"));
     return survey(operations.deadLetterSenders(target.parameters().getOrDefault("after", "")));
   }
 
   /** An order that changes anything must name its last number, so that it can be repeated. */
-  CompletableFuture<Response> deadLetters(Target target, DeadLetterOrder.Action action) {
+  CompletableFuture<Response> deadLetters(RequestTarget target, DeadLetterOrder.Action action) {
     target.allowOnly(List.of("first", "last"));
     String open = action == DeadLetterOrder.Action.LIST ? Long.toString(Long.MAX_VALUE) : "";
     try {
@@ -110,22 +110,22 @@ final class OperatorRoutes {
         text -> Response.text(200, "text/plain; version=0.0.4; charset=utf-8", text));
   }
 
-  CompletableFuture<Response> leaveRegion(Target target) {
+  CompletableFuture<Response> leaveRegion(RequestTarget target) {
     target.allowOnly(List.of("heir"));
     return respond(operations.leaveRegion(target.parameters().get("heir")), OperatorRoutes::tell);
   }
 
-  CompletableFuture<Response> drainNode(Target target) {
+  CompletableFuture<Response> drainNode(RequestTarget target) {
     target.allowOnly(List.of());
     return respond(operations.drainNode(), OperatorRoutes::tell);
   }
 
-  CompletableFuture<Response> evictIdle(Target target) {
+  CompletableFuture<Response> evictIdle(RequestTarget target) {
     target.allowOnly(List.of());
     return respond(operations.evictIdle(), OperatorRoutes::tell);
   }
 
-  CompletableFuture<Response> releaseBan(Target target) {
+  CompletableFuture<Response> releaseBan(RequestTarget target) {
     target.allowOnly(List.of("id"));
     String id = target.parameters().getOrDefault("id", "");
     if (!id.matches("all|[0-9a-f]{16}")) {
@@ -134,25 +134,25 @@ final class OperatorRoutes {
     return respond(operations.releaseBan(id), OperatorRoutes::tell);
   }
 
-  CompletableFuture<Response> init(Target target) {
+  CompletableFuture<Response> init(RequestTarget target) {
     target.allowOnly(List.of());
     return respond(operations.init(), OperatorRoutes::tell);
   }
 
-  CompletableFuture<Response> acceptLoss(Target target) {
+  CompletableFuture<Response> acceptLoss(RequestTarget target) {
     target.allowOnly(List.of());
     return respond(operations.acceptLoss(), OperatorRoutes::tell);
   }
 
-  CompletableFuture<Response> vouch(Target target) {
+  CompletableFuture<Response> vouch(RequestTarget target) {
     target.allowOnly(List.of());
     return respond(operations.vouch(), OperatorRoutes::tell);
   }
 
-  CompletableFuture<Response> declareGone(Target target) {
+  CompletableFuture<Response> declareGone(RequestTarget target) {
     target.allowOnly(List.of("node"));
     try {
-      var node = Values.address(target.parameters().getOrDefault("node", ""), region);
+      var node = ValueParsers.address(target.parameters().getOrDefault("node", ""), region);
       return respond(operations.declareGone(node), OperatorRoutes::tell);
     } catch (IllegalArgumentException e) {
       throw BadRequest.malformed("the parameter node: " + e.getMessage());

@@ -13,7 +13,7 @@ final class RequestMeter extends ChannelInboundHandlerAdapter {
   static final int UNPAID_BYTES = 64 << 10;
 
   /** Room for the largest body, in chunks of any sensible size. */
-  static final int PAID_BYTES = Exchange.LARGEST_BODY_BYTES / 2 * 3;
+  static final int PAID_BYTES = OpenRequest.LARGEST_BODY_BYTES / 2 * 3;
 
   private static final int PIECE_BYTES = 32;
 

@@ -1,7 +1,7 @@
 package dev.tern.server.http;
 
 import dev.tern.api.Invalid;
-import dev.tern.core.access.Pass;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.transport.ClientThrottle;
 import io.netty.handler.codec.http.HttpMethod;
@@ -18,18 +18,18 @@ final class Router {
   private final Gateway gateway;
   private final ActorRoutes actors;
   private final OperatorRoutes operator;
-  private final Origins origins;
-  private final Clearance clearance;
-  private final SocketDoor sockets;
-  private final Punctuality punctuality;
+  private final OriginCheck origins;
+  private final PathAuthorizer clearance;
+  private final WebSocketUpgrader sockets;
+  private final LoadShedder punctuality;
 
   Router(
       Gateway gateway,
       ActorRoutes actors,
       OperatorRoutes operator,
-      Origins origins,
-      Clearance clearance,
-      SocketDoor sockets) {
+      OriginCheck origins,
+      PathAuthorizer clearance,
+      WebSocketUpgrader sockets) {
     this.sockets = sockets;
     this.gateway = gateway;
     this.actors = actors;
@@ -43,11 +43,11 @@ final class Router {
     operator.responded(code);
   }
 
-  Clearance.Payment charge(HttpRequest request, ClientThrottle throttle) {
+  PathAuthorizer.Payment charge(HttpRequest request, ClientThrottle throttle) {
     return clearance.charge(request, throttle);
   }
 
-  Punctuality punctuality() {
+  LoadShedder punctuality() {
     return punctuality;
   }
 
@@ -60,24 +60,24 @@ final class Router {
       HttpRequest request,
       byte[] body,
       long waitedMs,
-      Predicate<Pass> admits,
+      Predicate<VerifiedToken> admits,
       Consumer<Response> reply) {
     Consumer<Response> respond = reply;
     try {
       if (origins.check(request.headers()) instanceof String origin) {
         respond = given -> reply.accept(given.with(Map.of("Access-Control-Allow-Origin", origin)));
         if (request.method().equals(HttpMethod.OPTIONS)) {
-          respond.accept(Origins.PREFLIGHT);
+          respond.accept(OriginCheck.PREFLIGHT);
           return;
         }
       }
-      Target target = Target.parse(request.uri());
-      Pass pass = clearance.check(request, target);
+      RequestTarget target = RequestTarget.parse(request.uri());
+      VerifiedToken pass = clearance.check(request, target);
       if (admits.test(pass)) {
         dispatch(request, target, pass, body, waitedMs, respond);
       }
     } catch (Invalid e) {
-      respond.accept(Clearance.challenge(request, BadRequest.of(e.answer()).response()));
+      respond.accept(PathAuthorizer.challenge(request, BadRequest.of(e.answer()).response()));
     } catch (BadRequest e) {
       respond.accept(e.response());
     }
@@ -86,8 +86,8 @@ final class Router {
   /**
    * The door, if the request asks for a WebSocket and may have one. Else {@link #route} says why.
    */
-  @Nullable SocketDoor doorFor(HttpRequest request) {
-    if (!SocketDoor.isKnock(request)) {
+  @Nullable WebSocketUpgrader doorFor(HttpRequest request) {
+    if (!WebSocketUpgrader.isKnock(request)) {
       return null;
     }
     try {
@@ -100,8 +100,8 @@ final class Router {
 
   private void dispatch(
       HttpRequest request,
-      Target target,
-      Pass pass,
+      RequestTarget target,
+      VerifiedToken pass,
       byte[] body,
       long waitedMs,
       Consumer<Response> respond) {
@@ -126,7 +126,7 @@ final class Router {
     }
   }
 
-  private CompletableFuture<Response> get(String path, Target target, HttpRequest request) {
+  private CompletableFuture<Response> get(String path, RequestTarget target, HttpRequest request) {
     require(HttpMethod.GET, request);
     if (target.isUnder("inspect", 2)) {
       return operator.inspect(target);
@@ -145,12 +145,13 @@ final class Router {
       case "/v1/cluster" -> operator.overview(target);
       case "/v1/admin/letters" -> operator.deadLetterSenders(target);
       case "/v1/openapi.json" -> CompletableFuture.completedFuture(actors.describe());
-      case SocketDoor.PATH -> throw BadRequest.malformed("this path takes a WebSocket, version 13");
+      case WebSocketUpgrader.PATH ->
+          throw BadRequest.malformed("this path takes a WebSocket, version 13");
       default -> throw unknown("GET " + path);
     };
   }
 
-  private CompletableFuture<Response> post(String path, Target target) {
+  private CompletableFuture<Response> post(String path, RequestTarget target) {
     if (target.isUnder("admin", 4) && target.path().get(2).equals("letters")) {
       return switch (target.path().get(5)) {
         case "retry" -> operator.deadLetters(target, DeadLetterOrder.Action.RETRY);

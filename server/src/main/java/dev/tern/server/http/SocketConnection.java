@@ -1,8 +1,8 @@
 package dev.tern.server.http;
 
-import dev.tern.core.access.Pass;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.transport.Endpoint;
-import dev.tern.transport.Hoard;
+import dev.tern.transport.SlowClientBuffers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -48,7 +48,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
 
   private final Endpoint loop;
   private final Fanout fanout;
-  private final Hoard.Share share;
+  private final SlowClientBuffers.Share share;
   private final UnparsedBytes unparsed;
   private final SocketSession session;
 
@@ -63,10 +63,10 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
 
   SocketConnection(
       Channel channel,
-      SocketDoor door,
-      Hoard.Share share,
+      WebSocketUpgrader door,
+      SlowClientBuffers.Share share,
       UnparsedBytes unparsed,
-      Consumer<Pass> admitted) {
+      Consumer<VerifiedToken> admitted) {
     this.channel = channel;
     this.wire = channel.pipeline().context(WebSocketFrameEncoder.class);
     this.loop = door.gateway().endpoint();

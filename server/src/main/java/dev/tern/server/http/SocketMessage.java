@@ -3,7 +3,7 @@ package dev.tern.server.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Utf8;
-import dev.tern.core.call.Mark;
+import dev.tern.core.call.WatchCursor;
 import dev.tern.server.json.JsonCalls;
 import java.util.HashMap;
 import java.util.List;
@@ -53,7 +53,7 @@ record SocketMessage(long id, JsonNode fields) {
   }
 
   /** The call as it would be named over HTTP. */
-  Target target() {
+  RequestTarget target() {
     Map<String, String> options = new HashMap<>();
     for (Map.Entry<String, JsonNode> field : fields.properties()) {
       if (!NAMING.contains(field.getKey())) {
@@ -63,16 +63,19 @@ record SocketMessage(long id, JsonNode fields) {
     if (options.containsKey("wait")) {
       throw BadRequest.malformed("a socket gets the tentative answer and the verdict; drop wait");
     }
-    return new Target(List.of("v1", "actors", text("actor"), text("key"), text("method")), options);
+    return new RequestTarget(
+        List.of("v1", "actors", text("actor"), text("key"), text("method")), options);
   }
 
   JsonNode arguments() {
     return fields.path("args");
   }
 
-  Mark after() {
+  WatchCursor after() {
     try {
-      return textOrNull("after") instanceof String token ? Mark.parse(token) : Mark.START;
+      return textOrNull("after") instanceof String token
+          ? WatchCursor.parse(token)
+          : WatchCursor.START;
     } catch (Malformed e) {
       throw BadRequest.malformed("\"after\" is not a mark; pass one exactly as it was pushed");
     }

@@ -1,6 +1,6 @@
 package dev.tern.server.http;
 
-import dev.tern.transport.Hoard;
+import dev.tern.transport.SlowClientBuffers;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -15,10 +15,10 @@ final class UnparsedBytes extends ChannelInboundHandlerAdapter {
   /** The header of a ping or a pong, with its mask. */
   private static final int CONTROL_HEADER_BYTES = 6;
 
-  private final Hoard.Share share;
+  private final SlowClientBuffers.Share share;
   private long count;
 
-  UnparsedBytes(Hoard.Share share) {
+  UnparsedBytes(SlowClientBuffers.Share share) {
     this.share = share;
   }
 

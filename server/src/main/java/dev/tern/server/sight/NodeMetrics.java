@@ -4,13 +4,13 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.host.Host;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.state.ActorFailures;
 import dev.tern.store.raft.group.DiskHealth;
-import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.node.DiskStatus;
 import dev.tern.transport.RateLimiter;
-import dev.tern.transport.Traffic;
+import dev.tern.transport.TrafficCounters;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -63,9 +63,9 @@ public final class NodeMetrics implements AutoCloseable {
   private final Set<Tags> knownFailures = new HashSet<>();
   private final Set<String> countedGroups = new HashSet<>();
   private final Map<String, MultiGauge> gauges = new HashMap<>();
-  private final Durations durations;
-  private final Subject subject;
-  private final Traffic traffic;
+  private final DurationMetrics durations;
+  private final ObservedNode subject;
+  private final TrafficCounters traffic;
   private final Tags region;
 
   /** What can be read of a loop only on it. */
@@ -78,8 +78,8 @@ public final class NodeMetrics implements AutoCloseable {
       long queuedBytes,
       long backlog,
       long deadLetters,
-      Durations.Sample durations) {
-    static Glance of(Recorder recorder) {
+      DurationMetrics.Sample durations) {
+    static Glance of(MetricsHistory recorder) {
       Host host = recorder.host();
       MembershipStatus view = recorder.view();
       return new Glance(
@@ -91,15 +91,15 @@ public final class NodeMetrics implements AutoCloseable {
           host.queuedBytes(),
           host.stats().backlog(),
           host.deadLetters(),
-          Durations.Sample.of(host, view.topology()));
+          DurationMetrics.Sample.of(host, view.topology()));
     }
   }
 
-  public NodeMetrics(Subject subject, Traffic traffic, StallWatch stalls) {
+  public NodeMetrics(ObservedNode subject, TrafficCounters traffic, StallMonitor stalls) {
     this.subject = subject;
     this.traffic = traffic;
     this.region = Tags.of("region", subject.config().region());
-    this.durations = new Durations(subject.config().region());
+    this.durations = new DurationMetrics(subject.config().region());
     registry.getPrometheusRegistry().register(durations);
     List.<MeterBinder>of(
             collections,
@@ -143,8 +143,8 @@ public final class NodeMetrics implements AutoCloseable {
         _ -> region,
         it ->
             it.recorders().stream()
-                .flatMap(Recorder::bans)
-                .map(Overview.Quarantined::id)
+                .flatMap(MetricsHistory::bans)
+                .map(ClusterOverview.Quarantined::id)
                 .distinct()
                 .count());
     Topology topology = await(subject.topology());
@@ -168,14 +168,14 @@ public final class NodeMetrics implements AutoCloseable {
     return registry.scrape();
   }
 
-  private void addHost(Recorder recorder) {
+  private void addHost(MetricsHistory recorder) {
     Tags tags = Tags.of("loop", Integer.toString(recorder.loop().id()));
-    Stats stats = recorder.host().stats();
+    HostStats stats = recorder.host().stats();
     // There from the start, so that an alert sees the first failure as an increase.
     registry
         .more()
         .counter("tern.host.actor_failures", tags, recorder, it -> failures(it, _ -> true));
-    for (Stats.Event event : Stats.Event.values()) {
+    for (HostStats.Event event : HostStats.Event.values()) {
       registry.more().counter("tern.host." + label(event), tags, stats, it -> it.count(event));
     }
     for (Answer.Cause cause : Answer.Cause.values()) {
@@ -193,7 +193,7 @@ public final class NodeMetrics implements AutoCloseable {
             it -> ManagementFactory.getThreadMXBean().getThreadCpuTime(it.threadId()) / 1e9);
   }
 
-  private void addFailures(Recorder recorder) {
+  private void addFailures(MetricsHistory recorder) {
     for (ActorFailures.Count count : recorder.host().failures().counts()) {
       Tags method = tagsOf(count);
       Tags tags = method.and("loop", Integer.toString(recorder.loop().id()));
@@ -219,14 +219,14 @@ public final class NodeMetrics implements AutoCloseable {
         count.stopped() ? "stopped" : "threw");
   }
 
-  private static double failures(Recorder recorder, Predicate<ActorFailures.Count> wanted) {
+  private static double failures(MetricsHistory recorder, Predicate<ActorFailures.Count> wanted) {
     return recorder.host().failures().counts().stream()
         .filter(wanted)
         .mapToDouble(ActorFailures.Count::runs)
         .sum();
   }
 
-  private void addRegion(String name, Traffic.Totals totals) {
+  private void addRegion(String name, TrafficCounters.Totals totals) {
     if (knownRegions.add(name)) {
       Tags tags = Tags.of("peer_region", name);
       registry.more().counter("tern.sent_bytes", tags, totals.sentBytes(), LongAdder::sum);
@@ -255,8 +255,9 @@ public final class NodeMetrics implements AutoCloseable {
     show("host.queued_bytes", loops, loop, Glance::queuedBytes);
     show("dead_letters", loops, loop.andThen(region::and), Glance::deadLetters);
     show("tentative_backlog", loops, loop.andThen(region::and), Glance::backlog);
-    List<Overview.Link> links = NodeReport.linksOf(loops.stream().map(Glance::view).toList());
-    Function<Overview.Link, Tags> peer = it -> region.and("peer_region", it.to());
+    List<ClusterOverview.Link> links =
+        NodeReport.linksOf(loops.stream().map(Glance::view).toList());
+    Function<ClusterOverview.Link, Tags> peer = it -> region.and("peer_region", it.to());
     show("link.silence_seconds", links, peer, it -> it.silenceMs() / 1000.0);
     show(
         "link.round_trip_seconds",
@@ -267,17 +268,18 @@ public final class NodeMetrics implements AutoCloseable {
   }
 
   private void showReplicas() {
-    Set<Map.Entry<String, Health>> replicas = subject.replicas().get().entrySet();
-    Map<String, ToLongFunction<Health>> values =
+    Set<Map.Entry<String, ReplicaHealth>> replicas = subject.replicas().get().entrySet();
+    Map<String, ToLongFunction<ReplicaHealth>> values =
         Map.of(
-            "term", Health::term,
-            "last_log_index", Health::lastLogIndex,
-            "applied_index", Health::appliedIndex,
-            "log_bytes", Health::logBytes,
-            "leading", it -> it.phase() == Health.Phase.LEADING ? 1 : 0,
+            "term", ReplicaHealth::term,
+            "last_log_index", ReplicaHealth::lastLogIndex,
+            "applied_index", ReplicaHealth::appliedIndex,
+            "log_bytes", ReplicaHealth::logBytes,
+            "leading", it -> it.phase() == ReplicaHealth.Phase.LEADING ? 1 : 0,
             "caught_up",
                 it ->
-                    it.phase() == Health.Phase.LEADING || it.phase() == Health.Phase.FOLLOWING
+                    it.phase() == ReplicaHealth.Phase.LEADING
+                            || it.phase() == ReplicaHealth.Phase.FOLLOWING
                         ? 1
                         : 0);
     values.forEach(
@@ -305,7 +307,7 @@ public final class NodeMetrics implements AutoCloseable {
                     region.and("group", group),
                     subject,
                     it ->
-                        it.replicas().get().get(group) instanceof Health health
+                        it.replicas().get().get(group) instanceof ReplicaHealth health
                             ? (double) count.applyAsLong(health.disk())
                             : 0));
   }

@@ -3,8 +3,8 @@ package dev.tern.server.sight;
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.cluster.DatabaseWitnesses;
 import dev.tern.core.cluster.MembershipStatus;
-import dev.tern.core.cluster.StoreTrust;
-import dev.tern.core.sight.Heat;
+import dev.tern.core.cluster.RollbackState;
+import dev.tern.core.sight.HotActors;
 import dev.tern.server.config.NodeConfig;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,40 +15,44 @@ import java.util.stream.Collectors;
 
 /** What one node tells the node that is surveying their region. */
 record NodeReport(
-    Overview.Node node,
-    List<Overview.Link> links,
-    List<Overview.HotActor> hottest,
-    List<Period> history,
-    List<Overview.Quarantined> bans) {
+    ClusterOverview.Node node,
+    List<ClusterOverview.Link> links,
+    List<ClusterOverview.HotActor> hottest,
+    List<MetricsInterval> history,
+    List<ClusterOverview.Quarantined> bans) {
 
   NodeReport(
-      Overview.Node node,
-      List<Overview.Link> links,
-      List<Overview.HotActor> hottest,
-      List<Period> history) {
+      ClusterOverview.Node node,
+      List<ClusterOverview.Link> links,
+      List<ClusterOverview.HotActor> hottest,
+      List<MetricsInterval> history) {
     this(node, links, hottest, history, List.of());
   }
 
   static NodeReport silent(String name) {
-    return new NodeReport(Overview.Node.silent(name), List.of(), List.of(), List.of());
+    return new NodeReport(ClusterOverview.Node.silent(name), List.of(), List.of(), List.of());
   }
 
-  private static List<String> problemsOf(List<Recorder.Reading> loops) {
+  private static List<String> problemsOf(List<MetricsHistory.Reading> loops) {
     return loops.stream()
         .map(it -> it.view().problem())
-        .filter(it -> StoreTrust.UNVOUCHED.equals(it) || DatabaseWitnesses.TOO_FEW.equals(it))
+        .filter(it -> RollbackState.UNVOUCHED.equals(it) || DatabaseWitnesses.TOO_FEW.equals(it))
         .distinct()
         .toList();
   }
 
-  static NodeReport of(Subject subject, List<Recorder.Reading> loops, List<String> waitingFor) {
+  static NodeReport of(
+      ObservedNode subject, List<MetricsHistory.Reading> loops, List<String> waitingFor) {
     NodeConfig config = subject.config();
-    List<Period> history = Period.merge(loops.stream().flatMap(it -> it.history().stream()));
-    Overview.Node node =
-        new Overview.Node(
+    List<MetricsInterval> history =
+        MetricsInterval.merge(loops.stream().flatMap(it -> it.history().stream()));
+    ClusterOverview.Node node =
+        new ClusterOverview.Node(
             config.name(),
             config.zone(),
-            waitingFor.isEmpty() ? Overview.Node.State.READY : Overview.Node.State.NOT_READY,
+            waitingFor.isEmpty()
+                ? ClusterOverview.Node.State.READY
+                : ClusterOverview.Node.State.NOT_READY,
             waitingFor.isEmpty() ? problemsOf(loops) : waitingFor,
             loops.stream()
                 .limit(1)
@@ -56,66 +60,71 @@ record NodeReport(
                 .filter(it -> it.node().equals(config.name()))
                 .mapToInt(MembershipStatus.Host::shards)
                 .sum(),
-            loops.stream().mapToLong(Recorder.Reading::actors).sum(),
-            loops.stream().mapToLong(Recorder.Reading::deadLetters).sum(),
+            loops.stream().mapToLong(MetricsHistory.Reading::actors).sum(),
+            loops.stream().mapToLong(MetricsHistory.Reading::deadLetters).sum(),
             history.isEmpty() ? null : history.getLast().toPoint(),
             replicasOf(subject),
             subject.disk().get(),
-            subject.recorders().stream().flatMap(Recorder::recentFailures).toList());
+            subject.recorders().stream().flatMap(MetricsHistory::recentFailures).toList());
     return new NodeReport(
         node,
-        linksOf(loops.stream().map(Recorder.Reading::view).toList()),
-        Overview.HotActor.hottest(
+        linksOf(loops.stream().map(MetricsHistory.Reading::view).toList()),
+        ClusterOverview.HotActor.hottest(
             loops.stream().flatMap(it -> it.hottest().stream()).map(it -> describe(subject, it))),
         history,
-        subject.recorders().stream().flatMap(Recorder::bans).distinct().toList());
+        subject.recorders().stream().flatMap(MetricsHistory::bans).distinct().toList());
   }
 
-  static List<Overview.Link> linksOf(List<MembershipStatus> views) {
-    return Overview.Link.freshest(
-        views.stream().flatMap(it -> it.links().stream()).map(Overview.Link::of));
+  static List<ClusterOverview.Link> linksOf(List<MembershipStatus> views) {
+    return ClusterOverview.Link.freshest(
+        views.stream().flatMap(it -> it.links().stream()).map(ClusterOverview.Link::of));
   }
 
-  static List<Overview.Replica> replicasOf(Subject subject) {
-    List<Overview.Replica> replicas = new ArrayList<>();
+  static List<ClusterOverview.Replica> replicasOf(ObservedNode subject) {
+    List<ClusterOverview.Replica> replicas = new ArrayList<>();
     subject
         .replicas()
         .get()
         .forEach(
             (group, it) ->
                 replicas.add(
-                    new Overview.Replica(group, it.phase(), it.appliedIndex(), it.detail())));
+                    new ClusterOverview.Replica(
+                        group, it.phase(), it.appliedIndex(), it.detail())));
     return replicas;
   }
 
   /** A period that has only just ended is left out, as some nodes will not have closed it yet. */
-  static Overview.Report sum(List<NodeReport> nodes, long askedAtWallMs) {
-    long settled = (askedAtWallMs - Period.MS / 8) / Period.MS;
-    return new Overview.Report(
+  static ClusterOverview.Report sum(List<NodeReport> nodes, long askedAtWallMs) {
+    long settled = (askedAtWallMs - MetricsInterval.MS / 8) / MetricsInterval.MS;
+    return new ClusterOverview.Report(
         nodes.stream()
             .map(NodeReport::node)
-            .sorted(Comparator.comparing(Overview.Node::name))
+            .sorted(Comparator.comparing(ClusterOverview.Node::name))
             .toList(),
-        Overview.Link.freshest(nodes.stream().flatMap(it -> it.links.stream())),
-        Overview.HotActor.hottest(nodes.stream().flatMap(it -> it.hottest.stream())),
-        Period.merge(
+        ClusterOverview.Link.freshest(nodes.stream().flatMap(it -> it.links.stream())),
+        ClusterOverview.HotActor.hottest(nodes.stream().flatMap(it -> it.hottest.stream())),
+        MetricsInterval.merge(
                 nodes.stream()
                     .flatMap(it -> it.history.stream())
                     .filter(it -> it.number() < settled))
             .stream()
-            .map(Period::toPoint)
+            .map(MetricsInterval::toPoint)
             .toList(),
         List.copyOf(
             nodes.stream()
                 .flatMap(it -> it.bans.stream())
                 .collect(
-                    Collectors.toMap(Overview.Quarantined::id, it -> it, (a, _) -> a, TreeMap::new))
+                    Collectors.toMap(
+                        ClusterOverview.Quarantined::id, it -> it, (a, _) -> a, TreeMap::new))
                 .values()));
   }
 
-  private static Overview.HotActor describe(Subject subject, Heat.Spot spot) {
+  private static ClusterOverview.HotActor describe(ObservedNode subject, HotActors.Spot spot) {
     ActorType<?> type = Objects.requireNonNull(subject.catalog().type(spot.actor().type()));
-    return new Overview.HotActor(
-        type.name(), spot.actor().key(), subject.config().name(), Period.perSecond(spot.calls()));
+    return new ClusterOverview.HotActor(
+        type.name(),
+        spot.actor().key(),
+        subject.config().name(),
+        MetricsInterval.perSecond(spot.calls()));
   }
 }

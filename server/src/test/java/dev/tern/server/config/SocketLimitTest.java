@@ -28,7 +28,7 @@ class SocketLimitTest {
   void noSettingGivesSocketsTheFilesOfTheStore() {
     int most = 10_000_000;
     assumeTrue(OpenFiles.HERE.sockets() < most, "this process has files for any setting");
-    Settings settings = new Settings(Map.of("network.max_sockets", most));
+    SettingsReader settings = new SettingsReader(Map.of("network.max_sockets", most));
 
     try {
       long sockets = NetworkConfig.read(settings, "east", false).maxSockets();

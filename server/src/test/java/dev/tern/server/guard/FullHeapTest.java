@@ -181,7 +181,7 @@ class FullHeapTest {
     static void main() {
       // Starts the watchdog while there is memory to do it with.
       ActorThread.enter(new ActorCode("a test", null, 60_000), 0, null).exit();
-      while (HeapRoom.bytes() >= HeapRoom.FULL_BYTES - (2 << 20) || !HeapRoom.isFull()) {
+      while (HeapReserve.bytes() >= HeapReserve.FULL_BYTES - (2 << 20) || !HeapReserve.isFull()) {
         KEPT.add(new byte[4096]);
         if (KEPT.size() % 128 == 0 && KEPT.size() > 80 * 256) {
           // Only a collection shows what is kept, and the JVM's own may come when no room is left.

@@ -15,7 +15,7 @@ import dev.tern.core.CallId;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.core.state.ActorFailures;
 import dev.tern.core.state.LiveState;
-import dev.tern.core.state.Update;
+import dev.tern.core.state.RecordedUpdate;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +45,7 @@ class WrappedMemoryErrorTest {
             () -> SchemaHistory.NONE,
             new Output(),
             failures);
-    var update = new Update(CallId.NONE, 7, Request.ANY_VERSION, 0, NOTHING, 0, 0);
+    var update = new RecordedUpdate(CallId.NONE, 7, Request.ANY_VERSION, 0, NOTHING, 0, 0);
 
     assertThatThrownBy(() -> state.applyAndEncode(update)).isInstanceOf(OutOfMemoryError.class);
     assertThat(failures.counts()).isEmpty();

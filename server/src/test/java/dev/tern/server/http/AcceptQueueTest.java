@@ -75,7 +75,7 @@ class AcceptQueueTest {
       key += "a";
       long beganMs = node.loop.millis();
       Socket call = send(node, "POST /v1/actors/SingleLog/" + key + "/entries");
-      if (node.loop.millis() - beganMs < Punctuality.REFUSE_FROM_MS / 2) {
+      if (node.loop.millis() - beganMs < LoadShedder.REFUSE_FROM_MS / 2) {
         return call;
       }
       call.close();

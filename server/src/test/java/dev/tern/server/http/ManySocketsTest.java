@@ -3,7 +3,7 @@ package dev.tern.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.transport.Hoard;
+import dev.tern.transport.SlowClientBuffers;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
@@ -70,7 +70,8 @@ class ManySocketsTest {
   @Test
   void halfAMessageStaysCountedThroughPings() {
     EmbeddedChannel channel = new EmbeddedChannel();
-    Hoard.Share share = node.loop.submit(() -> node.loop.hoard().join(channel, () -> 0)).join();
+    SlowClientBuffers.Share share =
+        node.loop.submit(() -> node.loop.hoard().join(channel, () -> 0)).join();
     UnparsedBytes unparsed = new UnparsedBytes(share);
     channel.pipeline().addLast(unparsed);
 

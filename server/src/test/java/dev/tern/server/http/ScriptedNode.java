@@ -17,7 +17,7 @@ import dev.tern.lanternfall.probe.SingleLogType;
 import dev.tern.server.Loopback;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.json.EchoType;
-import dev.tern.server.security.Access;
+import dev.tern.server.security.NodeAuthentication;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.OpenFiles;
 import dev.tern.transport.Transport;
@@ -31,7 +31,7 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** The real HTTP server and caller, in front of a host that answers what it is told to. */
-final class ScriptedNode implements Routes, Operations, AutoCloseable {
+final class ScriptedNode implements Routes, OperatorApi, AutoCloseable {
   final int port = Loopback.freePort();
   final BlockingQueue<CallMessage.Call> calls = new LinkedBlockingQueue<>();
   final Semaphore askedForMetrics = new Semaphore(0);
@@ -88,7 +88,7 @@ final class ScriptedNode implements Routes, Operations, AutoCloseable {
             config,
             transport,
             List.of(new Gateway(loop, caller, this)),
-            new Access(
+            new NodeAuthentication(
                 config,
                 new Catalog(
                     List.of(SingleLogType.INSTANCE, MultiLogType.INSTANCE, EchoType.INSTANCE))),

@@ -9,7 +9,7 @@ import com.nimbusds.jose.jwk.gen.OctetSequenceKeyGenerator;
 import dev.tern.core.Catalog;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
-import dev.tern.transport.Reloaded;
+import dev.tern.transport.ReloadingFiles;
 import dev.tern.transport.Tls;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,17 +28,17 @@ class RotationTest {
   private static final List<String> HOSTS = List.of("127.0.0.1");
 
   private final Path folder;
-  private final Authority old;
-  private final Authority next;
-  private final Mint mint;
+  private final CertificateAuthority old;
+  private final CertificateAuthority next;
+  private final TokenIssuer mint;
 
   RotationTest(@TempDir Path folder) {
     this.folder = folder;
-    old = new Authority(folder.resolve("old"), "game");
-    next = new Authority(folder.resolve("next"), "game");
+    old = new CertificateAuthority(folder.resolve("old"), "game");
+    next = new CertificateAuthority(folder.resolve("next"), "game");
     old.issue("a", HOSTS, DAY);
     next.issue("b", HOSTS, DAY);
-    mint = new Mint(folder);
+    mint = new TokenIssuer(folder);
     mint.rotate();
   }
 
@@ -50,7 +50,8 @@ class RotationTest {
     next.issue("a", HOSTS, DAY);
 
     Tls renewed = Tls.ofNode(next.certificate(), next.certificateOf("a"), next.keyOf("a"));
-    assertThat(AccessTest.send("game", renewed, access(next, old))).isEqualTo("delivered");
+    assertThat(NodeAuthenticationTest.send("game", renewed, access(next, old)))
+        .isEqualTo("delivered");
   }
 
   /** The caller claims to be a node, so the furthest that it can get is to be told otherwise. */
@@ -59,11 +60,12 @@ class RotationTest {
     Path file = Files.copy(old.certificate(), folder.resolve("clients.pem"));
     Supplier<Tls> client = Tls.ofClientFollowing(file);
     next.issue("a", HOSTS, DAY);
-    assertThat(AccessTest.send("game", client.get(), access(next, next))).contains("TLS failed");
+    assertThat(NodeAuthenticationTest.send("game", client.get(), access(next, next)))
+        .contains("TLS failed");
 
     Files.writeString(file, Files.readString(file) + Files.readString(next.certificate()));
 
-    assertThat(AccessTest.send("game", client.get(), access(next, next)))
+    assertThat(NodeAuthenticationTest.send("game", client.get(), access(next, next)))
         .contains("the caller has no certificate");
   }
 
@@ -104,8 +106,8 @@ class RotationTest {
   void aFileThatCouldNotBeReadAtFirstIsReadAgainThoughItHasNotChanged() throws IOException {
     Path file = Files.writeString(folder.resolve("keys"), "");
     String[] content = {"with the stolen key"};
-    Reloaded<String> keys =
-        new Reloaded<>(
+    ReloadingFiles<String> keys =
+        new ReloadingFiles<>(
             List.of(file),
             () -> {
               if (content[0].isEmpty()) {
@@ -123,7 +125,7 @@ class RotationTest {
     assertThat(keys.get()).isEqualTo("without it");
   }
 
-  private Access access(Authority trusted, Authority issuer) {
+  private NodeAuthentication access(CertificateAuthority trusted, CertificateAuthority issuer) {
     Map<String, Object> settings =
         Map.of(
             "cluster",
@@ -142,6 +144,6 @@ class RotationTest {
             issuer.certificateOf("a").toString(),
             "security.key",
             issuer.keyOf("a").toString());
-    return new Access(NodeConfig.of(settings), new Catalog(List.of()));
+    return new NodeAuthentication(NodeConfig.of(settings), new Catalog(List.of()));
   }
 }

@@ -24,8 +24,8 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.google.protobuf.Message;
-import dev.tern.store.raft.group.jraft.CourierOptions;
 import dev.tern.store.raft.group.jraft.RaftNode;
+import dev.tern.store.raft.group.jraft.TernNodeOptions;
 import dev.tern.testkit.invariant.Violation;
 import java.util.HashSet;
 import java.util.List;
@@ -42,7 +42,7 @@ final class SimRaftNode implements RaftNode {
   private final String group;
 
   // Set by init, as in JRaft.
-  CourierOptions options;
+  TernNodeOptions options;
   LogWriter log;
   ApplyThread machine;
   SnapshotFolders snapshots;
@@ -63,7 +63,7 @@ final class SimRaftNode implements RaftNode {
 
   @Override
   public boolean init(NodeOptions given) {
-    options = (CourierOptions) given;
+    options = (TernNodeOptions) given;
     ballot = options.getServiceFactory().createRaftMetaStorage("", options.getRaftOptions());
     term = ballot.getTerm();
     votedFor = ballot.getVotedFor();

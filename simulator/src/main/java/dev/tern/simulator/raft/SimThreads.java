@@ -2,7 +2,7 @@ package dev.tern.simulator.raft;
 
 import dev.tern.core.Check;
 import dev.tern.core.port.Loop;
-import dev.tern.store.raft.group.log.Background;
+import dev.tern.store.raft.group.log.BackgroundJobs;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Queue;
@@ -14,9 +14,9 @@ import java.util.random.RandomGenerator;
 
 /**
  * The threads of one simulated process, other than its loop. A job runs as one step, some time
- * after it was given; jobs of the {@link Background} may overtake each other.
+ * after it was given; jobs of the {@link BackgroundJobs} may overtake each other.
  */
-public final class SimThreads implements Background {
+public final class SimThreads implements BackgroundJobs {
   private static final long LONGEST_WAKE_UP_NANOS = 300_000;
 
   private final Loop loop;

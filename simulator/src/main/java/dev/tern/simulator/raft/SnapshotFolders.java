@@ -21,7 +21,7 @@ import com.google.protobuf.Message;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.log.DurableFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,8 +60,8 @@ final class SnapshotFolders {
 
   boolean loadNewest() {
     try {
-      Folders.delete(temp);
-      for (Path folder : Folders.list(root)) {
+      DurableFolders.delete(temp);
+      for (Path folder : DurableFolders.list(root)) {
         String name = folder.getFileName().toString();
         if (name.startsWith(PREFIX)) {
           replaceNewest(Long.parseLong(name.substring(PREFIX.length())));
@@ -125,7 +125,7 @@ final class SnapshotFolders {
         node.log.setSnapshot(writer.getCurrentMeta());
         node.library.world().count("raft: a snapshot was saved");
       } else {
-        Folders.delete(temp);
+        DurableFolders.delete(temp);
       }
     } catch (IOException e) {
       outcome = RaftError.EIO;
@@ -245,23 +245,23 @@ final class SnapshotFolders {
   }
 
   private void emptyTemp() throws IOException {
-    Folders.delete(temp);
+    DurableFolders.delete(temp);
     Files.createDirectories(temp);
   }
 
   private void writeFile(String name, byte[] bytes) throws IOException {
     Path file = temp.resolve(name);
     Files.createDirectories(file.getParent());
-    Folders.sync(Files.write(file, bytes));
+    DurableFolders.sync(Files.write(file, bytes));
   }
 
   private void publish(SnapshotMeta meta) throws IOException {
     long index = meta.getLastIncludedIndex();
     if (index != newestIndex) {
-      Folders.sync(temp);
-      Folders.delete(folder(index));
+      DurableFolders.sync(temp);
+      DurableFolders.delete(folder(index));
       Files.move(temp, folder(index));
-      Folders.sync(root);
+      DurableFolders.sync(root);
       replaceNewest(index);
     }
   }
@@ -275,7 +275,7 @@ final class SnapshotFolders {
   private void deleteIfUnused(long index) {
     try {
       if (index != newestIndex && !lent.contains(index)) {
-        Folders.delete(folder(index));
+        DurableFolders.delete(folder(index));
       }
     } catch (IOException e) {
       node.trace("leaves snapshot " + index + " for its next start: " + e);

@@ -5,14 +5,14 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.recovery.Backup;
 import dev.tern.recovery.BackupFolder;
-import dev.tern.recovery.Envoy;
-import dev.tern.recovery.Losses;
-import dev.tern.recovery.Manifest;
+import dev.tern.recovery.BackupManifest;
+import dev.tern.recovery.LostRegions;
+import dev.tern.recovery.RecoveryClient;
 import dev.tern.recovery.Restore;
 import dev.tern.simulator.recovery.TrackedActor.Rollback;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.invariant.Violation;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -138,7 +138,7 @@ final class DisasterScript {
     BackupFolder folder = new BackupFolder(Path.of("backup-" + commands), new MemoryBackupFiles());
     List<String> names = read.stream().map(SimRegion::name).toList();
     deployment.keepLeavers(true);
-    SimCommandRun<Manifest> backup =
+    SimCommandRun<BackupManifest> backup =
         command(
             "backup of " + (names.isEmpty() ? "all" : names),
             envoy -> Backup.take(envoy, deployment.name, names, folder, _ -> {}));
@@ -150,7 +150,7 @@ final class DisasterScript {
     }
     await(backup);
     deployment.keepLeavers(false);
-    if (backup.result().orElse(null) instanceof Manifest manifest) {
+    if (backup.result().orElse(null) instanceof BackupManifest manifest) {
       world.count("recovery: backup of " + (read.isEmpty() ? "all regions" : "one region"));
       List<Optional<Location>> after = residences(actors, read);
       Set<TrackedActor> holds = new HashSet<>();
@@ -191,7 +191,7 @@ final class DisasterScript {
     String other = pick(members()).name();
     String deaf = world.chance(0.5) ? victim.name() : other;
     String mute = deaf.equals(other) ? victim.name() : other;
-    Links.Cut limp =
+    SimLinks.Cut limp =
         (from, to) -> !deaf.equals(mute) && from.region().equals(mute) && to.region().equals(deaf);
     current().cluster.links().add(limp);
     world.runForMs(world.chance(0.5) ? world.random().nextLong(1500) : 0);
@@ -267,7 +267,8 @@ final class DisasterScript {
 
   private SimCommandRun<Topology> declare() {
     String name = undeclared.getFirst();
-    SimCommandRun<Topology> lose = command("lose " + name, envoy -> Losses.declare(envoy, name));
+    SimCommandRun<Topology> lose =
+        command("lose " + name, envoy -> LostRegions.declare(envoy, name));
     await(lose);
     if (topology().regions().stream()
         .noneMatch(it -> it.name().equals(name) && !it.standing().gone())) {
@@ -376,7 +377,8 @@ final class DisasterScript {
     }
   }
 
-  private <T> SimCommandRun<T> command(String what, Function<Envoy, CompletableFuture<T>> command) {
+  private <T> SimCommandRun<T> command(
+      String what, Function<RecoveryClient, CompletableFuture<T>> command) {
     String name = "operator-" + commands++;
     world.trace(() -> "COMMAND " + name + ": " + what);
     return new SimCommandRun<>(current().cluster, pick(members()), name, command);

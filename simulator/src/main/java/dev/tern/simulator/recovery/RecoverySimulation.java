@@ -3,13 +3,13 @@ package dev.tern.simulator.recovery;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.directory.Topology.Standing;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.simulator.recovery.RecoveryWorkload.Repeatable;
 import dev.tern.simulator.recovery.RecoveryWorkload.SentCall;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.invariant.Violation;
-import dev.tern.testkit.simulation.Report;
+import dev.tern.testkit.simulation.SeedReport;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +41,7 @@ public final class RecoverySimulation {
     this.workload = script.workload();
   }
 
-  public static Report run(long seed, @Nullable Consumer<String> trace) {
+  public static SeedReport run(long seed, @Nullable Consumer<String> trace) {
     RecoverySimulation simulation = new RecoverySimulation(seed);
     World world = simulation.world;
     world.traceTo(trace);
@@ -54,10 +54,10 @@ public final class RecoverySimulation {
       failure = e;
     }
     Map<String, Long> counters = new TreeMap<>(world.counters());
-    for (Stats.Event event : Stats.Event.values()) {
+    for (HostStats.Event event : HostStats.Event.values()) {
       counters.put("host: " + event, simulation.count(event));
     }
-    return new Report(seed, failure, world.digest(), world.millis(), world.turns(), counters);
+    return new SeedReport(seed, failure, world.digest(), world.millis(), world.turns(), counters);
   }
 
   /** With the faults over, all that was begun must end, and every actor work from everywhere. */
@@ -148,7 +148,8 @@ public final class RecoverySimulation {
 
   private void check() {
     // A host recovers from these by itself, so no client would show that they had happened.
-    for (Stats.Event alarm : List.of(Stats.Event.SHARD_CRASHED, Stats.Event.CHECKSUM_MISMATCH)) {
+    for (HostStats.Event alarm :
+        List.of(HostStats.Event.SHARD_CRASHED, HostStats.Event.CHECKSUM_MISMATCH)) {
       if (count(alarm) > 0) {
         throw new Violation("NoAlarms", "a host counted " + alarm + "; its log has the details");
       }
@@ -156,7 +157,7 @@ public final class RecoverySimulation {
     workload.actors().forEach(RecoveryInvariants::check);
   }
 
-  private long count(Stats.Event event) {
+  private long count(HostStats.Event event) {
     return script.deployments().stream().mapToLong(it -> it.cluster.count(event)).sum();
   }
 }

@@ -3,7 +3,7 @@ package dev.tern.simulator.recovery;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Network;
 import dev.tern.recovery.BackupFolder;
-import dev.tern.recovery.Envoy;
+import dev.tern.recovery.RecoveryClient;
 import dev.tern.recovery.RecoveryFailed;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimRegion;
@@ -22,12 +22,12 @@ final class SimCommandRun<T> {
       SimCluster cluster,
       SimRegion beside,
       String name,
-      Function<Envoy, CompletableFuture<T>> command) {
+      Function<RecoveryClient, CompletableFuture<T>> command) {
     this.beside = beside;
     this.process = new SimProcess(cluster.world(), beside.name(), name, SimProcess.Role.CLIENT);
     process.stepWallClock(cluster.world().random().nextLong(-60_000, 60_000));
     Network network = cluster.internet().bind(process, new Address(beside.name(), name, 0, 0));
-    this.outcome = command.apply(new Envoy(process.newLoop(), network, beside.seeds()));
+    this.outcome = command.apply(new RecoveryClient(process.newLoop(), network, beside.seeds()));
     var _ =
         outcome.whenComplete(
             (value, failure) ->

@@ -5,8 +5,8 @@ import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology.Standing;
-import dev.tern.core.recovery.Sighting;
-import dev.tern.core.shard.Keys;
+import dev.tern.core.recovery.LocationReport;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
@@ -17,7 +17,7 @@ import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.simulation.PassingFaults;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,7 +34,7 @@ final class SimDeployment {
   private static final long POLL_MS = 200;
 
   /** A region that is lost and still runs, and what keeps it from the others. */
-  private record CutOff(SimRegion region, Links.Cut out, Links.Cut in) {}
+  private record CutOff(SimRegion region, SimLinks.Cut out, SimLinks.Cut in) {}
 
   final String name;
   final SimCluster cluster;
@@ -171,12 +171,12 @@ final class SimDeployment {
 
   /** Where one of these regions' stores has the actor as its resident. No client could tell. */
   static Optional<Location> residence(ActorId actor, List<SimRegion> regions) {
-    byte[] key = Keys.image(Keys.Role.HOME, actor);
+    byte[] key = StoreKeys.image(StoreKeys.Role.HOME, actor);
     return regions.stream()
         .flatMap(region -> region.store().peek(actor.shard(), key).stream())
-        .map(value -> Sighting.ofHome(new Store.Entry(key, value)))
-        .filter(it -> it.kind() == Sighting.Kind.RESIDENT)
-        .map(Sighting::location)
+        .map(value -> LocationReport.ofHome(new Store.Entry(key, value)))
+        .filter(it -> it.kind() == LocationReport.Kind.RESIDENT)
+        .map(LocationReport::location)
         .findFirst();
   }
 

@@ -2,7 +2,7 @@ package dev.tern.simulator.rollback;
 
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
@@ -10,8 +10,8 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.probe.SingleProbeType;
-import dev.tern.testkit.simulation.Report;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.simulation.SeedReport;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimStore;
 import dev.tern.testkit.world.World;
 import java.util.List;
@@ -52,7 +52,7 @@ public final class RollbackSimulation {
     actors = new MovingActors(cluster);
   }
 
-  public static Report run(long seed, @Nullable Consumer<String> trace) {
+  public static SeedReport run(long seed, @Nullable Consumer<String> trace) {
     World world = new World(seed);
     world.traceTo(trace);
     Throwable failure = null;
@@ -61,7 +61,7 @@ public final class RollbackSimulation {
     } catch (RuntimeException | AssertionError e) {
       failure = e;
     }
-    return new Report(
+    return new SeedReport(
         seed, failure, world.digest(), world.millis(), world.turns(), world.counters());
   }
 
@@ -77,7 +77,7 @@ public final class RollbackSimulation {
       harmlessFault();
       world.runForMs(4000);
     }
-    Links.Cut unaware = between(victim, any(cluster.regions()));
+    SimLinks.Cut unaware = between(victim, any(cluster.regions()));
     if (cluster.regions().size() > 2 && world.chance(0.3)) {
       cluster.links().add(unaware);
     }
@@ -103,7 +103,7 @@ public final class RollbackSimulation {
       world.count(stopped() ? "rollback: stopped on the newest copy too" : "rollback: undone");
     }
     world.count(stopped() ? "rollback: ended stopped" : "rollback: ended serving");
-    require(cluster.count(Stats.Event.SHARD_CRASHED) == 0, "a shard crashed");
+    require(cluster.count(HostStats.Event.SHARD_CRASHED) == 0, "a shard crashed");
     require(
         stopped() || world.runUntil(actors.confirmedEverywhere(), PATIENCE_MS),
         "the region neither serves nor says that it has stopped");
@@ -112,7 +112,7 @@ public final class RollbackSimulation {
   private void harmlessFault() {
     world.runForMs(world.random().nextLong(2000));
     SimRegion region = any(cluster.regions());
-    Links.Cut cut = cutOff(region);
+    SimLinks.Cut cut = cutOff(region);
     if (world.chance(0.5)) {
       cluster.links().add(cut);
     }
@@ -131,7 +131,7 @@ public final class RollbackSimulation {
 
   private void goBackTo(SimStore.Copy old) {
     world.trace(() -> "PHASE " + victim.name() + " goes back");
-    Links.Cut cut = world.chance(0.5) ? cutOff(victim) : between(victim, any(cluster.regions()));
+    SimLinks.Cut cut = world.chance(0.5) ? cutOff(victim) : between(victim, any(cluster.regions()));
     if (world.chance(0.5)) {
       world.count("rollback: in a partition");
       cluster.links().add(cut);
@@ -157,13 +157,13 @@ public final class RollbackSimulation {
     return cluster.nodes().stream().anyMatch(SimNode::stoppedForItsStore);
   }
 
-  private static Links.Cut cutOff(SimRegion region) {
+  private static SimLinks.Cut cutOff(SimRegion region) {
     return (from, to) -> from.region().equals(region.name()) != to.region().equals(region.name());
   }
 
-  private static Links.Cut between(SimRegion one, SimRegion other) {
-    Links.Cut fromOne = cutOff(one);
-    Links.Cut fromOther = cutOff(other);
+  private static SimLinks.Cut between(SimRegion one, SimRegion other) {
+    SimLinks.Cut fromOne = cutOff(one);
+    SimLinks.Cut fromOther = cutOff(other);
     return one == other
         ? (_, _) -> false
         : (from, to) -> fromOne.blocks(from, to) && fromOther.blocks(from, to);

@@ -5,8 +5,8 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
-import dev.tern.store.raft.group.Corrupt;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.CorruptData;
+import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.table.ShardState;
 import dev.tern.store.raft.table.Tables;
 import java.io.IOException;
@@ -41,12 +41,12 @@ final class FileTables implements Tables {
   private long appliedIndex;
 
   FileTables(Path folder) throws IOException {
-    this.folder = Folders.create(folder);
+    this.folder = DurableFolders.create(folder);
     if (Files.exists(folder.resolve(FILE))) {
       try {
         read(new Input(Files.readAllBytes(folder.resolve(FILE))));
       } catch (Malformed e) {
-        throw new Corrupt(folder.resolve(FILE) + " is damaged", e);
+        throw new CorruptData(folder.resolve(FILE) + " is damaged", e);
       }
     }
   }
@@ -103,7 +103,7 @@ final class FileTables implements Tables {
     appliedIndex = index;
     if (index % ENTRIES_A_FOLD == 0) {
       Path staged = folder.resolve("staged");
-      Folders.sync(Files.write(staged, encode()));
+      DurableFolders.sync(Files.write(staged, encode()));
       Files.move(staged, folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
     }
     return result;
@@ -149,7 +149,7 @@ final class FileTables implements Tables {
     try {
       body(new Input(Files.readAllBytes(file)));
     } catch (Malformed e) {
-      throw new Corrupt(file + " is damaged", e);
+      throw new CorruptData(file + " is damaged", e);
     }
   }
 

@@ -4,7 +4,7 @@ import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.testkit.invariant.Violation;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.Collections;
 import java.util.HashMap;
@@ -147,7 +147,7 @@ final class StoreEpisodes {
     maybeRage();
     cluster.runMs(0, 1_500);
     disks.copyAll();
-    Links.Cut lag = world.chance(0.6) ? nemesis.isolate(order.get(1)) : (_, _) -> false;
+    SimLinks.Cut lag = world.chance(0.6) ? nemesis.isolate(order.get(1)) : (_, _) -> false;
     cluster.runMs(500, 2_500);
     List<StoreMachine> away =
         order.subList(world.random().nextInt(1, order.size() + 1), order.size());
@@ -331,7 +331,7 @@ final class StoreEpisodes {
     StoreMachine living = order.get(1);
     long sinceNanos = world.nanos();
     operator.awaitReplication();
-    Links.Cut lag = nemesis.isolate(order.get(2));
+    SimLinks.Cut lag = nemesis.isolate(order.get(2));
     cluster.runMs(1_000, 3_000);
     emptied.halt(false);
     disks.empty(emptied);
@@ -354,7 +354,7 @@ final class StoreEpisodes {
     operator.heal(operator::acceptLoss);
     for (StoreMachine other : order) {
       // So that the one who was given up may come to lead.
-      Links.Cut cut = other == living ? (_, _) -> false : nemesis.isolate(other);
+      SimLinks.Cut cut = other == living ? (_, _) -> false : nemesis.isolate(other);
       cluster.runMs(1_000, 2_000);
       cluster.links.remove(cut);
     }

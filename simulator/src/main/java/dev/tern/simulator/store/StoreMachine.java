@@ -9,12 +9,12 @@ import dev.tern.simulator.raft.SimThreads;
 import dev.tern.store.raft.StoreAdapters;
 import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.StoreSettings;
-import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.identity.IdentityMismatch;
 import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.machine.TableMachine;
+import dev.tern.store.raft.node.DiskWorkers;
 import dev.tern.store.raft.node.StorePlatform;
-import dev.tern.store.raft.node.Workers;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.io.UncheckedIOException;
@@ -116,7 +116,7 @@ final class StoreMachine {
                 () -> cluster.onDelicateStep.accept(this),
                 logEnds),
             threads,
-            new Workers(threads.memoryThread(), threads.diskThread()),
+            new DiskWorkers(threads.memoryThread(), threads.diskThread()),
             new FileStorage());
     Network network = cluster.internet.bind(started, self.address());
     StoreNode node = StoreNode.start(root.resolve("store"), loop, network, settings, platform);
@@ -260,7 +260,7 @@ final class StoreMachine {
     return refused;
   }
 
-  Map<String, Health> health() {
+  Map<String, ReplicaHealth> health() {
     return running == null ? Map.of() : running.node().health();
   }
 

@@ -1,7 +1,7 @@
 package dev.tern.simulator.store;
 
-import dev.tern.testkit.world.Links;
-import dev.tern.testkit.world.Mishaps;
+import dev.tern.testkit.world.FaultRates;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +27,7 @@ final class StoreNemesis {
 
   private final StoreCluster cluster;
   private final World world;
-  private final List<Links.Cut> cuts = new ArrayList<>();
+  private final List<SimLinks.Cut> cuts = new ArrayList<>();
 
   /** Rises when a storm begins or ends, which stops the faults of the one before. */
   private int storm;
@@ -51,7 +51,7 @@ final class StoreNemesis {
   /** Deals no more faults and heals the cuts. What is down or paused comes back by itself. */
   void calm() {
     storm++;
-    cluster.links.setMishaps(Mishaps.NONE);
+    cluster.links.setMishaps(FaultRates.NONE);
     cluster.onDelicateStep = _ -> {};
     cuts.forEach(cluster.links::remove);
     cuts.clear();
@@ -59,13 +59,13 @@ final class StoreNemesis {
   }
 
   /** Cuts a machine off, until the cut is removed or the storm is calmed. */
-  Links.Cut isolate(StoreMachine machine) {
+  SimLinks.Cut isolate(StoreMachine machine) {
     String name = machine.self.name();
     world.trace(() -> name + " is cut off");
     return cut((from, to) -> from.name().equals(name) != to.name().equals(name));
   }
 
-  private Links.Cut cut(Links.Cut cut) {
+  private SimLinks.Cut cut(SimLinks.Cut cut) {
     cuts.add(cut);
     cluster.links.add(cut);
     return cut;
@@ -127,7 +127,7 @@ final class StoreNemesis {
     }
   }
 
-  private void healAfter(int ms, Links.Cut cut) {
+  private void healAfter(int ms, SimLinks.Cut cut) {
     world.after(ms * World.MS, () -> cluster.links.remove(cut));
   }
 }

@@ -1,6 +1,6 @@
 package dev.tern.simulator.store;
 
-import dev.tern.testkit.simulation.Report;
+import dev.tern.testkit.simulation.SeedReport;
 import dev.tern.testkit.world.World;
 import java.util.List;
 import java.util.Map;
@@ -15,14 +15,15 @@ public final class StoreSimulation {
   private StoreSimulation() {}
 
   /** A trace, if there is one, gets a line for each message, fault, answer and line of the log. */
-  public static Report run(long seed, @Nullable Consumer<String> trace) {
+  public static SeedReport run(long seed, @Nullable Consumer<String> trace) {
     World world = new World(seed);
     world.traceTo(trace);
-    return run(seed, world, StoreShape.draw(world.random()), StoreSimulation::play);
+    return run(seed, world, StoreSeedPlan.draw(world.random()), StoreSimulation::play);
   }
 
   /** Runs a script in place of the seed's episodes, and then makes the same checks. */
-  static Report run(long seed, World world, StoreShape shape, Consumer<StoreCluster> script) {
+  static SeedReport run(
+      long seed, World world, StoreSeedPlan shape, Consumer<StoreCluster> script) {
     Throwable failure = null;
     try (StoreLog log = new StoreLog(world)) {
       StoreCluster cluster = new StoreCluster(world, log, shape);
@@ -38,7 +39,7 @@ public final class StoreSimulation {
     }
     Map<String, Long> counters = new TreeMap<>(world.counters());
     StoreLog.BRANCHES.values().forEach(branch -> counters.putIfAbsent(branch, 0L));
-    return new Report(seed, failure, world.digest(), world.millis(), world.turns(), counters);
+    return new SeedReport(seed, failure, world.digest(), world.millis(), world.turns(), counters);
   }
 
   private static void play(StoreCluster cluster) {

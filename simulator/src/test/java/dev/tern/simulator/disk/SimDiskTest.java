@@ -3,7 +3,7 @@ package dev.tern.simulator.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.log.DurableFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,10 +20,10 @@ final class SimDiskTest {
     for (int seed = 0; seed < 100; seed++) {
       SimDisk disk = new SimDisk();
       Path root = disk.mount();
-      Folders.sync(Files.writeString(root.resolve("kept"), "old"));
+      DurableFolders.sync(Files.writeString(root.resolve("kept"), "old"));
       Files.writeString(root.resolve("named"), "new");
-      Folders.sync(root);
-      Folders.sync(Files.writeString(root.resolve("filled"), "new"));
+      DurableFolders.sync(root);
+      DurableFolders.sync(Files.writeString(root.resolve("filled"), "new"));
 
       disk.losePower(new SplittableRandom(seed));
 

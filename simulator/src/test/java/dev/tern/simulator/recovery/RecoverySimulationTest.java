@@ -2,8 +2,8 @@ package dev.tern.simulator.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.testkit.simulation.Campaign;
-import dev.tern.testkit.simulation.Report;
+import dev.tern.testkit.simulation.SeedBatch;
+import dev.tern.testkit.simulation.SeedReport;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -35,8 +35,8 @@ final class RecoverySimulationTest {
 
   @Test
   void theFirstSeedsKeepEveryPromiseAndDealEveryDisaster() {
-    Campaign campaign =
-        Campaign.runUntil(
+    SeedBatch campaign =
+        SeedBatch.runUntil(
             seed -> RecoverySimulation.run(seed, null),
             SEEDS,
             4,
@@ -53,7 +53,7 @@ final class RecoverySimulationTest {
   @ValueSource(longs = {1, 2, 3, 4})
   void aSeedReplaysExactlyWhetherTracedOrNot(long seed) {
     AtomicLong lines = new AtomicLong();
-    Report traced = RecoverySimulation.run(seed, _ -> lines.incrementAndGet());
+    SeedReport traced = RecoverySimulation.run(seed, _ -> lines.incrementAndGet());
 
     assertThat(lines).hasPositiveValue();
     assertThat(RecoverySimulation.run(seed, null)).isEqualTo(traced);

@@ -4,7 +4,7 @@ import static dev.tern.simulator.store.ScriptedStore.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.simulator.disk.SimDisk;
-import dev.tern.store.raft.group.guard.Guard;
+import dev.tern.store.raft.group.guard.RejoinGuard;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -51,7 +51,9 @@ final class CountedLossesTest {
           episodes.operator.require("the two did not go on", giveUp, emptied::isReady);
           cluster.world.runForMs(3_000);
 
-          assertThat(Guard.lossesBefore(survivor.health().get(GROUP).term())).as("losses").isOne();
+          assertThat(RejoinGuard.lossesBefore(survivor.health().get(GROUP).term()))
+              .as("losses")
+              .isOne();
         });
   }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.directory.Topology;
 import dev.tern.simulator.disk.SimDisk;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +17,8 @@ final class DirectorySpreadTest {
         (cluster, episodes) -> {
           cluster.runMs(3_000, 4_000);
           String laggard = cluster.any(cluster.machines).self.name();
-          Links.Cut alone = (from, to) -> from.name().equals(laggard) != to.name().equals(laggard);
+          SimLinks.Cut alone =
+              (from, to) -> from.name().equals(laggard) != to.name().equals(laggard);
           cluster.links.add(alone);
           join(cluster, episodes, "as");
           cluster.runMs(0, 8_000);
@@ -33,7 +34,7 @@ final class DirectorySpreadTest {
         (cluster, episodes) -> {
           StoreMachine asia = join(cluster, episodes, "as");
           cluster.world.runForMs(15_000);
-          Links.Cut apart = (from, to) -> !from.region().equals(to.region());
+          SimLinks.Cut apart = (from, to) -> !from.region().equals(to.region());
           cluster.links.add(apart);
           episodes.operator.setStanding("as", Topology.Standing.LOST);
           cluster.world.runForMs(15_000);
@@ -61,7 +62,7 @@ final class DirectorySpreadTest {
           cluster.world.runUntil(
               () -> cluster.machines.stream().allMatch(it -> it.health().containsKey("directory")),
               20_000);
-          Links.Cut apart = (from, to) -> !from.region().equals(to.region());
+          SimLinks.Cut apart = (from, to) -> !from.region().equals(to.region());
           cluster.links.add(apart);
           cluster.world.runForMs(10_000);
           restart(cluster);

@@ -9,7 +9,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.store.raft.identity.StampedNetwork;
 import dev.tern.store.raft.wire.GroupView;
-import dev.tern.store.raft.wire.Plan;
+import dev.tern.store.raft.wire.PlacementPlan;
 import dev.tern.store.raft.wire.StoreMessage.Layout;
 import dev.tern.testkit.world.SimProcess;
 import java.util.List;
@@ -25,8 +25,9 @@ final class ForeignPlanTest {
           cluster.machines.stream().skip(1).forEach(machine -> machine.halt(false));
           cluster.world.runForMs(5_000);
           Address far = new Address("us", "us-1", 7000, alone.self.address().endpoint());
-          Plan plan =
-              new Plan(new GroupView(0, 9, far, List.of(far), 900), true, List.of(far), null);
+          PlacementPlan plan =
+              new PlacementPlan(
+                  new GroupView(0, 9, far, List.of(far), 900), true, List.of(far), null);
           SimProcess planner = new SimProcess(cluster.world, "us", "us-1", SimProcess.Role.NODE);
           Loop loop = planner.newLoop();
           Network network =

@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.port.Address;
 import dev.tern.simulator.disk.SimDisk;
-import dev.tern.store.raft.group.Health;
-import dev.tern.testkit.world.Links;
+import dev.tern.store.raft.group.ReplicaHealth;
+import dev.tern.testkit.world.SimLinks;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -37,7 +37,7 @@ final class ListedNodesTest {
           assertThat(cluster.world.runUntil(() -> sound.logEnd(GROUP) > end, 30_000)).isTrue();
 
           // It has just been elected. The others learn of that, but get none of its entries.
-          Links.Cut deaf = (_, to) -> to.name().equals(sound.self.name());
+          SimLinks.Cut deaf = (_, to) -> to.name().equals(sound.self.name());
           cluster.links.add(deaf);
           cluster.world.runForMs(300);
           sound.halt(false);
@@ -69,7 +69,7 @@ final class ListedNodesTest {
           cluster.world.runForMs(40_000);
 
           assertThat(spare.health()).as("the group and the directory").hasSize(2);
-          assertThat(spare.health().values()).allMatch(Health::serves);
+          assertThat(spare.health().values()).allMatch(ReplicaHealth::serves);
           cluster.tellsSeeds = true;
           cluster.retire(dead);
           episodes.operator.heal();

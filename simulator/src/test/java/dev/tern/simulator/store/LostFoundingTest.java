@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
 import dev.tern.store.raft.identity.StoreIdentity;
-import dev.tern.testkit.world.Mishaps;
+import dev.tern.testkit.world.FaultRates;
 import dev.tern.testkit.world.World;
 import java.util.List;
 import java.util.function.Consumer;
@@ -95,8 +95,8 @@ final class LostFoundingTest {
   }
 
   private static void run(long seed, Consumer<StoreCluster> script) {
-    StoreShape shape =
-        new StoreShape(
+    StoreSeedPlan shape =
+        new StoreSeedPlan(
             3,
             1,
             false,
@@ -104,7 +104,7 @@ final class LostFoundingTest {
             12_000,
             1 << 20,
             ScrubSettings.DEFAULT.intervalMs(),
-            Mishaps.NONE);
+            FaultRates.NONE);
     assertThat(StoreSimulation.run(seed, new World(seed), shape, script).failure()).isNull();
   }
 }

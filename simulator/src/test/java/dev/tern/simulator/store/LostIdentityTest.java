@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
 import dev.tern.store.raft.wire.GroupView;
-import dev.tern.testkit.world.Mishaps;
+import dev.tern.testkit.world.FaultRates;
 import dev.tern.testkit.world.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -271,8 +271,8 @@ final class LostIdentityTest {
   }
 
   private static void runUnfounded(long seed, int founders, Consumer<StoreCluster> script) {
-    StoreShape shape =
-        new StoreShape(
+    StoreSeedPlan shape =
+        new StoreSeedPlan(
             founders,
             1,
             false,
@@ -280,7 +280,7 @@ final class LostIdentityTest {
             12_000,
             1 << 20,
             ScrubSettings.DEFAULT.intervalMs(),
-            Mishaps.NONE);
+            FaultRates.NONE);
     assertThat(StoreSimulation.run(seed, new World(seed), shape, script).failure()).isNull();
   }
 }

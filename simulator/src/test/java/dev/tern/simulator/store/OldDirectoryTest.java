@@ -9,9 +9,9 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.StoreSettings;
-import dev.tern.store.raft.group.Health;
-import dev.tern.store.raft.table.WholeFolders;
-import dev.tern.testkit.world.Links;
+import dev.tern.store.raft.group.ReplicaHealth;
+import dev.tern.store.raft.table.AtomicFolders;
+import dev.tern.testkit.world.SimLinks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -212,12 +212,12 @@ final class OldDirectoryTest {
           cluster.world.runForMs(3_000);
           StoreMachine founder =
               cluster.machines.stream()
-                  .filter(it -> it.health().get("directory").phase() == Health.Phase.LEADING)
+                  .filter(it -> it.health().get("directory").phase() == ReplicaHealth.Phase.LEADING)
                   .findFirst()
                   .orElseThrow();
           List<StoreMachine> two = cluster.machines.stream().filter(it -> it != founder).toList();
           List<SimDisk> copies = two.stream().map(it -> it.disk.copy()).toList();
-          Links.Cut alone = episodes.nemesis.isolate(founder);
+          SimLinks.Cut alone = episodes.nemesis.isolate(founder);
           // With the longest log it will lead again.
           founder.askAdapters(it -> it.directory().follow(ActorId.of(1, "bo"), new Location(1, 2)));
           StoreMachine asia = join(cluster, episodes, "as");
@@ -226,7 +226,7 @@ final class OldDirectoryTest {
           assertThat(claims(cluster, america, AMERICA)).containsOnly(new Location(AMERICA, 1));
 
           america.halt(false);
-          Links.Cut apart = (from, to) -> !from.region().equals(to.region());
+          SimLinks.Cut apart = (from, to) -> !from.region().equals(to.region());
           cluster.links.add(apart);
           putBack(two, copies);
           cluster.links.remove(alone);
@@ -297,7 +297,7 @@ final class OldDirectoryTest {
 
   static void assertOneDirectory(StoreCluster cluster) {
     cluster.world.runForMs(60_000);
-    List<Health> replicas =
+    List<ReplicaHealth> replicas =
         cluster.everyone().stream()
             .map(it -> it.health().get("directory"))
             .filter(Objects::nonNull)
@@ -306,7 +306,7 @@ final class OldDirectoryTest {
         .as(cluster.status())
         .hasSize(3)
         .allMatch(it -> it.detail().startsWith("led by"));
-    assertThat(replicas.stream().map(Health::detail).distinct()).hasSize(1);
+    assertThat(replicas.stream().map(ReplicaHealth::detail).distinct()).hasSize(1);
   }
 
   private static StoreMachine reachOnlyOldDisksThatKnowEveryRegion(
@@ -349,7 +349,7 @@ final class OldDirectoryTest {
     asia.askAdapters(it -> it.expectRegions(() -> AMERICA));
     justBefore.run();
 
-    Links.Cut apart = (from, to) -> !from.region().equals(to.region());
+    SimLinks.Cut apart = (from, to) -> !from.region().equals(to.region());
     cluster.links.add(apart);
     putBack(cluster.machines, copies);
     cluster.world.runForMs(20_000);
@@ -369,7 +369,7 @@ final class OldDirectoryTest {
   private static void removeReplica(StoreMachine machine) {
     machine.halt(false);
     try {
-      WholeFolders.delete(machine.disk.mount().resolve("store/directory"));
+      AtomicFolders.delete(machine.disk.mount().resolve("store/directory"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.simulator.store.StoreEpisodes.Episode;
-import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
 import dev.tern.store.raft.wire.GroupView;
-import dev.tern.testkit.simulation.Report;
-import dev.tern.testkit.world.Mishaps;
+import dev.tern.testkit.simulation.SeedReport;
+import dev.tern.testkit.world.FaultRates;
 import dev.tern.testkit.world.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -148,7 +148,7 @@ final class OldDisksTest {
         (cluster, episodes) -> {
           StoreMachine leader =
               cluster.machines.stream()
-                  .filter(it -> it.health().get(GROUP).phase() == Health.Phase.LEADING)
+                  .filter(it -> it.health().get(GROUP).phase() == ReplicaHealth.Phase.LEADING)
                   .findFirst()
                   .orElseThrow();
           List<StoreMachine> others = cluster.machines.stream().filter(it -> it != leader).toList();
@@ -234,7 +234,9 @@ final class OldDisksTest {
 
   private static List<StoreMachine> leaderFirst(StoreCluster cluster) {
     return cluster.machines.stream()
-        .sorted(Comparator.comparing(it -> it.health().get(GROUP).phase() != Health.Phase.LEADING))
+        .sorted(
+            Comparator.comparing(
+                it -> it.health().get(GROUP).phase() != ReplicaHealth.Phase.LEADING))
         .toList();
   }
 
@@ -254,10 +256,11 @@ final class OldDisksTest {
 
   private static void run(int founders, Consumer<StoreCluster> script) {
     long scrubMs = ScrubSettings.DEFAULT.intervalMs();
-    StoreShape shape =
-        new StoreShape(founders, 1, false, List.of(0, 1), 12_000, 1 << 20, scrubMs, Mishaps.NONE);
+    StoreSeedPlan shape =
+        new StoreSeedPlan(
+            founders, 1, false, List.of(0, 1), 12_000, 1 << 20, scrubMs, FaultRates.NONE);
     for (long seed = 1; seed <= TIMINGS; seed++) {
-      Report report = StoreSimulation.run(seed, new World(seed), shape, script);
+      SeedReport report = StoreSimulation.run(seed, new World(seed), shape, script);
       assertThat(report.failure()).as("seed %d", seed).isNull();
     }
   }

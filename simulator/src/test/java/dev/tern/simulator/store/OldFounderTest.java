@@ -7,8 +7,8 @@ import static dev.tern.simulator.store.OldDirectoryTest.ranSecondDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.simulator.disk.SimDisk;
-import dev.tern.store.raft.group.Health;
-import dev.tern.testkit.world.Links;
+import dev.tern.store.raft.group.ReplicaHealth;
+import dev.tern.testkit.world.SimLinks;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,10 +34,11 @@ final class OldFounderTest {
           StoreMachine founder = cluster.machines.getFirst();
           Runnable cutOff =
               () -> {
-                Links.Cut alone = episodes.nemesis.isolate(founder);
+                SimLinks.Cut alone = episodes.nemesis.isolate(founder);
                 cluster.world.runForMs(20_000);
                 assertThat(founder.health().get("directory").phase())
-                    .isEqualTo(knowsSeeds ? Health.Phase.ASKING : Health.Phase.LEADING);
+                    .isEqualTo(
+                        knowsSeeds ? ReplicaHealth.Phase.ASKING : ReplicaHealth.Phase.LEADING);
                 cluster.links.remove(alone);
               };
           returnFounderOfGrownRegion(cluster, episodes, knowsSeeds, cutOff);

@@ -3,11 +3,11 @@ package dev.tern.simulator.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.port.Address;
-import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
 import dev.tern.store.raft.wire.GroupView;
-import dev.tern.testkit.simulation.Report;
-import dev.tern.testkit.world.Mishaps;
+import dev.tern.testkit.simulation.SeedReport;
+import dev.tern.testkit.world.FaultRates;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,7 +24,8 @@ final class ScriptedStore {
   private ScriptedStore() {}
 
   static boolean leads(StoreMachine machine) {
-    return machine.health().get(GROUP) instanceof Health it && it.phase() == Health.Phase.LEADING;
+    return machine.health().get(GROUP) instanceof ReplicaHealth it
+        && it.phase() == ReplicaHealth.Phase.LEADING;
   }
 
   static List<StoreMachine> leaderFirst(StoreCluster cluster) {
@@ -64,11 +65,12 @@ final class ScriptedStore {
       Consumer<StoreEpisodes> begin,
       BiConsumer<StoreCluster, StoreEpisodes> script) {
     long scrubMs = ScrubSettings.DEFAULT.intervalMs();
-    StoreShape shape =
-        new StoreShape(nodes, 1, false, List.of(0, 1), 12_000, 1 << 20, scrubMs, Mishaps.NONE);
+    StoreSeedPlan shape =
+        new StoreSeedPlan(
+            nodes, 1, false, List.of(0, 1), 12_000, 1 << 20, scrubMs, FaultRates.NONE);
     List<String> failures = new ArrayList<>();
     for (long seed = 1; seed <= timings; seed++) {
-      Report report =
+      SeedReport report =
           StoreSimulation.run(
               seed,
               new World(seed),

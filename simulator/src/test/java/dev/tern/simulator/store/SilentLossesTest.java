@@ -8,7 +8,7 @@ import static dev.tern.simulator.store.ScriptedStore.startWithAllListed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.simulator.disk.SimDisk;
-import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.group.ReplicaHealth;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -198,7 +198,7 @@ final class SilentLossesTest {
           StoreMachine newcomer = cluster.addMachine();
           newcomer.start();
           cluster.world.runForMs(25_000);
-          assertThat(newcomer.health().values()).noneMatch(Health::serves);
+          assertThat(newcomer.health().values()).noneMatch(ReplicaHealth::serves);
 
           cluster.tellsSeeds = true;
           cluster.retire(dead);

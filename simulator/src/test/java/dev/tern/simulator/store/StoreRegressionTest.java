@@ -9,16 +9,16 @@ import dev.tern.core.port.Network;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.simulator.store.StoreEpisodes.Episode;
 import dev.tern.store.raft.StoreNode;
-import dev.tern.store.raft.group.Health;
-import dev.tern.store.raft.group.guard.Guard;
+import dev.tern.store.raft.group.ReplicaHealth;
+import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
 import dev.tern.store.raft.identity.StampedNetwork;
 import dev.tern.store.raft.wire.GroupView;
-import dev.tern.store.raft.wire.Plan;
+import dev.tern.store.raft.wire.PlacementPlan;
 import dev.tern.store.raft.wire.StoreMessage.Layout;
-import dev.tern.testkit.simulation.Report;
-import dev.tern.testkit.world.Links;
-import dev.tern.testkit.world.Mishaps;
+import dev.tern.testkit.simulation.SeedReport;
+import dev.tern.testkit.world.FaultRates;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.nio.file.Files;
@@ -64,11 +64,11 @@ final class StoreRegressionTest {
                   .filter(
                       it ->
                           it.health().values().stream()
-                              .noneMatch(h -> h.phase() == Health.Phase.LEADING))
+                              .noneMatch(h -> h.phase() == ReplicaHealth.Phase.LEADING))
                   .findFirst()
                   .orElseThrow();
           long end = lagging.logEnd(group);
-          Links.Cut cut = episodes.nemesis.isolate(lagging);
+          SimLinks.Cut cut = episodes.nemesis.isolate(lagging);
           cluster.quiet = false;
           BooleanSupplier grown =
               () -> cluster.machines.stream().anyMatch(it -> it.logEnd(group) > end);
@@ -89,7 +89,7 @@ final class StoreRegressionTest {
           StoreMachine emptied = cluster.machines.get(0);
           StoreMachine living = cluster.machines.get(1);
           StoreMachine lagging = cluster.machines.get(2);
-          Links.Cut lag = episodes.nemesis.isolate(lagging);
+          SimLinks.Cut lag = episodes.nemesis.isolate(lagging);
           cluster.world.runForMs(4_000);
           emptied.halt(false);
           emptied.disk = new SimDisk();
@@ -138,8 +138,8 @@ final class StoreRegressionTest {
                   survivors.stream()
                       .allMatch(
                           it ->
-                              it.health().get(group) instanceof Health health
-                                  && health.phase() == Health.Phase.CATCHING_UP);
+                              it.health().get(group) instanceof ReplicaHealth health
+                                  && health.phase() == ReplicaHealth.Phase.CATCHING_UP);
           assertThat(cluster.world.runUntil(admitted, 10_000)).isTrue();
           holder.halt(false);
           cluster.machines.remove(holder);
@@ -165,7 +165,7 @@ final class StoreRegressionTest {
           StoreMachine emptied = cluster.machines.get(0);
           StoreMachine living = cluster.machines.get(1);
           StoreMachine lagging = cluster.machines.get(2);
-          Links.Cut lag = episodes.nemesis.isolate(lagging);
+          SimLinks.Cut lag = episodes.nemesis.isolate(lagging);
           cluster.world.runForMs(4_000);
           emptied.halt(false);
           living.halt(false);
@@ -213,7 +213,7 @@ final class StoreRegressionTest {
           StoreMachine emptied = cluster.machines.get(0);
           StoreMachine living = cluster.machines.get(1);
           StoreMachine lagging = cluster.machines.get(2);
-          Links.Cut lag = episodes.nemesis.isolate(lagging);
+          SimLinks.Cut lag = episodes.nemesis.isolate(lagging);
           StoreMachine newcomer = cluster.addMachine();
           newcomer.start();
           cluster.world.runForMs(25_000);
@@ -233,7 +233,7 @@ final class StoreRegressionTest {
               };
 
           // The laggard answers first, and names only the members from before the move.
-          Links.Cut late = oneWay(newcomer, emptied);
+          SimLinks.Cut late = oneWay(newcomer, emptied);
           cluster.links.add(late);
           giveUp.run();
           cluster.world.runForMs(1_000);
@@ -241,16 +241,17 @@ final class StoreRegressionTest {
           episodes.operator.require("the two did not go on", giveUp, emptied::isReady);
           cluster.world.runForMs(1_000);
 
-          assertThat(Guard.lossesBefore(newcomer.health().get(group).term()))
+          assertThat(RejoinGuard.lossesBefore(newcomer.health().get(group).term()))
               .as("the newcomer can no longer elect the member that was given up")
               .isOne();
-          assertThat(Guard.lossesBefore(emptied.health().get(group).term())).isOne();
+          assertThat(RejoinGuard.lossesBefore(emptied.health().get(group).term())).isOne();
           episodes.operator.heal(episodes.operator::acceptLoss);
         });
   }
 
   private static boolean hasPassedALoss(StoreMachine machine) {
-    return machine.health().values().stream().anyMatch(it -> Guard.lossesBefore(it.term()) > 0);
+    return machine.health().values().stream()
+        .anyMatch(it -> RejoinGuard.lossesBefore(it.term()) > 0);
   }
 
   @ParameterizedTest
@@ -325,7 +326,7 @@ final class StoreRegressionTest {
           StoreMachine old = cluster.machines.get(0);
           StoreMachine given = cluster.machines.get(1);
           SimDisk copy = old.disk.copy();
-          Links.Cut lag = episodes.nemesis.isolate(cluster.machines.get(2));
+          SimLinks.Cut lag = episodes.nemesis.isolate(cluster.machines.get(2));
           cluster.world.runForMs(4_000);
           List.of(old, given).forEach(it -> it.halt(false));
           long nowNanos = cluster.world.nanos();
@@ -441,7 +442,9 @@ final class StoreRegressionTest {
               .contains("store.seeds");
           assertThat(cluster.machines.subList(1, 3))
               .noneMatch(
-                  it -> it.health().get(GroupView.nameOf(0)) instanceof Health h && h.serves());
+                  it ->
+                      it.health().get(GroupView.nameOf(0)) instanceof ReplicaHealth h
+                          && h.serves());
 
           founder.crash(false, 100);
           episodes.operator.heal();
@@ -639,13 +642,14 @@ final class StoreRegressionTest {
           StoreMachine lagging = followers(cluster, leader).getLast();
           Address leaderAt = leader.self.address();
           List<Address> before = List.of(leaderAt, lagging.self.address());
-          Plan late = new Plan(new GroupView(0, 1, leaderAt, before, 1), true, before, null);
+          PlacementPlan late =
+              new PlacementPlan(new GroupView(0, 1, leaderAt, before, 1), true, before, null);
           SimProcess relay =
               new SimProcess(cluster.world, leaderAt.region(), "relay", SimProcess.Role.NODE);
           Network network =
               cluster.internet.bind(relay, new Address(leaderAt.region(), "relay", 7000, 0));
           SimDisk old = leader.disk.copy();
-          Links.Cut lag = episodes.nemesis.isolate(lagging);
+          SimLinks.Cut lag = episodes.nemesis.isolate(lagging);
           cluster.world.runForMs(4_000);
 
           leader.ask(
@@ -675,7 +679,8 @@ final class StoreRegressionTest {
           StoreMachine member = followers(cluster, leader).getFirst();
           Address leaderAt = leader.self.address();
           List<Address> before = List.of(leaderAt);
-          Plan late = new Plan(new GroupView(0, 1, leaderAt, before), true, before, null);
+          PlacementPlan late =
+              new PlacementPlan(new GroupView(0, 1, leaderAt, before), true, before, null);
           SimProcess relay =
               new SimProcess(cluster.world, leaderAt.region(), "relay", SimProcess.Role.NODE);
           Network network =
@@ -802,8 +807,9 @@ final class StoreRegressionTest {
         (cluster, episodes) -> {
           StoreMachine machine = cluster.machines.getFirst();
           machine.halt(false);
-          List<Plan> plans = List.of(Plan.hint(GroupView.leaderless(0, List.of())));
-          byte[] body = new Output().writeList(plans, Plan::write).toBytes();
+          List<PlacementPlan> plans =
+              List.of(PlacementPlan.hint(GroupView.leaderless(0, List.of())));
+          byte[] body = new Output().writeList(plans, PlacementPlan::write).toBytes();
           CRC32C checksum = new CRC32C();
           checksum.update(body);
           byte[] layout =
@@ -827,7 +833,7 @@ final class StoreRegressionTest {
           StoreMachine emptied = followers.getFirst();
           emptied.halt(false);
           emptied.disk = new SimDisk();
-          Links.Cut cut =
+          SimLinks.Cut cut =
               (from, to) ->
                   apart.containsAll(List.of(from.name(), to.name()))
                       && !from.name().equals(to.name());
@@ -843,8 +849,8 @@ final class StoreRegressionTest {
         });
   }
 
-  private static Links.Cut oneWay(StoreMachine sender, StoreMachine receiver) {
-    record OneWay(String sender, String receiver) implements Links.Cut {
+  private static SimLinks.Cut oneWay(StoreMachine sender, StoreMachine receiver) {
+    record OneWay(String sender, String receiver) implements SimLinks.Cut {
       @Override
       public boolean blocks(SimProcess from, SimProcess to) {
         return from.name().equals(sender) && to.name().equals(receiver);
@@ -875,8 +881,8 @@ final class StoreRegressionTest {
     return cluster.machines.stream()
         .filter(
             machine ->
-                machine.health().get(GroupView.nameOf(0)) instanceof Health health
-                    && health.phase() == Health.Phase.LEADING)
+                machine.health().get(GroupView.nameOf(0)) instanceof ReplicaHealth health
+                    && health.phase() == ReplicaHealth.Phase.LEADING)
         .findFirst()
         .orElseThrow();
   }
@@ -893,8 +899,8 @@ final class StoreRegressionTest {
 
   /** With other regions, so that the directory's changes of members are led from elsewhere. */
   private static void run(int founders, Consumer<StoreCluster> script) {
-    StoreShape shape =
-        new StoreShape(
+    StoreSeedPlan shape =
+        new StoreSeedPlan(
             founders,
             1,
             true,
@@ -902,9 +908,9 @@ final class StoreRegressionTest {
             12_000,
             1 << 20,
             ScrubSettings.DEFAULT.intervalMs(),
-            Mishaps.NONE);
+            FaultRates.NONE);
     for (long seed = 1; seed <= TIMINGS; seed++) {
-      Report report = StoreSimulation.run(seed, new World(seed), shape, script);
+      SeedReport report = StoreSimulation.run(seed, new World(seed), shape, script);
       assertThat(report.failure()).as("seed %d", seed).isNull();
     }
   }

@@ -3,8 +3,8 @@ package dev.tern.simulator.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.simulator.store.StoreEpisodes.Episode;
-import dev.tern.testkit.simulation.Campaign;
-import dev.tern.testkit.simulation.Report;
+import dev.tern.testkit.simulation.SeedBatch;
+import dev.tern.testkit.simulation.SeedReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -52,8 +52,8 @@ final class StoreSimulationTest {
 
   @Test
   void theFirstSeedsKeepEveryPromiseAndReachEveryBranch() {
-    Campaign campaign =
-        Campaign.runUntil(
+    SeedBatch campaign =
+        SeedBatch.runUntil(
             seed -> StoreSimulation.run(seed, null), SEEDS, 4, it -> missed(it).isEmpty());
 
     assertThat(campaign.failures())
@@ -62,7 +62,7 @@ final class StoreSimulationTest {
     assertThat(missed(campaign)).isEmpty();
   }
 
-  private static Set<String> missed(Campaign campaign) {
+  private static Set<String> missed(SeedBatch campaign) {
     Set<String> missed = new TreeSet<>(RARE);
     StoreLog.BRANCHES.values().stream().filter(it -> !RAREST.contains(it)).forEach(missed::add);
     Stream.of(Episode.values()).forEach(it -> missed.add("store episode: " + it));
@@ -75,7 +75,7 @@ final class StoreSimulationTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void aSeedReplaysExactlyWhetherTracedOrNot(long seed) {
     List<String> trace = new ArrayList<>();
-    Report traced = StoreSimulation.run(seed, trace::add);
+    SeedReport traced = StoreSimulation.run(seed, trace::add);
 
     assertThat(trace).isNotEmpty();
     assertThat(StoreSimulation.run(seed, null)).isEqualTo(traced);

@@ -6,7 +6,7 @@ import static dev.tern.simulator.store.ScriptedStore.leaderFirst;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.simulator.disk.SimDisk;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -110,7 +110,7 @@ final class UnknownTermsTest {
     List<SimDisk> old = two.stream().map(it -> it.disk.copy()).toList();
     order.getLast().halt(true);
     for (int i = 0; i < elections; i++) {
-      Links.Cut alone = episodes.nemesis.isolate(returning);
+      SimLinks.Cut alone = episodes.nemesis.isolate(returning);
       cluster.world.runForMs(3_000);
       cluster.links.remove(alone);
       cluster.world.runForMs(5_000);

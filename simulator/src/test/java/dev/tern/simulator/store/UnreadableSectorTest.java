@@ -6,8 +6,8 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import dev.tern.simulator.disk.SimDisk;
-import dev.tern.store.raft.group.guard.Position;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.guard.LogPosition;
+import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.group.log.SegmentLog;
 import dev.tern.store.raft.group.scrub.ParityFile;
 import dev.tern.store.raft.group.scrub.ReadPacer;
@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 final class UnreadableSectorTest {
   private final SimDisk disk = new SimDisk();
   private final Path root = disk.mount();
-  private final List<Position> losses = new ArrayList<>();
+  private final List<LogPosition> losses = new ArrayList<>();
 
   @Test
   void aLogWhoseEndCannotBeReadIsSetAsideAndNotTakenForATornWrite() throws IOException {
@@ -42,10 +42,10 @@ final class UnreadableSectorTest {
     disk.spoilSector(segment, 9_000);
 
     try (SegmentLog log = openLog()) {
-      assertThat(log.last()).isEqualTo(new Position(3, 8));
+      assertThat(log.last()).isEqualTo(new LogPosition(3, 8));
     }
 
-    assertThat(losses).singleElement().matches(lost -> lost.reaches(new Position(3, 9)));
+    assertThat(losses).singleElement().matches(lost -> lost.reaches(new LogPosition(3, 9)));
     assertThat(disk.files().get(segment.replace("/log/", "/aside/"))).isEqualTo(whole);
   }
 
@@ -67,12 +67,12 @@ final class UnreadableSectorTest {
   private SegmentLog openLog() throws IOException {
     return new SegmentLog(
         root.resolve("log"),
-        Position.NONE,
+        LogPosition.NONE,
         1 << 16,
         Runnable::run,
         lost -> {
           losses.add(lost);
-          return Folders.create(root.resolve("aside"));
+          return DurableFolders.create(root.resolve("aside"));
         },
         failure -> {
           throw new AssertionError(failure);

@@ -14,11 +14,11 @@ import java.util.List;
 /** Reads the tables of a region that does not run, all as of one instant. It writes nothing. */
 public final class StoppedDatabase implements StoppedStore {
   private static final String ENTRIES =
-      "SELECT key, value FROM entries WHERE shard = ? AND " + Database.STILL_FIT;
+      "SELECT key, value FROM entries WHERE shard = ? AND " + PostgresDatabase.STILL_FIT;
 
   private final Connection connection;
 
-  public StoppedDatabase(Database database) {
+  public StoppedDatabase(PostgresDatabase database) {
     try {
       connection = database.connect();
       connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);

@@ -5,15 +5,15 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Protocol;
-import dev.tern.store.raft.group.Health;
+import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.store.raft.identity.IdentityMismatch;
 import dev.tern.store.raft.identity.ShardDatabase;
 import dev.tern.store.raft.identity.StampedNetwork;
 import dev.tern.store.raft.node.DiskStatus;
-import dev.tern.store.raft.node.Holdings;
+import dev.tern.store.raft.node.LocalReplicas;
+import dev.tern.store.raft.node.PlacementAgent;
 import dev.tern.store.raft.node.ReplicaService;
-import dev.tern.store.raft.node.Steward;
 import dev.tern.store.raft.node.StorePlatform;
 import dev.tern.store.raft.wire.StoreMessage;
 import dev.tern.store.raft.wire.StoreMessage.DirectoryPlan;
@@ -40,12 +40,12 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 public final class StoreNode {
-  private record Running(Holdings holdings, Steward steward) {}
+  private record Running(LocalReplicas holdings, PlacementAgent steward) {}
 
   private final Loop loop;
   private final StorePlatform platform;
   private final IdentityAgent identity;
-  private final CompletableFuture<Steward> steward = new CompletableFuture<>();
+  private final CompletableFuture<PlacementAgent> steward = new CompletableFuture<>();
   private volatile @Nullable Running running;
   private Topology topology = Topology.EMPTY;
   private boolean stopped;
@@ -77,8 +77,9 @@ public final class StoreNode {
     if (stopped) {
       return;
     }
-    Holdings holdings = new Holdings(folder, loop, network, settings, platform, identity);
-    Steward steward = new Steward(loop, network, settings, holdings, platform.workers());
+    LocalReplicas holdings = new LocalReplicas(folder, loop, network, settings, platform, identity);
+    PlacementAgent steward =
+        new PlacementAgent(loop, network, settings, holdings, platform.workers());
     ReplicaService service =
         new ReplicaService(loop, settings.self().address(), holdings, platform.workers());
     holdings.learn(topology);
@@ -152,7 +153,7 @@ public final class StoreNode {
   }
 
   /** Each replica's health, by the name of its group. */
-  public Map<String, Health> health() {
+  public Map<String, ReplicaHealth> health() {
     return running instanceof Running now ? now.holdings().health() : Map.of();
   }
 
@@ -181,7 +182,7 @@ public final class StoreNode {
    * long as there is no other node to take one. A restart ends the draining.
    */
   public CompletableFuture<Void> drain() {
-    return steward.thenCompose(Steward::drain);
+    return steward.thenCompose(PlacementAgent::drain);
   }
 
   /**

@@ -5,8 +5,8 @@ import dev.tern.core.Limits;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.store.raft.StoreSettings.Node;
-import dev.tern.store.raft.group.Health;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.ReplicaHealth;
+import dev.tern.store.raft.group.log.DurableFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +55,7 @@ final class CatchUpBenchmark {
       benchmark.run(nodes, Integer.parseInt(args[2]));
 
     } finally {
-      Folders.delete(folder);
+      DurableFolders.delete(folder);
     }
     System.exit(0);
   }
@@ -121,7 +121,7 @@ final class CatchUpBenchmark {
             });
   }
 
-  private Health health(Node node) {
+  private ReplicaHealth health(Node node) {
     return rig.store(node).health().get(GROUP);
   }
 

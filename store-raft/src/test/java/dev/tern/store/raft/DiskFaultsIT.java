@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.store.raft.StoreSettings.Node;
 import dev.tern.store.raft.group.DiskHealth;
-import dev.tern.store.raft.group.Health;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.ReplicaHealth;
+import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -154,7 +154,7 @@ class DiskFaultsIT {
     Node spare = rig.nodes("home", 1).getFirst();
     Node failing = founders.getFirst();
     rig.stop(failing);
-    Folders.delete(replica(failing).resolve("machine"));
+    DurableFolders.delete(replica(failing).resolve("machine"));
     Files.createFile(replica(failing).resolve("machine"));
     rig.restart(failing);
     rig.eventually("a failing disk", () -> rig.store(failing).disk().failing());
@@ -196,8 +196,9 @@ class DiskFaultsIT {
   }
 
   private boolean isAtRest() {
-    List<Health> all = founders.stream().map(node -> rig.store(node).health().get(GROUP)).toList();
-    long last = all.stream().mapToLong(Health::lastLogIndex).max().orElseThrow();
+    List<ReplicaHealth> all =
+        founders.stream().map(node -> rig.store(node).health().get(GROUP)).toList();
+    long last = all.stream().mapToLong(ReplicaHealth::lastLogIndex).max().orElseThrow();
     return all.stream().allMatch(it -> it.appliedIndex() == last)
         && founders.stream()
             .map(this::snapshotsOf)
@@ -210,7 +211,7 @@ class DiskFaultsIT {
 
   private List<Path> snapshotsOf(Node node) {
     try {
-      return Folders.list(replica(node).resolve("snapshots"));
+      return DurableFolders.list(replica(node).resolve("snapshots"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -220,7 +221,7 @@ class DiskFaultsIT {
   private Owner fillUntilSnapshotsAreNeeded() throws IOException {
     Owner owner = fill();
     for (Node node : founders) {
-      while (Folders.list(replica(node).resolve("log")).stream()
+      while (DurableFolders.list(replica(node).resolve("log")).stream()
           .anyMatch(file -> file.getFileName().toString().matches("0+1-.*"))) {
         owner.write(10, 50_000);
         awaitSnapshots();

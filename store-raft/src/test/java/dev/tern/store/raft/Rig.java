@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
 import dev.tern.store.raft.StoreSettings.Node;
-import dev.tern.store.raft.group.Health;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.ReplicaHealth;
+import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.identity.FoundingProgress;
 import dev.tern.store.raft.identity.ShardDatabase;
 import dev.tern.store.raft.identity.StoreIdentity;
@@ -155,7 +155,7 @@ final class Rig implements AutoCloseable {
   }
 
   void wipe(Node node) throws IOException {
-    Folders.delete(folder(node));
+    DurableFolders.delete(folder(node));
   }
 
   Path folder(Node node) {
@@ -168,20 +168,21 @@ final class Rig implements AutoCloseable {
 
   /** The running nodes whose replica of the group has caught up. */
   List<Node> serving(String group) {
-    return inPhase(group, Set.of(Health.Phase.FOLLOWING, Health.Phase.LEADING));
+    return inPhase(group, Set.of(ReplicaHealth.Phase.FOLLOWING, ReplicaHealth.Phase.LEADING));
   }
 
   Node leader(String group) {
     List<Node> leaders = new ArrayList<>();
-    eventually("a leader", () -> leaders.addAll(inPhase(group, Set.of(Health.Phase.LEADING))));
+    eventually(
+        "a leader", () -> leaders.addAll(inPhase(group, Set.of(ReplicaHealth.Phase.LEADING))));
     return leaders.getFirst();
   }
 
-  private List<Node> inPhase(String group, Set<Health.Phase> phases) {
+  private List<Node> inPhase(String group, Set<ReplicaHealth.Phase> phases) {
     return running.keySet().stream()
         .filter(
             node ->
-                store(node).health().get(group) instanceof Health health
+                store(node).health().get(group) instanceof ReplicaHealth health
                     && phases.contains(health.phase()))
         .toList();
   }

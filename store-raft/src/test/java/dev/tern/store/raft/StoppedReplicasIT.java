@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.store.raft.StoreSettings.Node;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.node.StoppedReplicas;
 import java.io.IOException;
@@ -66,7 +66,7 @@ class StoppedReplicasIT {
   }
 
   private static void damage(Path log, String value) throws IOException {
-    for (Path file : Folders.list(log).stream().sorted().toList()) {
+    for (Path file : DurableFolders.list(log).stream().sorted().toList()) {
       byte[] bytes = Files.readAllBytes(file);
       int at = new String(bytes, ISO_8859_1).indexOf(value);
       if (at >= 0) {

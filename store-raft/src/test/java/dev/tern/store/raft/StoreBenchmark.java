@@ -10,7 +10,7 @@ import dev.tern.core.store.Store;
 import dev.tern.core.store.Store.Mark;
 import dev.tern.store.raft.StoreSettings.Node;
 import dev.tern.store.raft.StoreSettings.WritePath;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.log.DurableFolders;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -66,7 +66,7 @@ final class StoreBenchmark {
       new StoreBenchmark(rig.callerBeside(nodes.getFirst()))
           .run(args[0], Integer.parseInt(args[1]));
     } finally {
-      Folders.delete(folder);
+      DurableFolders.delete(folder);
     }
     System.exit(0);
   }

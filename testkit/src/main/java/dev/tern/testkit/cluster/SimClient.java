@@ -1,6 +1,6 @@
 package dev.tern.testkit.cluster;
 
-import dev.tern.core.access.Pass;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
@@ -9,7 +9,7 @@ import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Protocol;
-import dev.tern.testkit.world.Internet;
+import dev.tern.testkit.world.SimNetwork;
 import dev.tern.testkit.world.SimProcess;
 
 /** A client process, wired as the Java client is. */
@@ -19,12 +19,12 @@ public final class SimClient {
   private final Routes routes;
   private final Caller caller;
 
-  SimClient(SimRegion region, String name, CallerSettings settings, Pass pass) {
+  SimClient(SimRegion region, String name, CallerSettings settings, VerifiedToken pass) {
     this.region = region;
     this.process =
         new SimProcess(region.cluster.world, region.name(), name, SimProcess.Role.CLIENT);
     Loop loop = process.newLoop();
-    Internet.Endpoint network =
+    SimNetwork.Endpoint network =
         region.cluster.internet.bind(process, new Address(region.name(), name, 0, 0));
     network.present(pass);
     this.routes = new RemoteRoutes(loop, network, region.seeds());

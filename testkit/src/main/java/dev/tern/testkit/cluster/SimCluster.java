@@ -1,13 +1,13 @@
 package dev.tern.testkit.cluster;
 
 import dev.tern.core.Catalog;
-import dev.tern.core.access.Pass;
-import dev.tern.core.access.Rule;
-import dev.tern.core.shard.Stats;
-import dev.tern.core.shard.Thresholds;
-import dev.tern.testkit.world.Internet;
-import dev.tern.testkit.world.Links;
+import dev.tern.core.access.AccessRule;
+import dev.tern.core.access.VerifiedToken;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.HostThresholds;
 import dev.tern.testkit.world.SimDirectory;
+import dev.tern.testkit.world.SimLinks;
+import dev.tern.testkit.world.SimNetwork;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,28 +17,28 @@ public final class SimCluster {
   private static final int PORT = 7000;
 
   final World world;
-  final Links links;
-  final Internet internet;
+  final SimLinks links;
+  final SimNetwork internet;
   final SimDirectory directory;
   final Wiring wiring;
 
   /** Of every host that has ever run. */
-  final List<Stats> stats = new ArrayList<>();
+  final List<HostStats> stats = new ArrayList<>();
 
   private final List<SimRegion> regions = new ArrayList<>();
 
   Catalog catalog;
   boolean checksBuilds = true;
   long digest;
-  List<Rule> rules = List.of();
-  Pass pass = Pass.OPEN;
+  List<AccessRule> rules = List.of();
+  VerifiedToken pass = VerifiedToken.OPEN;
   int formerRegions;
-  Thresholds thresholds = Thresholds.DEFAULTS;
+  HostThresholds thresholds = HostThresholds.DEFAULTS;
 
   public SimCluster(World world, Catalog catalog, Wiring wiring) {
     this.world = world;
-    this.links = new Links(world);
-    this.internet = new Internet(world, links);
+    this.links = new SimLinks(world);
+    this.internet = new SimNetwork(world, links);
     this.directory = new SimDirectory(world, links);
     this.catalog = catalog;
     this.wiring = wiring;
@@ -48,7 +48,7 @@ public final class SimCluster {
     return world;
   }
 
-  public Links links() {
+  public SimLinks links() {
     return links;
   }
 
@@ -56,7 +56,7 @@ public final class SimCluster {
     return directory;
   }
 
-  public Internet internet() {
+  public SimNetwork internet() {
     return internet;
   }
 
@@ -86,7 +86,7 @@ public final class SimCluster {
    *
    * @param usual the pass of the clients that are given none
    */
-  public void secure(List<Rule> allowing, Pass usual) {
+  public void secure(List<AccessRule> allowing, VerifiedToken usual) {
     rules = allowing;
     pass = usual;
   }
@@ -97,7 +97,7 @@ public final class SimCluster {
   }
 
   /** Gives these thresholds to every node that starts from now on. */
-  public void useThresholds(Thresholds sizes) {
+  public void useThresholds(HostThresholds sizes) {
     thresholds = sizes;
   }
 
@@ -149,12 +149,12 @@ public final class SimCluster {
   }
 
   /** How often an event has happened, on all hosts, dead ones included. */
-  public long count(Stats.Event event) {
+  public long count(HostStats.Event event) {
     return stats.stream().mapToLong(it -> it.count(event)).sum();
   }
 
   /** How many updates await their verdicts. A host that has died still counts its own. */
   public long backlog() {
-    return stats.stream().mapToLong(Stats::backlog).sum();
+    return stats.stream().mapToLong(HostStats::backlog).sum();
   }
 }

@@ -3,7 +3,7 @@ package dev.tern.testkit.cluster;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
-import dev.tern.core.access.Policy;
+import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.cluster.Membership;
 import dev.tern.core.cluster.MembershipSettings;
 import dev.tern.core.cluster.MembershipStatus;
@@ -15,8 +15,8 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.store.Store;
-import dev.tern.core.witness.MarkDisk;
-import dev.tern.testkit.world.Internet;
+import dev.tern.core.witness.CommitMarkStorage;
+import dev.tern.testkit.world.SimNetwork;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 /** A node, across all its restarts. Each run is wired as the server wires a real one. */
 public final class SimNode {
 
-  private record Run(Loop loop, Internet.Endpoint network, Membership membership, Host host) {}
+  private record Run(Loop loop, SimNetwork.Endpoint network, Membership membership, Host host) {}
 
   private final SimRegion region;
   private final SimCluster cluster;
@@ -120,8 +120,8 @@ public final class SimNode {
                 : cluster.catalog.schema().fingerprint() ^ cluster.digest);
     for (int i = 0; i < region.shape.loops(); i++) {
       Loop loop = process.newLoop();
-      Internet.Endpoint network = cluster.internet.bind(process, address(i));
-      network.guard(loop, new Policy(cluster.catalog, cluster.rules));
+      SimNetwork.Endpoint network = cluster.internet.bind(process, address(i));
+      network.guard(loop, new AccessPolicy(cluster.catalog, cluster.rules));
       Store store = region.store().connect(process);
       Directory directory =
           cluster.wiring.directory(cluster.directory.connect(process, region.store()), loop);
@@ -253,7 +253,7 @@ public final class SimNode {
   }
 
   /** What each of its loops has sent since last asked. */
-  public List<Internet.Traffic> takeTraffic() {
+  public List<SimNetwork.Traffic> takeTraffic() {
     return loops.stream().map(it -> it.network().takeTraffic()).toList();
   }
 
@@ -265,7 +265,7 @@ public final class SimNode {
     return new SimProcess(cluster.world, region.name(), name, SimProcess.Role.NODE);
   }
 
-  private final class MarkFile implements MarkDisk {
+  private final class MarkFile implements CommitMarkStorage {
     private static final long SYNC_NANOS = 500_000;
 
     private final Loop loop;

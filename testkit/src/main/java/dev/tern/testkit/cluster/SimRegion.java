@@ -1,6 +1,6 @@
 package dev.tern.testkit.cluster;
 
-import dev.tern.core.access.Pass;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
@@ -55,7 +55,7 @@ public final class SimRegion {
   }
 
   /** A client that holds a token, already verified. */
-  public SimClient connect(CallerSettings settings, Pass pass) {
+  public SimClient connect(CallerSettings settings, VerifiedToken pass) {
     SimClient client =
         new SimClient(this, name() + "-client-" + cluster.nextClientNumber(name()), settings, pass);
     clients.add(client);

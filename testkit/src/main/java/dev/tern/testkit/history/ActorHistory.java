@@ -22,13 +22,13 @@ public final class ActorHistory {
     }
   }
 
-  private final Subject subject;
+  private final ProbedActor subject;
   private final List<Operation> operations;
   private final Sight last;
   private final Map<Long, Update> updates = new LinkedHashMap<>();
   private final Map<Long, Integer> versions = new HashMap<>();
 
-  public ActorHistory(Subject subject, List<Operation> operations, Sight last) {
+  public ActorHistory(ProbedActor subject, List<Operation> operations, Sight last) {
     this.subject = subject;
     this.operations = operations;
     this.last = last;
@@ -48,7 +48,7 @@ public final class ActorHistory {
     }
   }
 
-  public Subject subject() {
+  public ProbedActor subject() {
     return subject;
   }
 

@@ -7,11 +7,11 @@ import java.util.Optional;
 
 /** One call by one client, and all that it heard. */
 public final class Operation {
-  private final Subject subject;
+  private final ProbedActor subject;
   private final Intent intent;
   private final String region;
   private final long startNanos;
-  private final List<Heard> heard = new ArrayList<>(2);
+  private final List<ObservedAnswer> heard = new ArrayList<>(2);
   private String sentFrom;
   private int attempts;
   private boolean byTask;
@@ -22,7 +22,7 @@ public final class Operation {
   private boolean copyWasDormant;
   private int stream;
 
-  public Operation(Subject subject, Intent intent, String region, long startNanos) {
+  public Operation(ProbedActor subject, Intent intent, String region, long startNanos) {
     this.subject = subject;
     this.intent = intent;
     this.region = region;
@@ -30,7 +30,7 @@ public final class Operation {
     this.startNanos = startNanos;
   }
 
-  public Subject subject() {
+  public ProbedActor subject() {
     return subject;
   }
 
@@ -55,7 +55,7 @@ public final class Operation {
     return startNanos;
   }
 
-  public List<Heard> heard() {
+  public List<ObservedAnswer> heard() {
     return heard;
   }
 
@@ -129,8 +129,8 @@ public final class Operation {
   }
 
   /** The first answer of a kind. */
-  public Optional<Heard> heard(Class<? extends Answer> kind) {
-    for (Heard it : heard) {
+  public Optional<ObservedAnswer> heard(Class<? extends Answer> kind) {
+    for (ObservedAnswer it : heard) {
       if (kind.isInstance(it.answer())) {
         return Optional.of(it);
       }

@@ -5,9 +5,9 @@ import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
 import dev.tern.testkit.history.Disturbance;
 import dev.tern.testkit.history.EpochGrant;
-import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
+import dev.tern.testkit.history.ObservedAnswer;
 import dev.tern.testkit.history.Operation;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +32,7 @@ final class CutOffRegionServes implements Invariant {
     Map<String, Long> usedSinceNanos = new HashMap<>();
     for (Operation operation : actor.operations()) {
       if (isLocal(operation.intent()) && !operation.byTask() && !operation.heard().isEmpty()) {
-        Heard heard = operation.heard().getFirst();
+        ObservedAnswer heard = operation.heard().getFirst();
         if (operation.startNanos() > usedSinceNanos.getOrDefault(operation.region(), Long.MAX_VALUE)
             && healthy(operation, heard, history)
             && needsNoStore(operation, heard, actor, history)) {
@@ -54,7 +54,7 @@ final class CutOffRegionServes implements Invariant {
    * The region served the confirmed view, but this very client had been told of a later version,
    * and so refuses it. No tentative read or update is excused.
    */
-  private static boolean passedOver(Operation operation, Heard heard) {
+  private static boolean passedOver(Operation operation, ObservedAnswer heard) {
     return operation.intent().equals(new Intent.Read(View.CONFIRMED))
         && operation.copyWasBehind()
         && heard.answer() instanceof Answer.Refused;
@@ -65,7 +65,7 @@ final class CutOffRegionServes implements Invariant {
         || (intent instanceof Intent.Read(View view) && view != View.LATEST);
   }
 
-  private static boolean healthy(Operation operation, Heard heard, History history) {
+  private static boolean healthy(Operation operation, ObservedAnswer heard, History history) {
     return history.spared(
             operation.startNanos() - RECOVERY_NANOS,
             heard.nanos(),
@@ -78,7 +78,7 @@ final class CutOffRegionServes implements Invariant {
 
   /** Whether the region's store was well, or else the call could do without it. */
   private static boolean needsNoStore(
-      Operation operation, Heard heard, ActorHistory actor, History history) {
+      Operation operation, ObservedAnswer heard, ActorHistory actor, History history) {
     List<Disturbance> troubles =
         history.disturbances().stream()
             .filter(
@@ -118,7 +118,7 @@ final class CutOffRegionServes implements Invariant {
         || earlier.heard().isEmpty()) {
       return false;
     }
-    Heard heard = earlier.heard().getFirst();
+    ObservedAnswer heard = earlier.heard().getFirst();
     return heard.nanos() < later.startNanos()
         && (heard.answer() instanceof Answer.Confirmed
             || heard.answer() instanceof Answer.Tentative)

@@ -3,9 +3,9 @@ package dev.tern.testkit.invariant;
 import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
 import dev.tern.testkit.history.ActorHistory.Update;
-import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
+import dev.tern.testkit.history.ObservedAnswer;
 import dev.tern.testkit.history.Operation;
 
 /** An update that anyone heard rejected, or that every sender heard refused, is not applied. */
@@ -26,7 +26,7 @@ final class DeclinedIsNeverApplied implements Invariant {
       require(!alwaysRefused, "%s was applied as version %d", update, actor.versionOf(tag));
     }
     for (Operation operation : actor.operations()) {
-      if (operation.heard(Answer.Invalid.class).orElse(null) instanceof Heard heard) {
+      if (operation.heard(Answer.Invalid.class).orElse(null) instanceof ObservedAnswer heard) {
         require(
             heard.answer() instanceof Answer.Invalid it
                 && it.flaw() == Answer.Flaw.TOO_LARGE

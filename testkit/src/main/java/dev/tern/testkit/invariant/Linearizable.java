@@ -4,9 +4,9 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
 import dev.tern.testkit.history.ActorHistory.Update;
-import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
+import dev.tern.testkit.history.ObservedAnswer;
 import dev.tern.testkit.history.Operation;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +23,7 @@ final class Linearizable implements Invariant {
   public void check(ActorHistory actor, History history) {
     List<Seen> seen = new ArrayList<>();
     for (Operation operation : actor.operations()) {
-      for (Heard heard : operation.heard()) {
+      for (ObservedAnswer heard : operation.heard()) {
         if (heard.answer() instanceof Answer.Confirmed it) {
           seen.add(new Seen(heard.nanos(), it.version(), operation));
           require(
@@ -53,7 +53,7 @@ final class Linearizable implements Invariant {
         requireNoOlder(update.first(), version - 1, seen);
       }
       for (Operation operation : update.operations()) {
-        for (Heard heard : operation.heard()) {
+        for (ObservedAnswer heard : operation.heard()) {
           if (heard.answer() instanceof Answer.Rejected it && !it.lost()) {
             requireGrounds(update, newestPossible(actor, heard.nanos()), seen);
           }

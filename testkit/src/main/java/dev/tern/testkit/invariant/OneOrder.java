@@ -2,9 +2,9 @@ package dev.tern.testkit.invariant;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
-import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
+import dev.tern.testkit.history.ObservedAnswer;
 import dev.tern.testkit.history.Operation;
 import dev.tern.testkit.probe.Sight;
 import java.util.HashMap;
@@ -20,7 +20,7 @@ final class OneOrder implements Invariant {
     Map<Long, Long> digests =
         new HashMap<>(Map.of((long) actor.order().size(), actor.last().digest()));
     for (Operation operation : actor.operations()) {
-      for (Heard heard : operation.heard()) {
+      for (ObservedAnswer heard : operation.heard()) {
         if (heard.answer() instanceof Answer.Confirmed confirmed) {
           checkVersion(actor, operation, confirmed, heard.nanos());
           Sight sight = heard.sight();

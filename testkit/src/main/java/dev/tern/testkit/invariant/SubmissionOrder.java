@@ -5,9 +5,9 @@ import dev.tern.testkit.history.ActorHistory;
 import dev.tern.testkit.history.ActorHistory.Update;
 import dev.tern.testkit.history.Disturbance;
 import dev.tern.testkit.history.EpochGrant;
-import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
+import dev.tern.testkit.history.ObservedAnswer;
 import dev.tern.testkit.history.Operation;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +40,7 @@ final class SubmissionOrder implements Invariant {
     }
     checkLog(actor.order(), submitted, "the confirmed order");
     for (Operation operation : actor.operations()) {
-      for (Heard heard : operation.heard()) {
+      for (ObservedAnswer heard : operation.heard()) {
         if (heard.answer() instanceof Answer.Tentative && heard.sight() != null) {
           checkLog(heard.sight().log(), submitted, operation);
         }
@@ -66,7 +66,7 @@ final class SubmissionOrder implements Invariant {
 
   private void checkLossHasACause(Update update, History history) {
     for (Operation operation : update.operations()) {
-      for (Heard heard : operation.heard()) {
+      for (ObservedAnswer heard : operation.heard()) {
         if (heard.answer() instanceof Answer.Rejected it && it.lost()) {
           require(
               (struck(update.first(), heard.nanos(), history)

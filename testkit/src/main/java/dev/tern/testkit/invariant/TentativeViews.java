@@ -4,9 +4,9 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
 import dev.tern.testkit.history.ActorHistory.Update;
-import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
+import dev.tern.testkit.history.ObservedAnswer;
 import dev.tern.testkit.history.Operation;
 import dev.tern.testkit.probe.Sight;
 import java.util.HashMap;
@@ -32,7 +32,7 @@ final class TentativeViews implements Invariant {
   public void check(ActorHistory actor, History history) {
     Map<Long, Place> places = new LinkedHashMap<>();
     for (Update update : actor.updates().values()) {
-      for (Heard heard : update.first().heard()) {
+      for (ObservedAnswer heard : update.first().heard()) {
         if (update.sentOnce()
             && heard.answer() instanceof Answer.Tentative it
             && heard.sight() != null) {
@@ -44,7 +44,7 @@ final class TentativeViews implements Invariant {
     checkConfirmedOrder(actor, places);
     Map<Long, Map<Long, Place>> placesByEpoch = new HashMap<>();
     for (Operation operation : actor.operations()) {
-      for (Heard heard : operation.heard()) {
+      for (ObservedAnswer heard : operation.heard()) {
         Sight sight = heard.sight();
         if (heard.answer() instanceof Answer.Tentative view && sight != null) {
           require(actor.subject().multi(), "%s is a call on a single-instance actor", operation);
@@ -73,7 +73,7 @@ final class TentativeViews implements Invariant {
     Map<Long, Place> places = new LinkedHashMap<>(sentOnce);
     for (Update update : actor.updates().values()) {
       for (Operation operation : update.operations()) {
-        for (Heard heard : operation.heard()) {
+        for (ObservedAnswer heard : operation.heard()) {
           if (heard.answer() instanceof Answer.Tentative it
               && it.epoch() == epoch
               && heard.sight() != null

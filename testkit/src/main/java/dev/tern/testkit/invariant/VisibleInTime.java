@@ -2,9 +2,9 @@ package dev.tern.testkit.invariant;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
-import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
+import dev.tern.testkit.history.ObservedAnswer;
 import dev.tern.testkit.history.Operation;
 import java.util.concurrent.TimeUnit;
 
@@ -17,7 +17,7 @@ final class VisibleInTime implements Invariant {
   public void check(ActorHistory actor, History history) {
     for (Operation read : actor.operations()) {
       if (read.intent() instanceof Intent.Read && !read.heard().isEmpty()) {
-        Heard heard = read.heard().getFirst();
+        ObservedAnswer heard = read.heard().getFirst();
         long cutOffNanos = read.startNanos() - LIMIT_NANOS;
         if (history.spared(cutOffNanos - RECOVERY_NANOS, heard.nanos(), _ -> true)) {
           long version =
@@ -35,7 +35,7 @@ final class VisibleInTime implements Invariant {
   private void requireNoneNewer(
       ActorHistory actor, Operation read, long version, long cutOffNanos) {
     for (Operation other : actor.operations()) {
-      for (Heard heard : other.heard()) {
+      for (ObservedAnswer heard : other.heard()) {
         if (heard.nanos() < cutOffNanos && heard.answer() instanceof Answer.Confirmed it) {
           require(it.version() <= version, "%s is more than 3 s behind %s", read, other);
         }

@@ -3,19 +3,19 @@ package dev.tern.testkit.invariant;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
-import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
-import dev.tern.testkit.history.Vigil;
-import dev.tern.testkit.history.Vigil.Pushed;
+import dev.tern.testkit.history.ObservedAnswer;
+import dev.tern.testkit.history.WatchHistory;
+import dev.tern.testkit.history.WatchHistory.Pushed;
 import java.util.List;
 import java.util.Objects;
 
 /** A watcher is shown only values that existed, never goes backwards, and ends at the latest. */
-public record WatchesAdvance(List<Vigil> vigils) implements Invariant {
+public record WatchesAdvance(List<WatchHistory> vigils) implements Invariant {
   @Override
   public void check(ActorHistory actor, History history) {
-    for (Vigil vigil : vigils) {
+    for (WatchHistory vigil : vigils) {
       if (vigil.subject().equals(actor.subject())) {
         List<Pushed> pushes = vigil.pushes();
         for (int i = 0; i < pushes.size(); i++) {
@@ -35,7 +35,8 @@ public record WatchesAdvance(List<Vigil> vigils) implements Invariant {
     }
   }
 
-  private void checkExisted(ActorHistory actor, History history, Vigil vigil, Pushed pushed) {
+  private void checkExisted(
+      ActorHistory actor, History history, WatchHistory vigil, Pushed pushed) {
     require(pushed.heard().sight() != null, "%s was ended by %s", vigil.subject(), pushed);
     List<Long> log = logOf(pushed);
     int version = versionOf(pushed.heard());
@@ -89,7 +90,7 @@ public record WatchesAdvance(List<Vigil> vigils) implements Invariant {
     return Objects.requireNonNull(pushed.heard().sight()).log();
   }
 
-  private static int versionOf(Heard heard) {
+  private static int versionOf(ObservedAnswer heard) {
     return (int)
         (heard.answer() instanceof Answer.Tentative it
             ? it.version()

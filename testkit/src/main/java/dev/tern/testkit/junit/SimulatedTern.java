@@ -10,7 +10,7 @@ import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ public final class SimulatedTern implements AutoCloseable {
   private final WatchedThread thread = new WatchedThread();
   private final Replays replays = new Replays(exceptions);
   private final Map<String, SimulatedClient> clients = new LinkedHashMap<>();
-  private final List<Links.Cut> cuts = new ArrayList<>();
+  private final List<SimLinks.Cut> cuts = new ArrayList<>();
   private boolean running;
 
   /** Starts a cluster that hosts every actor on the class path. */
@@ -195,7 +195,7 @@ public final class SimulatedTern implements AutoCloseable {
 
   private void cut(String region, Predicate<String> others) {
     String name = client(region).region().name();
-    Links.Cut cut =
+    SimLinks.Cut cut =
         (from, to) ->
             (from.region().equals(name) && others.test(to.region()))
                 || (to.region().equals(name) && others.test(from.region()));

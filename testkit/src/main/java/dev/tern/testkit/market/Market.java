@@ -7,7 +7,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.effects.DeadLetterOrder.Action;
-import dev.tern.core.effects.Delivery;
+import dev.tern.core.effects.LetterBatch;
 import dev.tern.core.shard.ActorClock;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -148,7 +148,7 @@ public final class Market {
     if (!diedYoung.isEmpty()) {
       throw new Violation("RemindersFire", diedYoung + " expired before their time");
     }
-    new Audit(living, deleted, archive, confirmedGifts).check();
+    new MarketInvariants(living, deleted, archive, confirmedGifts).check();
   }
 
   private void step(SimClient client) {
@@ -275,7 +275,7 @@ public final class Market {
   private void insist(Request read, Map<String, Answer> answers) {
     SimClient client = pick(clients.get());
     BiConsumer<Request, Consumer<Answer>> caller =
-        read.method() instanceof Delivery.Method
+        read.method() instanceof LetterBatch.Method
             ? pick(
                     cluster.nodes().stream()
                         .filter(it -> it.ready() && it.region().is(Topology.Standing.ACTIVE))

@@ -5,7 +5,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.caller.UpdateStream;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.history.Operation;
-import dev.tern.testkit.history.Subject;
+import dev.tern.testkit.history.ProbedActor;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ClientStreams {
   private record Numbered(int number, @Nullable UpdateStream socket) {}
 
-  private record Told(int stream, Subject subject) {}
+  private record Told(int stream, ProbedActor subject) {}
 
   private final IdentityHashMap<SimClient, Numbered> byClient = new IdentityHashMap<>();
   private final Map<Told, Long> highestVersions = new HashMap<>();

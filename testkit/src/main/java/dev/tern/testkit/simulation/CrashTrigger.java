@@ -2,7 +2,7 @@ package dev.tern.testkit.simulation;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.call.CallMessage;
-import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.port.Message;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
@@ -50,7 +50,7 @@ final class CrashTrigger {
 
   private static @Nullable String kindOf(Message message) {
     return switch (message) {
-      case Envelope it -> it.body().getClass().getSimpleName();
+      case ShardEnvelope it -> it.body().getClass().getSimpleName();
       case CallMessage.Reply it -> "Reply " + kindOf(it.answer());
       case CallMessage.Verdict it -> "Verdict " + kindOf(it.answer());
       case CallMessage it -> it.getClass().getSimpleName();

@@ -2,7 +2,7 @@ package dev.tern.testkit.simulation;
 
 import dev.tern.api.spi.Request;
 import dev.tern.testkit.cluster.SimClient;
-import dev.tern.testkit.history.Subject;
+import dev.tern.testkit.history.ProbedActor;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -13,30 +13,30 @@ import java.util.Map;
  * client, three on its actor, or sixteen in all. It counts what was dealt, and asks no host.
  */
 final class EarnedBans {
-  private record Origin(SimClient client, Subject subject) {}
+  private record Origin(SimClient client, ProbedActor subject) {}
 
   private static final int OF_CLIENT_OR_ACTOR = 3;
   private static final int OF_METHOD = 16;
 
-  private final List<StopDealer.StoppedRun> stops;
+  private final List<StopInjector.StoppedRun> stops;
 
   /** By arguments, of which each append has its own. */
   private final Map<ByteBuffer, Origin> origins = new HashMap<>();
 
   /** {@code stops} grows as they are dealt. */
-  EarnedBans(List<StopDealer.StoppedRun> stops) {
+  EarnedBans(List<StopInjector.StoppedRun> stops) {
     this.stops = stops;
   }
 
-  void called(SimClient client, Subject subject, Request request) {
+  void called(SimClient client, ProbedActor subject, Request request) {
     origins.put(ByteBuffer.wrap(request.arguments()), new Origin(client, subject));
   }
 
-  void check(SimClient client, Subject subject, Request request) {
+  void check(SimClient client, ProbedActor subject, Request request) {
     int ofClient = 0;
     int ofActor = 0;
     int ofMethod = 0;
-    for (StopDealer.StoppedRun stop : stops) {
+    for (StopInjector.StoppedRun stop : stops) {
       if (stop.method().equals(request.method().name())) {
         Origin origin = origins.get(stop.arguments());
         ofClient += origin != null && origin.client().equals(client) ? 1 : 0;

@@ -4,7 +4,7 @@ import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.invariant.Violation;
-import dev.tern.testkit.world.Internet.Traffic;
+import dev.tern.testkit.world.SimNetwork.Traffic;
 import dev.tern.testkit.world.World;
 import java.util.List;
 import java.util.LongSummaryStatistics;

@@ -5,7 +5,7 @@ import static java.util.function.UnaryOperator.identity;
 import dev.tern.api.View;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.history.Intent;
-import dev.tern.testkit.history.Subject;
+import dev.tern.testkit.history.ProbedActor;
 import dev.tern.testkit.world.World;
 import java.util.List;
 
@@ -21,7 +21,7 @@ final class LongPartition {
   private LongPartition() {}
 
   /** Returns as the links heal. */
-  static void play(World world, Nemesis nemesis, Workload workload, Recorder recorder) {
+  static void play(World world, Nemesis nemesis, SimWorkload workload, HistoryRecorder recorder) {
     List<SimClient> clients = workload.clients();
     SimClient client = clients.get(world.random().nextInt(clients.size()));
     if (clients.stream().allMatch(it -> it.region() == client.region())) {
@@ -29,10 +29,11 @@ final class LongPartition {
     }
     world.trace(() -> "PHASE cut off " + client.region().name());
     world.count("healthy region cut off");
-    List<Subject> copies = recorder.operations().keySet().stream().filter(Subject::multi).toList();
+    List<ProbedActor> copies =
+        recorder.operations().keySet().stream().filter(ProbedActor::multi).toList();
     Runnable callEach =
         () -> {
-          for (Subject copy : copies) {
+          for (ProbedActor copy : copies) {
             recorder.append(client, copy, Intent.Append.plain(workload.nextTag()), identity());
             View view = world.random().nextBoolean() ? View.CONFIRMED : View.TENTATIVE;
             recorder.read(client, copy, view, identity());

@@ -5,7 +5,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.port.Address;
 import dev.tern.testkit.cluster.SimClient;
-import dev.tern.testkit.history.Subject;
+import dev.tern.testkit.history.ProbedActor;
 import dev.tern.testkit.invariant.Violation;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MonotonicReads {
   /** {@code region} is the id of the region whose copy gave a verdict, or 0 for all answers. */
-  private record Source(String client, Subject subject, int region) {}
+  private record Source(String client, ProbedActor subject, int region) {}
 
   private record Read(SimClient client, Source copy, long leastVersion) {}
 
@@ -28,12 +28,12 @@ final class MonotonicReads {
   private @Nullable String broken;
 
   /** {@code region} is 0 unless that region's copy gave the version, as a verdict. */
-  void told(SimClient client, Subject subject, long version, int region) {
+  void told(SimClient client, ProbedActor subject, long version, int region) {
     highest.merge(new Source(client.process().name(), subject, 0), version, Math::max);
     highest.merge(new Source(client.process().name(), subject, region), version, Math::max);
   }
 
-  void read(SimClient client, Subject subject, Request query) {
+  void read(SimClient client, ProbedActor subject, Request query) {
     Source copy = new Source(client.process().name(), subject, client.regionId());
     open.put(query, new Read(client, copy, highest.getOrDefault(copy, 0L)));
     long told = highest.getOrDefault(new Source(copy.client(), subject, 0), 0L);

@@ -6,8 +6,8 @@ import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.history.Disturbance;
 import dev.tern.testkit.history.Disturbance.Kind;
-import dev.tern.testkit.world.Links.Cut;
-import dev.tern.testkit.world.Mishaps;
+import dev.tern.testkit.world.FaultRates;
+import dev.tern.testkit.world.SimLinks.Cut;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.SimProcess.Role;
 import dev.tern.testkit.world.World;
@@ -27,7 +27,7 @@ final class Nemesis {
 
   private final World world;
   private final SimCluster cluster;
-  private final Shape shape;
+  private final SeedPlan shape;
   private final Consumer<SimRegion> onJoin;
   private final List<Disturbance> disturbances = new ArrayList<>();
   private final Map<String, String> heirs = new HashMap<>();
@@ -39,7 +39,7 @@ final class Nemesis {
   private boolean leaving;
   private int unfinished;
 
-  Nemesis(SimCluster cluster, Shape shape, Consumer<SimRegion> onJoin) {
+  Nemesis(SimCluster cluster, SeedPlan shape, Consumer<SimRegion> onJoin) {
     this.world = cluster.world();
     this.cluster = cluster;
     this.shape = shape;
@@ -69,9 +69,9 @@ final class Nemesis {
   /** Starts the storm. Each of its faults is undone by its end. */
   void unleash() {
     stormEndsMs = world.millis() + shape.stormMs();
-    if (!shape.mishaps().equals(Mishaps.NONE)) {
+    if (!shape.mishaps().equals(FaultRates.NONE)) {
       cluster.links().setMishaps(shape.mishaps());
-      during(Kind.MISHAPS, "", shape.stormMs(), () -> cluster.links().setMishaps(Mishaps.NONE));
+      during(Kind.MISHAPS, "", shape.stormMs(), () -> cluster.links().setMishaps(FaultRates.NONE));
     }
     if (!shape.faults().isEmpty()) {
       dealLater();
@@ -91,14 +91,14 @@ final class Nemesis {
   }
 
   private void deal() {
-    Fault fault = pick(List.copyOf(shape.faults()));
+    SimFault fault = pick(List.copyOf(shape.faults()));
     for (int i = fault.strikesOneNode() ? shape.magnitude() : 1; i > 0; i--) {
       strike(fault);
     }
     dealLater();
   }
 
-  private void strike(Fault fault) {
+  private void strike(SimFault fault) {
     SimRegion region = pick(cluster.regions());
     SimRegion other = pick(cluster.regions());
     SimNode node = pick(region.nodes());

@@ -12,8 +12,8 @@ public final class PassingFaults {
    * for how many milliseconds it lasts.
    */
   public static long unleash(SimCluster cluster) {
-    Shape shape = Shape.draw(cluster.world().random());
-    shape.faults().retainAll(EnumSet.range(Fault.CRASH, Fault.FLAP));
+    SeedPlan shape = SeedPlan.draw(cluster.world().random());
+    shape.faults().retainAll(EnumSet.range(SimFault.CRASH, SimFault.FLAP));
     new Nemesis(cluster, shape, _ -> {}).unleash();
     return shape.stormMs();
   }

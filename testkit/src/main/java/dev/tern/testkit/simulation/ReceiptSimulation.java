@@ -4,18 +4,18 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
-import dev.tern.testkit.history.Heard;
-import dev.tern.testkit.history.Subject;
+import dev.tern.testkit.history.ObservedAnswer;
+import dev.tern.testkit.history.ProbedActor;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.probe.Sight;
 import dev.tern.testkit.simulation.TrackedUpdate.Asking;
-import dev.tern.testkit.world.Links.Cut;
+import dev.tern.testkit.world.SimLinks.Cut;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -45,7 +45,7 @@ public final class ReceiptSimulation {
 
   private final World world;
   private final SimCluster cluster;
-  private final Shape shape;
+  private final SeedPlan shape;
   private final ReceiptWorkload workload;
   private final RegionTurnover turnover;
   private final Nemesis nemesis;
@@ -53,11 +53,11 @@ public final class ReceiptSimulation {
   private ReceiptSimulation(World world) {
     this.world = world;
     this.cluster = new SimCluster(world, Simulation.PROBES, Wiring.DIRECT);
-    Shape drawn = Shape.draw(world.random());
+    SeedPlan drawn = SeedPlan.draw(world.random());
     while (drawn.regions().size() < 2 || drawn.regions().size() > 3) {
-      drawn = Shape.draw(world.random());
+      drawn = SeedPlan.draw(world.random());
     }
-    drawn.faults().removeAll(List.of(Fault.JOIN, Fault.LEAVE));
+    drawn.faults().removeAll(List.of(SimFault.JOIN, SimFault.LEAVE));
     this.shape = drawn.lasting(world.random().nextLong(2_000, 6_000));
     SizeDraw.applyTo(cluster);
     this.workload = new ReceiptWorkload(cluster);
@@ -66,7 +66,7 @@ public final class ReceiptSimulation {
   }
 
   /** Runs one seed. A trace, if there is one, gets a line for all that happens. */
-  public static Report run(long seed, @Nullable Consumer<String> trace) {
+  public static SeedReport run(long seed, @Nullable Consumer<String> trace) {
     World world = new World(seed);
     world.traceTo(trace);
     ReceiptSimulation simulation = new ReceiptSimulation(world);
@@ -77,10 +77,10 @@ public final class ReceiptSimulation {
       failure = e;
     }
     Map<String, Long> counters = new TreeMap<>(world.counters());
-    for (Stats.Event event : Stats.Event.values()) {
+    for (HostStats.Event event : HostStats.Event.values()) {
       counters.put("host: " + event, simulation.cluster.count(event));
     }
-    return new Report(seed, failure, world.digest(), world.millis(), world.turns(), counters);
+    return new SeedReport(seed, failure, world.digest(), world.millis(), world.turns(), counters);
   }
 
   private void play() {
@@ -100,7 +100,7 @@ public final class ReceiptSimulation {
     await(() -> unanswered() == null, () -> "the verdict of " + unanswered());
     askAgain();
     workload.reads.check();
-    for (Subject subject : workload.subjects) {
+    for (ProbedActor subject : workload.subjects) {
       check(subject, readBack(subject));
     }
     checkAlarms();
@@ -276,7 +276,7 @@ public final class ReceiptSimulation {
     return null;
   }
 
-  private List<Long> readBack(Subject subject) {
+  private List<Long> readBack(ProbedActor subject) {
     List<Sight> sights = new ArrayList<>();
     await(
         () -> {
@@ -286,7 +286,7 @@ public final class ReceiptSimulation {
               .call(
                   ReceiptWorkload.look(subject, View.LATEST),
                   answer -> {
-                    if (Recorder.sight(answer) instanceof Sight sight) {
+                    if (HistoryRecorder.sight(answer) instanceof Sight sight) {
                       sights.add(sight);
                     }
                   });
@@ -296,7 +296,7 @@ public final class ReceiptSimulation {
     return sights.getFirst().log();
   }
 
-  private void check(Subject subject, List<Long> log) {
+  private void check(ProbedActor subject, List<Long> log) {
     for (TrackedUpdate update : workload.updates) {
       if (!update.subject.equals(subject)) {
         continue;
@@ -304,7 +304,7 @@ public final class ReceiptSimulation {
       require(Collections.frequency(log, update.tag) <= 1, "ExactlyOnce", update);
       int version = log.indexOf(update.tag) + 1;
       for (Asking asking : update.askings) {
-        for (Heard heard : asking.heard()) {
+        for (ObservedAnswer heard : asking.heard()) {
           if (heard.answer() instanceof Answer.Confirmed it) {
             boolean exact = it.result() != null || !asking.inquiry();
             require(
@@ -336,7 +336,8 @@ public final class ReceiptSimulation {
   }
 
   private void checkAlarms() {
-    for (Stats.Event alarm : List.of(Stats.Event.SHARD_CRASHED, Stats.Event.CHECKSUM_MISMATCH)) {
+    for (HostStats.Event alarm :
+        List.of(HostStats.Event.SHARD_CRASHED, HostStats.Event.CHECKSUM_MISMATCH)) {
       require(cluster.count(alarm) == 0, "NoAlarms", "a host counted " + alarm);
     }
   }

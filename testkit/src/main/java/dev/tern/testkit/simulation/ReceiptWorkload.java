@@ -9,8 +9,8 @@ import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimRegion;
-import dev.tern.testkit.history.Heard;
-import dev.tern.testkit.history.Subject;
+import dev.tern.testkit.history.ObservedAnswer;
+import dev.tern.testkit.history.ProbedActor;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.simulation.TrackedUpdate.Asking;
@@ -29,7 +29,7 @@ final class ReceiptWorkload {
 
   final RegionTurnover turnover;
   final MonotonicReads reads = new MonotonicReads();
-  final List<Subject> subjects = new ArrayList<>();
+  final List<ProbedActor> subjects = new ArrayList<>();
   final List<TrackedUpdate> updates = new ArrayList<>();
 
   /** Those that have not closed or crashed. */
@@ -47,9 +47,9 @@ final class ReceiptWorkload {
     this.keyedShare = world.random().nextDouble(0.6);
     this.floodsLeft = world.random().nextInt(4);
     for (int i = world.random().nextInt(1, 4); i > 0; i--) {
-      subjects.add(new Subject(Instances.MULTI, "m" + world.random().nextInt(100) + "-" + i));
+      subjects.add(new ProbedActor(Instances.MULTI, "m" + world.random().nextInt(100) + "-" + i));
     }
-    subjects.add(new Subject(Instances.SINGLE, "s" + world.random().nextInt(100)));
+    subjects.add(new ProbedActor(Instances.SINGLE, "s" + world.random().nextInt(100)));
   }
 
   List<SimClient> clients() {
@@ -106,7 +106,7 @@ final class ReceiptWorkload {
 
   /** Makes a few updates at once, or now and then very many. */
   void burst(SimClient client) {
-    Subject subject = pick(subjects);
+    ProbedActor subject = pick(subjects);
     boolean flood = floodsLeft > 0 && subject.multi() && world.chance(0.3);
     floodsLeft -= flood ? 1 : 0;
     for (int i = flood ? FLOOD_CALLS : world.random().nextInt(1, 5); i > 0; i--) {
@@ -171,7 +171,7 @@ final class ReceiptWorkload {
     }
   }
 
-  static Request look(Subject subject, View view) {
+  static Request look(ProbedActor subject, View view) {
     return subject.multi()
         ? MultiProbeRef.Requests.look(subject.key()).withView(view)
         : SingleProbeRef.Requests.look(subject.key());
@@ -210,13 +210,13 @@ final class ReceiptWorkload {
               matching(it -> it.receipt != null),
               it -> inquire(client, it, Objects.requireNonNull(it.receipt)));
       default -> {
-        Subject subject = pick(subjects);
+        ProbedActor subject = pick(subjects);
         reads.read(client, subject, look(subject, pick(List.of(View.values()))));
       }
     }
   }
 
-  private void update(SimClient client, Subject subject, boolean keyed) {
+  private void update(SimClient client, ProbedActor subject, boolean keyed) {
     long tag = updates.size() + 1L;
     boolean picky = world.chance(0.2);
     Request request;
@@ -262,7 +262,7 @@ final class ReceiptWorkload {
 
   private void hear(TrackedUpdate update, Asking asking, Answer answer) {
     SimClient client = asking.client();
-    asking.heard().add(new Heard(world.nanos(), answer, null));
+    asking.heard().add(new ObservedAnswer(world.nanos(), answer, null));
     world.trace(() -> "HEARD " + update.subject + " tag " + update.tag + ": " + asking);
     if (receiptIn(answer) instanceof UpdateReceipt receipt && update.receipt == null) {
       update.receipt = receipt;

@@ -7,9 +7,9 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
-import dev.tern.core.access.Pass;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.quarantine.Quarantine;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
@@ -17,11 +17,11 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.history.ActorHistory;
 import dev.tern.testkit.history.EpochGrant;
-import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
+import dev.tern.testkit.history.ObservedAnswer;
 import dev.tern.testkit.history.Operation;
-import dev.tern.testkit.history.Subject;
+import dev.tern.testkit.history.ProbedActor;
 import dev.tern.testkit.invariant.Invariant;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.invariant.WatchesAdvance;
@@ -59,12 +59,12 @@ public final class Simulation {
 
   private final long seed;
   private final World world;
-  private final Shape shape;
+  private final SeedPlan shape;
   final SimCluster cluster;
-  final Recorder recorder;
-  final Workload workload;
-  private final Audience audience;
-  private final StopDealer stops;
+  final HistoryRecorder recorder;
+  final SimWorkload workload;
+  private final WatchWorkload audience;
+  private final StopInjector stops;
   final Nemesis nemesis;
   private boolean evicted;
   private @Nullable Market market;
@@ -83,21 +83,22 @@ public final class Simulation {
     return new Simulation(seed, Wiring.DIRECT, shape -> shape.grownTo(nodes));
   }
 
-  Simulation(long seed, Wiring wiring, UnaryOperator<Shape> resize) {
+  Simulation(long seed, Wiring wiring, UnaryOperator<SeedPlan> resize) {
     this.seed = seed;
     this.world = new World(seed);
-    this.shape = resize.apply(Shape.draw(world.random()));
-    this.stops = new StopDealer(world, seed);
+    this.shape = resize.apply(SeedPlan.draw(world.random()));
+    this.stops = new StopInjector(world, seed);
     this.cluster = new SimCluster(world, catalog(), wiring);
     SizeDraw.applyTo(cluster);
     if (seed % 2 != 0) {
       // One subject for all, because the clients repeat each other's keys and ask after receipts.
-      cluster.secure(List.of(), Pass.until(Long.MAX_VALUE, Identity.of("game", "service")));
+      cluster.secure(
+          List.of(), VerifiedToken.until(Long.MAX_VALUE, Identity.of("game", "service")));
     }
-    this.recorder = new Recorder(world, new EarnedBans(stops.stoppedRuns()));
+    this.recorder = new HistoryRecorder(world, new EarnedBans(stops.stoppedRuns()));
     cluster.internet().onCall(recorder::sent);
-    this.workload = new Workload(world, recorder, shape.magnitude());
-    this.audience = new Audience(world, recorder, workload::clients);
+    this.workload = new SimWorkload(world, recorder, shape.magnitude());
+    this.audience = new WatchWorkload(world, recorder, workload::clients);
     this.nemesis = new Nemesis(cluster, shape, workload::connect);
   }
 
@@ -132,18 +133,18 @@ public final class Simulation {
     return this;
   }
 
-  public Report run() {
+  public SeedReport run() {
     return run(this::storm);
   }
 
   /** Runs a script in place of the seed's calls and faults, and then makes the same checks. */
-  Report run(Runnable storm) {
+  SeedReport run(Runnable storm) {
     Throwable failure = null;
     try {
       world.trace(shape::toString);
       boot();
       storm.run();
-      evicted = cluster.count(Stats.Event.ACTOR_EVICTED) > 0;
+      evicted = cluster.count(HostStats.Event.ACTOR_EVICTED) > 0;
       settle();
       auditMarket();
       check(readBack());
@@ -153,10 +154,10 @@ public final class Simulation {
       failure = e;
     }
     Map<String, Long> counters = new TreeMap<>(world.counters());
-    for (Stats.Event event : Stats.Event.values()) {
+    for (HostStats.Event event : HostStats.Event.values()) {
       counters.put("host: " + event, cluster.count(event));
     }
-    return new Report(seed, failure, world.digest(), world.millis(), world.turns(), counters);
+    return new SeedReport(seed, failure, world.digest(), world.millis(), world.turns(), counters);
   }
 
   private void boot() {
@@ -211,7 +212,7 @@ public final class Simulation {
     await(this::openOperations);
     List<Supplier<Operation>> appends = new ArrayList<>();
     List<Supplier<Operation>> reads = new ArrayList<>();
-    for (Subject subject : recorder.operations().keySet()) {
+    for (ProbedActor subject : recorder.operations().keySet()) {
       SimClient writer = anyClient();
       appends.add(
           () ->
@@ -243,12 +244,12 @@ public final class Simulation {
     nemesis.blackout();
     awaitReady();
     List<Supplier<Operation>> inquiries = new ArrayList<>();
-    for (Recorder.Issued receipt : recorder.receipts()) {
+    for (HistoryRecorder.Issued receipt : recorder.receipts()) {
       inquiries.add(() -> recorder.inquire(clientFor(receipt.region()), receipt));
     }
     insist(inquiries);
     List<Supplier<Operation>> reads = new ArrayList<>();
-    for (Subject subject : recorder.operations().keySet()) {
+    for (ProbedActor subject : recorder.operations().keySet()) {
       reads.add(() -> recorder.read(anyClient(), subject, View.LATEST, identity()));
     }
     List<ActorHistory> actors = new ArrayList<>();
@@ -270,7 +271,7 @@ public final class Simulation {
 
   private List<EpochGrant> grants() {
     List<EpochGrant> grants = new ArrayList<>();
-    for (Subject subject : recorder.operations().keySet()) {
+    for (ProbedActor subject : recorder.operations().keySet()) {
       if (subject.multi()) {
         int shard = ActorId.of(MultiProbeType.INSTANCE.id(), subject.key()).shard();
         for (SimRegion region : cluster.everyRegion()) {
@@ -298,7 +299,7 @@ public final class Simulation {
   private void auditMarket() {
     if (market != null) {
       world.trace(() -> "PHASE audit the market");
-      market.audit(shape.faults().contains(Fault.CLOCK_STEP));
+      market.audit(shape.faults().contains(SimFault.CLOCK_STEP));
       checkAlarms();
     }
   }
@@ -313,7 +314,8 @@ public final class Simulation {
 
   /** A host recovers from these by itself, so no client would show that they had happened. */
   private void checkAlarms() {
-    for (Stats.Event alarm : List.of(Stats.Event.SHARD_CRASHED, Stats.Event.CHECKSUM_MISMATCH)) {
+    for (HostStats.Event alarm :
+        List.of(HostStats.Event.SHARD_CRASHED, HostStats.Event.CHECKSUM_MISMATCH)) {
       if (cluster.count(alarm) > 0) {
         throw new Violation("NoAlarms", "a host counted " + alarm + "; its log has the details");
       }
@@ -339,7 +341,7 @@ public final class Simulation {
   }
 
   private static boolean decided(Operation operation) {
-    List<Heard> heard = operation.heard();
+    List<ObservedAnswer> heard = operation.heard();
     return operation.ended()
         && switch (heard.getLast().answer()) {
           case Answer.Confirmed _, Answer.Invalid _ -> true;

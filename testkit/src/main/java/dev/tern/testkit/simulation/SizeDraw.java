@@ -1,6 +1,6 @@
 package dev.tern.testkit.simulation;
 
-import dev.tern.core.shard.Thresholds;
+import dev.tern.core.shard.HostThresholds;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.world.ReadBehavior;
 import java.util.random.RandomGenerator;
@@ -12,9 +12,9 @@ public final class SizeDraw {
   /** Call this before any node starts. */
   public static void applyTo(SimCluster cluster) {
     RandomGenerator random = cluster.world().random();
-    Thresholds usual = Thresholds.DEFAULTS;
+    HostThresholds usual = HostThresholds.DEFAULTS;
     cluster.useThresholds(
-        new Thresholds(
+        new HostThresholds(
             tinyOr(usual.commitBytes(), 4096, random),
             tinyOr(usual.verdictPageBytes(), 512, random),
             tinyOr(usual.pushBytes(), 512, random),

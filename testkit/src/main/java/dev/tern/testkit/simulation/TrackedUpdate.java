@@ -5,8 +5,8 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimRegion;
-import dev.tern.testkit.history.Heard;
-import dev.tern.testkit.history.Subject;
+import dev.tern.testkit.history.ObservedAnswer;
+import dev.tern.testkit.history.ProbedActor;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** One update of a {@link ReceiptSimulation}, with all that its calls and its receipts heard. */
 final class TrackedUpdate {
   /** One call of the update, or one question about its receipt. */
-  record Asking(SimClient client, boolean inquiry, long startMs, List<Heard> heard) {
+  record Asking(SimClient client, boolean inquiry, long startMs, List<ObservedAnswer> heard) {
     @Override
     public String toString() {
       return "%s by %s at %d ms heard %s"
@@ -22,7 +22,7 @@ final class TrackedUpdate {
     }
   }
 
-  final Subject subject;
+  final ProbedActor subject;
   final long tag;
   final Request request;
   final long firstSentMs;
@@ -36,7 +36,7 @@ final class TrackedUpdate {
 
   @Nullable UpdateReceipt receipt;
 
-  TrackedUpdate(Subject subject, long tag, Request request, String home, long nowMs) {
+  TrackedUpdate(ProbedActor subject, long tag, Request request, String home, long nowMs) {
     this.subject = subject;
     this.tag = tag;
     this.request = request;

@@ -3,7 +3,7 @@ package dev.tern.testkit.upgrade;
 import dev.tern.api.Instances;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -11,9 +11,9 @@ import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.invariant.Violation;
-import dev.tern.testkit.simulation.Report;
-import dev.tern.testkit.world.Links;
-import dev.tern.testkit.world.Mishaps;
+import dev.tern.testkit.simulation.SeedReport;
+import dev.tern.testkit.world.FaultRates;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,7 +40,8 @@ public final class UpgradeSimulation {
           .map(VaultType::buildOf)
           .toList();
   private static final List<String> REGIONS = List.of("virginia", "frankfurt", "tokyo");
-  private static final Mishaps MISHAPS = new Mishaps(0.01, 0.01, 0.002, 0.002, 0.03, 0.03, 0.03);
+  private static final FaultRates MISHAPS =
+      new FaultRates(0.01, 0.01, 0.002, 0.002, 0.03, 0.03, 0.03);
   private static final long STEP_MS = 50;
   private static final long PATIENCE_MS = 60_000;
 
@@ -59,7 +60,7 @@ public final class UpgradeSimulation {
     this.cluster = new SimCluster(world, BUILDS.getFirst(), Wiring.DIRECT);
   }
 
-  public static Report run(long seed, @Nullable Consumer<String> trace) {
+  public static SeedReport run(long seed, @Nullable Consumer<String> trace) {
     UpgradeSimulation run = new UpgradeSimulation(seed);
     World world = run.world;
     world.traceTo(trace);
@@ -72,7 +73,7 @@ public final class UpgradeSimulation {
       failure = e;
     }
     Map<String, Long> counters = new TreeMap<>(world.counters());
-    return new Report(seed, failure, world.digest(), world.millis(), world.turns(), counters);
+    return new SeedReport(seed, failure, world.digest(), world.millis(), world.turns(), counters);
   }
 
   private void boot() {
@@ -90,7 +91,7 @@ public final class UpgradeSimulation {
   }
 
   private void storm() {
-    cluster.links().setMishaps(world.chance(0.5) ? MISHAPS : Mishaps.NONE);
+    cluster.links().setMishaps(world.chance(0.5) ? MISHAPS : FaultRates.NONE);
     double restarts = world.random().nextDouble(0.01, 0.06);
     for (long leftMs = world.random().nextLong(8000, 20_000); leftMs > 0; leftMs -= STEP_MS) {
       cluster.nodes().forEach(this::tend);
@@ -108,7 +109,7 @@ public final class UpgradeSimulation {
       }
       world.runForMs(STEP_MS);
     }
-    cluster.links().setMishaps(Mishaps.NONE);
+    cluster.links().setMishaps(FaultRates.NONE);
   }
 
   /** As an operator would, puts a node that was refused back on the build that it served with. */
@@ -153,7 +154,7 @@ public final class UpgradeSimulation {
   }
 
   private void cutOff(SimRegion region) {
-    Links.Cut cut =
+    SimLinks.Cut cut =
         (from, to) -> from.region().equals(region.name()) != to.region().equals(region.name());
     world.trace(() -> "FAULT " + region.name() + " is cut off");
     cluster.links().add(cut);
@@ -184,7 +185,7 @@ public final class UpgradeSimulation {
           });
       vault.check();
     }
-    if (cluster.count(Stats.Event.SHARD_CRASHED) > 0) {
+    if (cluster.count(HostStats.Event.SHARD_CRASHED) > 0) {
       throw new Violation("NoAlarms", "a shard crashed; its host's log has the details");
     }
   }

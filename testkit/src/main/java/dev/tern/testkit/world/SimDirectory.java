@@ -23,14 +23,14 @@ public final class SimDirectory {
   private record Since<T>(long nanos, T value) {}
 
   private final World world;
-  private final Links links;
+  private final SimLinks links;
   private final Map<ActorId, List<Since<Location>>> locations = new HashMap<>();
   private final List<Since<Topology>> topologies = new ArrayList<>();
 
   /** For each replica, when it was last seen to be in touch with a majority. */
   private final Map<SimStore, Long> syncedNanos = new LinkedHashMap<>();
 
-  public SimDirectory(World world, Links links) {
+  public SimDirectory(World world, SimLinks links) {
     this.world = world;
     this.links = links;
     links.beforeChange(() -> List.copyOf(syncedNanos.keySet()).forEach(this::sync));
@@ -107,13 +107,13 @@ public final class SimDirectory {
 
   private final class Adapter implements Directory {
     private final SimStore replica;
-    private final Errands changes;
-    private final Errands hints;
+    private final SimStoreRequests changes;
+    private final SimStoreRequests hints;
 
     Adapter(SimProcess caller, SimStore replica) {
       this.replica = replica;
-      this.changes = new Errands(world, links, caller, replica);
-      this.hints = new Errands(world, links, caller, replica);
+      this.changes = new SimStoreRequests(world, links, caller, replica);
+      this.hints = new SimStoreRequests(world, links, caller, replica);
     }
 
     @Override

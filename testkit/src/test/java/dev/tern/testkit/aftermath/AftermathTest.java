@@ -6,7 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.testkit.cluster.SimClient;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -75,7 +75,7 @@ final class AftermathTest {
     SimClient honest = town.player(3, "honest");
     town.call(town.player(0, "founder"), PlazaRef.Requests.enter("p", false));
     town.call(honest, PlazaRef.Requests.enter("p", false));
-    Links.Cut cut = town.cutOff(3);
+    SimLinks.Cut cut = town.cutOff(3);
     List<Answer> answers = new ArrayList<>();
     for (int i = 0; i < 100; i++) {
       honest.caller().call(PlazaRef.Requests.enter("p", false), answers::add);

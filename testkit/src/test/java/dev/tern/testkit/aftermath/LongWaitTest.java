@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.testkit.cluster.SimClient;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import org.junit.jupiter.api.Test;
 
 /** Sound reminders and tasks, under a wrong clock and a long cut. */
@@ -43,7 +43,7 @@ final class LongWaitTest {
     String own = ana.caller().mintKey();
     String far = town.player(2, "far").caller().mintKey();
     Request pay = PouchRef.Requests.pay(own, far, 30).withIdempotencyKey("k");
-    Links.Cut cut = town.cutOff(2);
+    SimLinks.Cut cut = town.cutOff(2);
     for (int minute = 0; minute < 17; minute++) {
       assertThat(town.call(ana, pay)).isInstanceOf(Answer.InDoubt.class);
       town.world.runForMs(57_500);
@@ -63,7 +63,7 @@ final class LongWaitTest {
     String own = ana.caller().mintKey();
     String far = town.player(2, "far").caller().mintKey();
     Request pay = PouchRef.Requests.pay(own, far, 30).withIdempotencyKey("k");
-    Links.Cut cut = town.cutOff(2);
+    SimLinks.Cut cut = town.cutOff(2);
     // Each answer says to retry with the same id, or that the task is part done.
     for (int minute = 0; minute < 30; minute++) {
       assertThat(town.call(ana, pay)).isInstanceOf(Answer.InDoubt.class);

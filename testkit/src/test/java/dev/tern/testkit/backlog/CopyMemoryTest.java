@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -84,28 +84,28 @@ final class CopyMemoryTest {
     List<Answer> answers = enterAll(15);
 
     assertThat(answers).hasSize(VAULTS).hasOnlyElementsOfType(Answer.Tentative.class);
-    assertThat(count(Stats.Event.COPY_FELL_DORMANT)).isGreaterThan(VAULTS / 2);
+    assertThat(count(HostStats.Event.COPY_FELL_DORMANT)).isGreaterThan(VAULTS / 2);
     assertThat(VaultCluster.entriesIn(vaults.ask(VaultRef.Requests.entries(key(0))))).isOne();
 
     vaults.heal();
     vaults.world.runForMs(30_000);
-    assertThat(count(Stats.Event.UPDATE_SEQUENCED)).isEqualTo(2 + VAULTS);
+    assertThat(count(HostStats.Event.UPDATE_SEQUENCED)).isEqualTo(2 + VAULTS);
   }
 
   @Test
   void aSuccessorTakesOverMoreJournalsThanFit() {
     vaults.partition();
     enterAll(15);
-    long fellDormant = count(Stats.Event.COPY_FELL_DORMANT);
+    long fellDormant = count(HostStats.Event.COPY_FELL_DORMANT);
     vaults.restartAway();
     vaults.world.runForMs(20_000);
 
-    assertThat(count(Stats.Event.COPY_FELL_DORMANT)).isGreaterThan(fellDormant + VAULTS / 2);
+    assertThat(count(HostStats.Event.COPY_FELL_DORMANT)).isGreaterThan(fellDormant + VAULTS / 2);
     assertThat(vaults.ask(enter(VAULTS))).isInstanceOf(Answer.Tentative.class);
 
     vaults.heal();
     vaults.world.runForMs(60_000);
-    assertThat(count(Stats.Event.UPDATE_SEQUENCED)).isEqualTo(2 + VAULTS + 1);
+    assertThat(count(HostStats.Event.UPDATE_SEQUENCED)).isEqualTo(2 + VAULTS + 1);
   }
 
   @Test
@@ -164,7 +164,7 @@ final class CopyMemoryTest {
     return "~1~" + vault;
   }
 
-  private long count(Stats.Event event) {
+  private long count(HostStats.Event event) {
     return vaults.cluster.count(event);
   }
 

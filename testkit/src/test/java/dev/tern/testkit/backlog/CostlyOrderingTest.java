@@ -8,14 +8,14 @@ import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.host.HostSettings;
 import dev.tern.core.port.Loop;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Updates that cost their copy nothing, and their sequencer, in another region, a great deal. */
 final class CostlyOrderingTest {
   private static final String LONG_LIMIT = "long-run-limit";
-  private static final Links.Cut PARTITION = (from, to) -> !from.region().equals(to.region());
+  private static final SimLinks.Cut PARTITION = (from, to) -> !from.region().equals(to.region());
 
   private final World world = new World(1);
   private final SimCluster cluster =
@@ -78,7 +78,7 @@ final class CostlyOrderingTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aBatchThatTakesSecondsCostsItsHostNoShard(boolean keyed) {
-    long opened = cluster.count(Stats.Event.SHARD_OPENED);
+    long opened = cluster.count(HostStats.Event.SHARD_OPENED);
 
     for (int i = 0; i < 400; i++) {
       submit(keyed ? ponder(20).withIdempotencyKey("k" + i) : ponder(20));
@@ -86,20 +86,20 @@ final class CostlyOrderingTest {
     world.runForMs(60_000);
 
     assertThat(decided).isEqualTo(400);
-    assertThat(cluster.count(Stats.Event.SHARD_OPENED)).isEqualTo(opened);
+    assertThat(cluster.count(HostStats.Event.SHARD_OPENED)).isEqualTo(opened);
   }
 
   /** Only a run limit far above the default lets an update take so long. */
   @Test
   @Tag(LONG_LIMIT)
   void anUpdateThatTakesSecondsIsDecided() {
-    long opened = cluster.count(Stats.Event.SHARD_OPENED);
+    long opened = cluster.count(HostStats.Event.SHARD_OPENED);
 
     submit(ponder(2000));
     world.runForMs(30_000);
 
     assertThat(decided).isEqualTo(1);
-    assertThat(cluster.count(Stats.Event.SHARD_OPENED)).isEqualTo(opened);
+    assertThat(cluster.count(HostStats.Event.SHARD_OPENED)).isEqualTo(opened);
   }
 
   /** Each batch takes the sequencer longer than a copy waits for a verdict. */

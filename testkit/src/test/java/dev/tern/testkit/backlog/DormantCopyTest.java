@@ -6,7 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -47,7 +47,7 @@ final class DormantCopyTest {
     away.caller().call(VaultRef.Requests.enter(KEY), answers::add);
     leaving.caller().call(VaultRef.Requests.enter("held"), _ -> {});
     world.runForMs(3000);
-    assertThat(cluster.count(Stats.Event.COPY_FELL_DORMANT)).isPositive();
+    assertThat(cluster.count(HostStats.Event.COPY_FELL_DORMANT)).isPositive();
     leaver.nodes().getFirst().requestLeave("heir");
     world.runForMs(60_000);
 

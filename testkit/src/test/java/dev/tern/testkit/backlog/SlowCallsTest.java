@@ -7,7 +7,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Loop;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
@@ -54,7 +54,7 @@ final class SlowCallsTest {
     assertThat(cluster.awaitReady(20_000)).isTrue();
     world.runForMs(5000);
     cluster.nodes().forEach(node -> node.process().starve(600_000, Effort.READING_NANOS));
-    shardsOpened = cluster.count(Stats.Event.SHARD_OPENED);
+    shardsOpened = cluster.count(HostStats.Event.SHARD_OPENED);
   }
 
   @AfterEach
@@ -146,8 +146,8 @@ final class SlowCallsTest {
     callCheaply(i -> KilnRef.Requests.stoke("player-" + i % 30));
 
     assertOthersWereServed();
-    assertThat(cluster.count(Stats.Event.RUN_CONVICTED)).isEqualTo(1);
-    assertThat(cluster.count(Stats.Event.STOPPED_AT_OWNER)).isEqualTo(2);
+    assertThat(cluster.count(HostStats.Event.RUN_CONVICTED)).isEqualTo(1);
+    assertThat(cluster.count(HostStats.Event.STOPPED_AT_OWNER)).isEqualTo(2);
   }
 
   private void keepCalling(IntFunction<Request> request) {
@@ -183,6 +183,6 @@ final class SlowCallsTest {
   private void assertOthersWereServed() {
     assertThat(cheapWaitsMs.size()).as("cheap calls confirmed").isEqualTo(CHEAP_CALLS);
     assertThat(cheapWaitsMs.stream().max(Long::compare).orElseThrow()).isLessThan(1500);
-    assertThat(cluster.count(Stats.Event.SHARD_OPENED)).isEqualTo(shardsOpened);
+    assertThat(cluster.count(HostStats.Event.SHARD_OPENED)).isEqualTo(shardsOpened);
   }
 }

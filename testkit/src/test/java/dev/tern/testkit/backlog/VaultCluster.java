@@ -8,7 +8,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Loop;
 import dev.tern.core.store.Store;
@@ -18,7 +18,7 @@ import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,9 +27,9 @@ import java.util.List;
 final class VaultCluster {
   static final String KEY = "vault";
 
-  private static final Links.Cut PARTITION = (from, to) -> !from.region().equals(to.region());
+  private static final SimLinks.Cut PARTITION = (from, to) -> !from.region().equals(to.region());
 
-  private static final Links.Cut OUTWARD =
+  private static final SimLinks.Cut OUTWARD =
       (from, to) -> from.region().equals("away") && to.region().equals("home");
 
   final World world = new World(1);
@@ -80,7 +80,7 @@ final class VaultCluster {
         .internet()
         .onSend(
             (_, message) -> {
-              if (message instanceof Envelope it && it.body() instanceof ShardMessage.Submit) {
+              if (message instanceof ShardEnvelope it && it.body() instanceof ShardMessage.Submit) {
                 cluster.links().add(OUTWARD);
               }
             });

@@ -7,7 +7,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.call.StreamPosition;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.caller.UpdateStream;
-import dev.tern.core.state.Outcomes;
+import dev.tern.core.state.ClientOutcomes;
 import dev.tern.testkit.probe.MultiProbeRef;
 import java.util.List;
 import java.util.Objects;
@@ -80,7 +80,7 @@ final class SendOrderTest {
     resubmitting.first.alwaysAnswer(TENTATIVE);
     List<Answer> answers = resubmitting.call(UPDATE);
     resubmitting.call(UPDATE);
-    resubmitting.world.runForMs(1000 * Outcomes.KEPT_S);
+    resubmitting.world.runForMs(1000 * ClientOutcomes.KEPT_S);
 
     resubmitting.first.verdict(resubmitting.first.calls().getFirst(), lost);
 

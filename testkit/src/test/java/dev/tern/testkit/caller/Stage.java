@@ -11,8 +11,8 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
-import dev.tern.testkit.world.Internet;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
+import dev.tern.testkit.world.SimNetwork;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A caller, and two hosts whose every word the test speaks. */
 final class Stage implements Routes {
   final World world = new World(1);
-  final Internet internet = new Internet(world, new Links(world));
+  final SimNetwork internet = new SimNetwork(world, new SimLinks(world));
   final ScriptedHost first = new ScriptedHost("first");
   final ScriptedHost second = new ScriptedHost("second");
   final SimProcess client = new SimProcess(world, "here", "client", SimProcess.Role.CLIENT);

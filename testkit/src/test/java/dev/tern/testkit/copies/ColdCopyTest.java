@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.testkit.cluster.SimNode;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +68,7 @@ final class ColdCopyTest {
   @Test
   void oneThatWasCutOffTooCatchesUpOnceTheLinkIsBack() {
     syncsStall();
-    Links.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
+    SimLinks.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
     world.runForMs(5000);
     assertThat(headlineOf("cold0")).isZero();
     world.runForMs(2000);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -40,6 +40,6 @@ final class HeavyPushTest {
     world.runForMs(2000);
 
     assertThat(answers).filteredOn(Answer.Confirmed.class::isInstance).hasSize(updates);
-    assertThat(cluster.count(Stats.Event.PUSH_HEAVY)).isBetween(4L * SECONDS, 10L * SECONDS);
+    assertThat(cluster.count(HostStats.Event.PUSH_HEAVY)).isBetween(4L * SECONDS, 10L * SECONDS);
   }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +26,7 @@ final class HeldAnswerTest {
     TickerCluster ticker = new TickerCluster(seed, 3);
     World world = ticker.world;
     String owner = ticker.ownerOf(ActorId.of(TickerType.INSTANCE.id(), KEY));
-    Links.Cut partition =
+    SimLinks.Cut partition =
         ticker.cut((from, to) -> from.region().equals("far") && to.region().equals("near"));
     ticker.near.nodes().stream()
         .filter(it -> it.name().equals(owner))

@@ -4,11 +4,11 @@ import static dev.tern.testkit.copies.TickerCluster.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.ActorId;
-import dev.tern.core.shard.Keys;
-import dev.tern.core.shard.Thresholds;
+import dev.tern.core.shard.HostThresholds;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import org.junit.jupiter.api.Test;
 
@@ -23,23 +23,23 @@ final class LateAcknowledgementTest {
   @Test
   void oneThatFindsTheBatchFullIsDroppedAndComesAgain() {
     // A batch of the usual size would be sealed though the store is stalled, and so never fill.
-    ticker.cluster.useThresholds(new Thresholds(1 << 30, 32 << 10, 60 << 10, 512, 128 << 10));
+    ticker.cluster.useThresholds(new HostThresholds(1 << 30, 32 << 10, 60 << 10, 512, 128 << 10));
     far.nodes().forEach(SimNode::crash);
     far.nodes().forEach(SimNode::start);
     world.runForMs(10_000);
     ticker.call(ticker.client, ticker.tick(false));
-    Links.Cut unsaved = ticker.cutOff(ticker.near.store().process());
+    SimLinks.Cut unsaved = ticker.cutOff(ticker.near.store().process());
     world.runForMs(1000);
     assertThat(verdictIsKept()).isTrue();
 
-    Links.Cut stall = ticker.cutOff(far.store().process());
+    SimLinks.Cut stall = ticker.cutOff(far.store().process());
     for (int i = 0; i < 40; i++) {
       ticker.farClient.caller().call(TickerRef.Requests.tick(KEY, 0, new byte[1_000_000]), _ -> {});
       world.runForMs(100);
     }
     ticker.cluster.links().remove(unsaved);
     world.runForMs(3000);
-    Links.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
+    SimLinks.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
     ticker.cluster.links().remove(stall);
     world.runForMs(5000);
     assertThat(verdictIsKept()).isTrue();
@@ -51,6 +51,8 @@ final class LateAcknowledgementTest {
 
   private boolean verdictIsKept() {
     int near = ticker.near.nodes().getFirst().status().region();
-    return far.store().peek(ID.shard(), Keys.outbox(Keys.Role.HOME, ID, near, 1)).isPresent();
+    return far.store()
+        .peek(ID.shard(), StoreKeys.outbox(StoreKeys.Role.HOME, ID, near, 1))
+        .isPresent();
   }
 }

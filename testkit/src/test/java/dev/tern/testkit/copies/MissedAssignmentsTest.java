@@ -8,7 +8,7 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,9 +35,9 @@ final class MissedAssignmentsTest {
     List<String> keys = keysOf(it, host);
     long seen = host.status().assignment();
 
-    Links.Cut noStore = cutFromStore(it, host.process());
-    Links.Cut deaf = it.cut((_, to) -> to == host.process());
-    Links.Cut mute = it.cut((from, _) -> from == host.process());
+    SimLinks.Cut noStore = cutFromStore(it, host.process());
+    SimLinks.Cut deaf = it.cut((_, to) -> to == host.process());
+    SimLinks.Cut mute = it.cut((from, _) -> from == host.process());
     assertThat(it.world.runUntil(() -> successor.status().assignment() > seen, 1000)).isTrue();
     it.world.runForMs(20);
     List<List<Answer>> news =
@@ -68,7 +68,7 @@ final class MissedAssignmentsTest {
     List<String> keys = keysOf(it, host);
     long seen = host.status().assignment();
 
-    Links.Cut deaf = it.cut((_, to) -> to == host.process());
+    SimLinks.Cut deaf = it.cut((_, to) -> to == host.process());
     followers(it)
         .subList(2, 4)
         .forEach(
@@ -158,7 +158,7 @@ final class MissedAssignmentsTest {
         .toList();
   }
 
-  private static Links.Cut cutFromStore(TickerCluster it, SimProcess host) {
+  private static SimLinks.Cut cutFromStore(TickerCluster it, SimProcess host) {
     SimProcess store = it.near.store().process();
     return it.cut((from, to) -> (from == store && to == host) || (to == store && from == host));
   }

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.port.Address;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.world.SimProcess;
 import java.util.ArrayList;
@@ -85,13 +85,13 @@ final class ReplacedHostTest {
   @Test
   void aPushForTheSuccessorThatReachesTheOldHostIsNotTaken() {
     Address oldHost = requireNonNull(ticker.client.routes().owner(shardOf(KEY)));
-    List<Envelope> pushes = new ArrayList<>();
+    List<ShardEnvelope> pushes = new ArrayList<>();
     ticker
         .cluster
         .internet()
         .onSend(
             (_, message) -> {
-              if (message instanceof Envelope it
+              if (message instanceof ShardEnvelope it
                   && it.body() instanceof Push push
                   && it.to() != it.from()
                   && push.position() > 0) {
@@ -109,7 +109,7 @@ final class ReplacedHostTest {
         .send(pushes.getFirst());
     ticker.world.runForMs(2000);
 
-    assertThat(ticker.cluster.count(Stats.Event.SHARD_CRASHED)).isZero();
+    assertThat(ticker.cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
   }
 
   private static int shardOf(String key) {

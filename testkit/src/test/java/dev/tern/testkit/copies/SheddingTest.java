@@ -4,7 +4,7 @@ import static dev.tern.testkit.copies.TickerCluster.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,7 +28,7 @@ final class SheddingTest {
     }
     it.world.runForMs(10_000);
 
-    assertThat(it.cluster.count(Stats.Event.CALL_SHED)).isPositive();
+    assertThat(it.cluster.count(HostStats.Event.CALL_SHED)).isPositive();
     assertThat(calls)
         .extracting(List::getLast)
         .filteredOn(Answer.Rejected.class::isInstance)
@@ -57,7 +57,7 @@ final class SheddingTest {
     }
     it.world.runForMs(10_000);
 
-    assertThat(it.cluster.count(Stats.Event.CALL_SHED)).isPositive();
+    assertThat(it.cluster.count(HostStats.Event.CALL_SHED)).isPositive();
     assertThat(neighbours)
         .extracting(List::getFirst)
         .filteredOn(answer -> answer instanceof Answer.Refused || answer instanceof Answer.InDoubt)

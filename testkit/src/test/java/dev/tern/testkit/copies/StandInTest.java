@@ -9,10 +9,10 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.caller.UpdateStream;
-import dev.tern.core.shard.Keys;
-import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
 import dev.tern.testkit.cluster.SimNode;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimStore;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -42,7 +42,7 @@ final class StandInTest {
 
   @Test
   void updatesAreShownAtOnceAndConfirmedInOrderWhenTheStoreIsBack() {
-    Links.Cut stall = storeGoesAway();
+    SimLinks.Cut stall = storeGoesAway();
     List<List<Answer>> calls = new ArrayList<>();
     for (int i = 1; i <= 200; i++) {
       calls.add(ticker.call(ticker.client, ticker.tick(i % 3 == 0)));
@@ -65,7 +65,7 @@ final class StandInTest {
 
   @Test
   void aKeyThatIsRepeatedIsShownAndAppliedOnce() {
-    Links.Cut stall = storeGoesAway();
+    SimLinks.Cut stall = storeGoesAway();
     Request keyed = ticker.tick(true);
     ticker.call(ticker.client, keyed);
     ticker.call(ticker.client, keyed);
@@ -87,7 +87,7 @@ final class StandInTest {
     ticker.near.nodes().forEach(SimNode::crash);
     ticker.near.nodes().forEach(SimNode::start);
     world.runForMs(15_000);
-    Links.Cut stall = storeGoesAway();
+    SimLinks.Cut stall = storeGoesAway();
 
     ticker.client.caller().call(earlier, socket, _ -> {});
     world.runForMs(2000);
@@ -172,7 +172,7 @@ final class StandInTest {
 
   @Test
   void newsFromAbroadIsShownAndNotTakenBackByTheStoredCopy() {
-    Links.Cut stall = storeGoesAway();
+    SimLinks.Cut stall = storeGoesAway();
     Request confirmed = TickerRef.Requests.headline(KEY).withView(View.CONFIRMED);
     read(confirmed);
     ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 8));
@@ -194,7 +194,7 @@ final class StandInTest {
     Request confirmed = TickerRef.Requests.headline(KEY).withView(View.CONFIRMED);
     read(confirmed);
     for (long headline = 8; headline < 16; headline++) {
-      Links.Cut cut =
+      SimLinks.Cut cut =
           ticker.cut((from, to) -> from.region().equals("far") && to.region().equals("near"));
       world.runForMs(2000);
       ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, headline));
@@ -213,7 +213,7 @@ final class StandInTest {
 
   @Test
   void anUpdateThatDiesWithItsHostIsRejected() {
-    Links.Cut stall = storeGoesAway();
+    SimLinks.Cut stall = storeGoesAway();
     List<Answer> answers = ticker.call(ticker.client, ticker.tick(false));
     ticker.near.nodes().forEach(SimNode::crash);
     ticker.near.nodes().forEach(SimNode::start);
@@ -258,7 +258,7 @@ final class StandInTest {
 
   @Test
   void anActorThatNobodyHasUsedIsServed() {
-    Links.Cut stall = storeGoesAway();
+    SimLinks.Cut stall = storeGoesAway();
     List<Answer> answers = ticker.call(ticker.client, TickerRef.Requests.publish("new", 1));
     assertThat(TickerCluster.valueOf(read(TickerRef.Requests.headline("new")))).isOne();
     ticker.cluster.links().remove(stall);
@@ -293,7 +293,7 @@ final class StandInTest {
   @Test
   void oneThatOnlyAnotherRegionHasUsedIsServedInACutAndCatchesUpAfterIt() {
     ticker.call(ticker.farClient, TickerRef.Requests.publish("other", 5));
-    Links.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
+    SimLinks.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
     storeGoesAway();
     ticker.call(ticker.client, TickerRef.Requests.tick("other", 1, new byte[0]));
     assertThat(TickerCluster.valueOf(read(TickerRef.Requests.headline("other")))).isZero();
@@ -311,9 +311,9 @@ final class StandInTest {
     ticker.near.nodes().forEach(SimNode::crash);
     ActorId actor = ActorId.of(TickerType.INSTANCE.id(), KEY);
     SimStore store = ticker.near.store();
-    byte[] expired = new Memory(0, 0, new Answer.Confirmed(0, null)).toBytes();
-    for (byte[] key : store.keys(actor.shard(), Keys.memories(actor))) {
-      if (!Keys.callOfMemory(key).named()) {
+    byte[] expired = new StoredOutcome(0, 0, new Answer.Confirmed(0, null)).toBytes();
+    for (byte[] key : store.keys(actor.shard(), StoreKeys.memories(actor))) {
+      if (!StoreKeys.callOfMemory(key).named()) {
         store.poke(actor.shard(), key, expired);
       }
     }
@@ -350,8 +350,8 @@ final class StandInTest {
     return answers.getFirst();
   }
 
-  private Links.Cut storeGoesAway() {
-    Links.Cut stall = ticker.cutOff(ticker.near.store().process());
+  private SimLinks.Cut storeGoesAway() {
+    SimLinks.Cut stall = ticker.cutOff(ticker.near.store().process());
     world.runForMs(5000);
     return stall;
   }

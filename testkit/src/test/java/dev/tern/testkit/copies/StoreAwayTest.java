@@ -8,11 +8,11 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,10 +52,10 @@ final class StoreAwayTest {
   @Test
   void anUpdateWithoutAKeyIsServedBeforeANewOwnerHasReadTheKeys() {
     ticker.storeKeys(200_000);
-    long loads = ticker.cluster.count(Stats.Event.ACTOR_LOADED);
+    long loads = ticker.cluster.count(HostStats.Event.ACTOR_LOADED);
     owner().crash();
     ticker.call(ticker.client, TickerRef.Requests.ticks(KEY));
-    assertThat(ticker.cluster.count(Stats.Event.ACTOR_LOADED)).isGreaterThan(loads);
+    assertThat(ticker.cluster.count(HostStats.Event.ACTOR_LOADED)).isGreaterThan(loads);
     ticker.cutOff(ticker.near.store().process());
     world.runForMs(3000);
     assertThat(firstAnswerTo(TickerRef.Requests.ticks(KEY))).isInstanceOf(Answer.Confirmed.class);
@@ -73,7 +73,7 @@ final class StoreAwayTest {
   /** Each read is a call of its own, as over HTTP. To say that it is stale would do. */
   @Test
   void aSuccessorDoesNotShowAnOlderPrefixAsCurrent() {
-    Links.Cut stall = storeGoesAway();
+    SimLinks.Cut stall = storeGoesAway();
     ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
     world.runForMs(8000);
     assertThat(TickerCluster.valueOf(read())).isEqualTo(30);
@@ -125,7 +125,7 @@ final class StoreAwayTest {
   void copiesDoNotClaimToBeCurrentBeforeTheyHaveCaughtUp() {
     publishToAll(ticker.farClient, 1);
     publishToAll(ticker.client, 1);
-    Links.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
+    SimLinks.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
     world.runForMs(2000);
     publishToAll(ticker.farClient, 2);
     world.runForMs(30_000);
@@ -152,7 +152,7 @@ final class StoreAwayTest {
   /** So many updates wait that the tentative view is rebased in the background. */
   @Test
   void aTentativeViewSaysHowStaleItIsUntilItHasCaughtUpAfterACut() {
-    Links.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
+    SimLinks.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
     ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
     for (int i = 0; i < 1000; i++) {
       ticker.submit(ticker.tick(false));
@@ -170,7 +170,7 @@ final class StoreAwayTest {
   @Test
   void aCopyThatCouldNotBeLoadedForAPushDoesNotClaimToBeCurrent() {
     world.runForMs(33 * 60_000);
-    Links.Cut stall = storeGoesAway();
+    SimLinks.Cut stall = storeGoesAway();
     ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
     world.runForMs(9000);
     ticker.cluster.links().remove(stall);
@@ -197,7 +197,7 @@ final class StoreAwayTest {
   void aCopyThatWasCutOffIsNotCurrentForHearingThatItsSequencerHasMoved() {
     ticker.cluster.start(new RegionShape("third", 1, 1, 1, 1 << 30));
     world.runForMs(10_000);
-    Links.Cut partition =
+    SimLinks.Cut partition =
         ticker.cut((from, to) -> from.region().equals("far") && to.region().equals("near"));
     ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
     world.runForMs(3000);
@@ -245,8 +245,8 @@ final class StoreAwayTest {
     return ticker.call(ticker.client, request).getFirst();
   }
 
-  private Links.Cut storeGoesAway() {
-    Links.Cut stall = ticker.cutOff(ticker.near.store().process());
+  private SimLinks.Cut storeGoesAway() {
+    SimLinks.Cut stall = ticker.cutOff(ticker.near.store().process());
     world.runForMs(5000);
     return stall;
   }

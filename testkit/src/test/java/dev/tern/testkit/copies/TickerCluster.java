@@ -13,7 +13,7 @@ import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -87,12 +87,12 @@ final class TickerCluster {
     return Objects.requireNonNull(client.routes().owner(actor.shard())).host();
   }
 
-  Links.Cut cut(Links.Cut cut) {
+  SimLinks.Cut cut(SimLinks.Cut cut) {
     cluster.links().add(cut);
     return cut;
   }
 
-  Links.Cut cutOff(SimProcess process) {
+  SimLinks.Cut cutOff(SimProcess process) {
     return cut((from, to) -> from == process || to == process);
   }
 

@@ -8,7 +8,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,7 +89,7 @@ final class TwoCopiesInOneRegionTest {
       List<SimProcess> others = it.otherNodes();
       it.loseStoreAndWriter();
       it.separate(it.host, others.getFirst());
-      Links.Cut apart = it.separate(others.getFirst(), others.getLast());
+      SimLinks.Cut apart = it.separate(others.getFirst(), others.getLast());
       it.ticker.world.runForMs(afterMs);
       it.ticker.cluster.links().remove(apart);
       it.separate(it.host, others.getLast());
@@ -107,7 +107,7 @@ final class TwoCopiesInOneRegionTest {
       it.ticker.near.store().slowDown(80);
       it.loseStoreAndWriter();
       it.separate(it.host, others.getFirst());
-      Links.Cut away = it.separate(it.host, others.getLast());
+      SimLinks.Cut away = it.separate(it.host, others.getLast());
       it.ticker.world.runForMs(afterMs);
       it.separate(others.getFirst(), others.getLast());
       it.ticker.cluster.links().remove(away);
@@ -128,7 +128,7 @@ final class TwoCopiesInOneRegionTest {
             .orElseThrow();
     it.loseStoreAndWriter();
     it.separate(it.host, others.getFirst());
-    Links.Cut away = it.separate(it.host, others.getLast());
+    SimLinks.Cut away = it.separate(it.host, others.getLast());
     assertThat(it.staleViewsAtMs(2500)).isEmpty();
 
     third.crash();
@@ -172,7 +172,7 @@ final class TwoCopiesInOneRegionTest {
   @Test
   void theReplacedHostDoesNotCallAReceiptTentativeThatItsSuccessorHasConfirmed() {
     Stage it = new Stage(false);
-    Links.Cut partition = it.ticker.cut((from, to) -> !from.region().equals(to.region()));
+    SimLinks.Cut partition = it.ticker.cut((from, to) -> !from.region().equals(to.region()));
     Answer accepted = it.ticker.call(it.reader, TickerRef.Requests.publish(it.key, 1)).getFirst();
     String receipt = requireNonNull(((Answer.Tentative) accepted).receipt()).token();
     Set<SimProcess> island = Set.of(it.host, it.reader.process());
@@ -235,7 +235,7 @@ final class TwoCopiesInOneRegionTest {
       separate(host, writer.process());
     }
 
-    private Links.Cut separate(SimProcess a, SimProcess b) {
+    private SimLinks.Cut separate(SimProcess a, SimProcess b) {
       return ticker.cut((from, to) -> (from == a && to == b) || (from == b && to == a));
     }
 

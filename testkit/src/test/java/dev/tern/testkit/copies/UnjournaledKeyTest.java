@@ -7,7 +7,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.testkit.cluster.SimNode;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +57,7 @@ final class UnjournaledKeyTest {
   @ExpectedToFail("K18")
   void evenIfTheRegionWasCutOff() {
     Request lost = ticker.tick(true);
-    Links.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
+    SimLinks.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
     loseWithItsRegion(lost);
     ticker.cluster.links().remove(partition);
     world.runForMs(30_000);
@@ -94,7 +94,7 @@ final class UnjournaledKeyTest {
   @Test
   void oneThatReachedTheJournalAfterAllKeepsItsOutcome() {
     Request keyed = ticker.tick(true);
-    Links.Cut stall = storeGoesAway(5000);
+    SimLinks.Cut stall = storeGoesAway(5000);
     assertThat(overHttp(keyed, false)).isInstanceOf(Answer.Tentative.class);
     ticker.cluster.links().remove(stall);
     world.runForMs(5000);
@@ -120,7 +120,7 @@ final class UnjournaledKeyTest {
   }
 
   private void loseWithItsHost(Request update, int stallMs, boolean restarts) {
-    Links.Cut stall = storeGoesAway(stallMs);
+    SimLinks.Cut stall = storeGoesAway(stallMs);
     assertThat(overHttp(update, false)).isInstanceOf(Answer.Tentative.class);
     SimNode owner = owner();
     owner.crash();
@@ -132,15 +132,15 @@ final class UnjournaledKeyTest {
   }
 
   private void loseWithItsRegion(Request update) {
-    Links.Cut stall = storeGoesAway(5000);
+    SimLinks.Cut stall = storeGoesAway(5000);
     assertThat(overHttp(update, false)).isInstanceOf(Answer.Tentative.class);
     ticker.near.nodes().forEach(SimNode::crash);
     ticker.near.nodes().forEach(SimNode::start);
     ticker.cluster.links().remove(stall);
   }
 
-  private Links.Cut storeGoesAway(int forMs) {
-    Links.Cut stall = ticker.cutOff(ticker.near.store().process());
+  private SimLinks.Cut storeGoesAway(int forMs) {
+    SimLinks.Cut stall = ticker.cutOff(ticker.near.store().process());
     world.runForMs(forMs);
     return stall;
   }

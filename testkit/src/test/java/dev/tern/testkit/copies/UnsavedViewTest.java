@@ -7,7 +7,7 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.testkit.cluster.SimNode;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +60,7 @@ final class UnsavedViewTest {
 
   @Test
   void whatAStandInShowedIsSavedByItsSuccessorUnasked() {
-    Links.Cut stall = showUnsaved("cold");
+    SimLinks.Cut stall = showUnsaved("cold");
     ownerOf("cold").crash();
     ticker.cluster.links().remove(stall);
     world.runForMs(15_000);
@@ -72,7 +72,7 @@ final class UnsavedViewTest {
 
   @Test
   void aClientThatWasToldItsVersionTentativelyIsRefusedAnOlderView() {
-    Links.Cut stall = showUnsaved(KEY);
+    SimLinks.Cut stall = showUnsaved(KEY);
     assertThat(ticker.call(ticker.client, ticker.tick(false)))
         .hasExactlyElementsOfTypes(Answer.Tentative.class);
     ticker.cut((from, to) -> !from.region().equals(to.region()));
@@ -87,7 +87,7 @@ final class UnsavedViewTest {
 
   @Test
   void theSequencerKnowsWhatItHasShownThoughItRestarts() {
-    Links.Cut stall = showUnsaved("cold");
+    SimLinks.Cut stall = showUnsaved("cold");
     ownerOf("cold").crash();
     ticker.farClient.region().nodes().forEach(SimNode::crash);
     ticker.farClient.region().nodes().forEach(SimNode::start);
@@ -105,7 +105,7 @@ final class UnsavedViewTest {
 
   @Test
   void evenIfTheLastHostHadTakenOverFromACrashAndServed() {
-    Links.Cut stall = crashWhileAPushIsOwed();
+    SimLinks.Cut stall = crashWhileAPushIsOwed();
     assertThat(headlinesShownFor(KEY, 3000)).isNotEmpty();
     world.runForMs(40_000);
     ticker.cluster.links().remove(stall);
@@ -137,7 +137,7 @@ final class UnsavedViewTest {
   @Test
   @ExpectedToFail("M80")
   void theWaitThatPreventsThatDoesNotMakeAReadTimeOut() {
-    Links.Cut stall = showUnsaved(KEY);
+    SimLinks.Cut stall = showUnsaved(KEY);
     ticker.cutOff(ticker.farClient.region().store().process());
     ownerOf(KEY).crash();
     world.runForMs(1000);
@@ -154,11 +154,11 @@ final class UnsavedViewTest {
   }
 
   /** Returns the cut that keeps the sequencer from its store. */
-  private Links.Cut crashWhileAPushIsOwed() {
+  private SimLinks.Cut crashWhileAPushIsOwed() {
     ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 20));
     ownerOf(KEY).crash();
     ticker.farClient.region().nodes().getFirst().process().pause(3000);
-    Links.Cut stall = ticker.cutOff(ticker.farClient.region().store().process());
+    SimLinks.Cut stall = ticker.cutOff(ticker.farClient.region().store().process());
     world.runForMs(15_000);
     return stall;
   }
@@ -177,8 +177,8 @@ final class UnsavedViewTest {
     return answers;
   }
 
-  private Links.Cut showUnsaved(String key) {
-    Links.Cut stall = ticker.cutOff(ticker.near.store().process());
+  private SimLinks.Cut showUnsaved(String key) {
+    SimLinks.Cut stall = ticker.cutOff(ticker.near.store().process());
     world.runForMs(5000);
     ticker.call(ticker.farClient, TickerRef.Requests.publish(key, 30));
     world.runForMs(8000);
@@ -187,7 +187,7 @@ final class UnsavedViewTest {
   }
 
   private List<Long> headlinesShownAfterAFailover(String key, int commitMs) {
-    Links.Cut stall = showUnsaved(key);
+    SimLinks.Cut stall = showUnsaved(key);
     ownerOf(key).crash();
     ticker.near.store().slowDown(commitMs);
     ticker.cluster.links().remove(stall);

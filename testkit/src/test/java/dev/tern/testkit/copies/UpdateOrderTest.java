@@ -12,7 +12,7 @@ import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -97,7 +97,8 @@ final class UpdateOrderTest {
     assertThat(it.call(it.client, first).getFirst()).isNotInstanceOf(Answer.Tentative.class);
     node.start();
     it.world.runForMs(6000);
-    Links.Cut partition = it.cut((from, to) -> partitioned && !from.region().equals(to.region()));
+    SimLinks.Cut partition =
+        it.cut((from, to) -> partitioned && !from.region().equals(to.region()));
     it.call(it.client, it.tick(false));
     it.world.runForMs(2000);
     restart(it);
@@ -161,7 +162,7 @@ final class UpdateOrderTest {
     it.call(it.client, it.tick(false));
     it.world.runForMs(2000);
 
-    Links.Cut partition = it.cut((from, to) -> !from.region().equals(to.region()));
+    SimLinks.Cut partition = it.cut((from, to) -> !from.region().equals(to.region()));
     List<Answer> atHeir = it.call(it.client, first);
     it.world.runForMs(1000);
     restart(it);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +28,7 @@ final class WaitsTest {
 
   @Test
   void forTheCopyToLoadAndThenForItsSequencer() {
-    Links.Cut stall = ticker.cutOff(ticker.near.store().process());
+    SimLinks.Cut stall = ticker.cutOff(ticker.near.store().process());
     send(TickerRef.Requests.headline(COLD));
     world.runForMs(600);
     ticker.cluster.links().remove(stall);

@@ -8,10 +8,10 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,7 +115,7 @@ final class WarmCopyTest {
     Predicate<SimProcess> apart = at -> at == stranded.process() || at.name().equals(owner);
     it.cut((from, to) -> apart.test(from) && !apart.test(to));
     it.cut((from, to) -> !apart.test(from) && to == stranded.process());
-    Links.Cut deafness = it.cut((from, to) -> !apart.test(from) && apart.test(to));
+    SimLinks.Cut deafness = it.cut((from, to) -> !apart.test(from) && apart.test(to));
     it.world.runForMs(5000);
     assertThat(it.call(it.client, it.tick(false)).getFirst()).isInstanceOf(Answer.Tentative.class);
 
@@ -132,7 +132,7 @@ final class WarmCopyTest {
   @Test
   void aViewThatCannotReadItsSpilledJournalSaysHowStaleItIs() {
     TickerCluster it = new TickerCluster(1, 1);
-    Links.Cut partition = it.cut((from, to) -> !from.region().equals(to.region()));
+    SimLinks.Cut partition = it.cut((from, to) -> !from.region().equals(to.region()));
     Request heavy = TickerRef.Requests.tick(KEY, 0, new byte[8000]);
     for (int i = 0; i < 15_000; i++) {
       it.submit(heavy);
@@ -156,14 +156,14 @@ final class WarmCopyTest {
   @Test
   void theDefaultViewShowsAConfirmedUpdateWhileASpilledJournalDrains() {
     TickerCluster it = new TickerCluster(1, 1);
-    Links.Cut partition = it.cut((from, to) -> !from.region().equals(to.region()));
+    SimLinks.Cut partition = it.cut((from, to) -> !from.region().equals(to.region()));
     Request heavy = TickerRef.Requests.tick(KEY, 0, new byte[8000]);
     int sent = 0;
     for (int ms = 0; ms < 60_000; ms += 2, sent++) {
       it.submit(heavy);
       it.world.runForMs(2);
     }
-    assertThat(it.cluster.count(Stats.Event.BATCH_SPILLED)).isPositive();
+    assertThat(it.cluster.count(HostStats.Event.BATCH_SPILLED)).isPositive();
     it.cluster.links().remove(partition);
     it.world.runForMs(2000);
 

@@ -7,7 +7,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -58,7 +58,8 @@ final class EffectsAfterALossTest {
   @ExpectedToFail("S181")
   void norALetterThatHadBeenDelivered() {
     client.caller().call(TenantRef.Requests.pay(PAYER.key(), PAYEE), _ -> {});
-    assertThat(world.runUntil(() -> !store.keys(PAYER.shard(), Keys.mail(PAYER)).isEmpty(), 2000))
+    assertThat(
+            world.runUntil(() -> !store.keys(PAYER.shard(), StoreKeys.mail(PAYER)).isEmpty(), 2000))
         .isTrue();
     loseAllThatFollows();
   }

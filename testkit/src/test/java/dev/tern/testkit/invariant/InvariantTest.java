@@ -8,14 +8,14 @@ import dev.tern.api.spi.Answer;
 import dev.tern.testkit.history.ActorHistory;
 import dev.tern.testkit.history.Disturbance;
 import dev.tern.testkit.history.EpochGrant;
-import dev.tern.testkit.history.Heard;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
 import dev.tern.testkit.history.LinkStall;
+import dev.tern.testkit.history.ObservedAnswer;
 import dev.tern.testkit.history.Operation;
-import dev.tern.testkit.history.Subject;
+import dev.tern.testkit.history.ProbedActor;
 import dev.tern.testkit.history.Unanswered;
-import dev.tern.testkit.history.Vigil;
+import dev.tern.testkit.history.WatchHistory;
 import dev.tern.testkit.probe.Sight;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,12 +29,12 @@ import org.junit.jupiter.api.Test;
 /** Starts from a sound history of two confirmed updates, and spoils it in one way at a time. */
 final class InvariantTest {
   private static final long MS = 1_000_000;
-  private static final Subject SUBJECT = new Subject(Instances.MULTI, "m");
+  private static final ProbedActor SUBJECT = new ProbedActor(Instances.MULTI, "m");
   private static final Answer REFUSED = new Answer.Refused(Answer.Cause.REGION_UNREACHABLE, "no");
 
   private final List<Operation> operations = new ArrayList<>();
   private final List<Unanswered> unanswered = new ArrayList<>();
-  private final List<Vigil> vigils = new ArrayList<>();
+  private final List<WatchHistory> vigils = new ArrayList<>();
   private final NavigableSet<Long> twinsSentNanos = new TreeSet<>();
   private final List<Disturbance> disturbances = new ArrayList<>();
   private final List<EpochGrant> grants = new ArrayList<>();
@@ -65,14 +65,14 @@ final class InvariantTest {
 
   @Test
   void aRefusedUpdateThatWasApplied() {
-    call("east", Intent.Append.plain(3), new Heard(0, REFUSED, null));
+    call("east", Intent.Append.plain(3), new ObservedAnswer(0, REFUSED, null));
     assertThat(broken(1L, 2L, 3L)).isEqualTo("DeclinedIsNeverApplied");
   }
 
   @Test
   void aRefusalIsExcusedOnlyByADuplicateSentWhileItsCallWasOpen() {
     twinsSentNanos.add(nowNanos);
-    call("east", Intent.Append.plain(3), new Heard(0, REFUSED, null));
+    call("east", Intent.Append.plain(3), new ObservedAnswer(0, REFUSED, null));
     twinsSentNanos.add(nowNanos + 1);
     assertThat(broken(1L, 2L, 3L)).isEqualTo("DeclinedIsNeverApplied");
 
@@ -82,7 +82,7 @@ final class InvariantTest {
 
   @Test
   void aReceiptMayNameALaterVersionOnlyIfItsOwnClientTookTheResult() {
-    call("west", new Intent.Inquire(1), new Heard(0, new Answer.Confirmed(2, null), null));
+    call("west", new Intent.Inquire(1), new ObservedAnswer(0, new Answer.Confirmed(2, null), null));
     assertThat(broken(1L, 2L)).isEqualTo("nothing");
 
     operations.getFirst().markNamed();
@@ -94,7 +94,7 @@ final class InvariantTest {
     call(
         "west",
         Intent.Append.plain(4),
-        new Heard(0, new Answer.Refused(Answer.Cause.OVERLOADED, "full"), null));
+        new ObservedAnswer(0, new Answer.Refused(Answer.Cause.OVERLOADED, "full"), null));
     decide(3, tentative(2, 3, 1L, 2L, 3L), confirmed(1L, 2L, 3L));
     decide(4, tentative(2, 4, 1L, 2L, 4L), confirmed(1L, 2L, 3L, 4L));
     assertThat(broken(1L, 2L, 3L, 4L)).isEqualTo("TentativeViews");
@@ -102,13 +102,19 @@ final class InvariantTest {
 
   @Test
   void aReceiptThatChangesItsMind() {
-    call("west", new Intent.Inquire(2), new Heard(0, new Answer.Rejected("lost", true), null));
+    call(
+        "west",
+        new Intent.Inquire(2),
+        new ObservedAnswer(0, new Answer.Rejected("lost", true), null));
     assertThat(broken(1L, 2L)).isEqualTo("DeclinedIsNeverApplied");
   }
 
   @Test
   void aLossIsExcusedOnlyByAFaultThatEndedItsEpoch() {
-    decide(3, tentative(2, 3, 1L, 2L, 3L), new Heard(0, new Answer.Rejected("lost", true), null));
+    decide(
+        3,
+        tentative(2, 3, 1L, 2L, 3L),
+        new ObservedAnswer(0, new Answer.Rejected("lost", true), null));
     disturbances.add(new Disturbance(Disturbance.Kind.NODE, "west-1", 0, nowNanos));
     disturbances.add(new Disturbance(Disturbance.Kind.MISHAPS, "", 0, nowNanos));
     grants.add(new EpochGrant(SUBJECT, "west", 1, 0));
@@ -133,7 +139,7 @@ final class InvariantTest {
     call(
         "east",
         new Intent.Append(3, Intent.Rule.ALWAYS, 2, 0),
-        new Heard(0, new Answer.Rejected("stale", false), null));
+        new ObservedAnswer(0, new Answer.Rejected("stale", false), null));
     assertThat(broken(1L, 2L)).isEqualTo("Linearizable");
   }
 
@@ -179,14 +185,14 @@ final class InvariantTest {
 
   @Test
   void aHealthyRegionThatRefusesAViewOfItsOwnCopy() {
-    call("west", new Intent.Read(View.TENTATIVE), new Heard(0, REFUSED, null));
+    call("west", new Intent.Read(View.TENTATIVE), new ObservedAnswer(0, REFUSED, null));
     assertThat(broken(1L, 2L)).isEqualTo("CutOffRegionServes");
   }
 
   @Test
   void aRegionThatRefusesACopyInMemoryWhileOnlyItsStoreIsAway() {
     long lastServedNanos = nowNanos;
-    call("west", new Intent.Read(View.TENTATIVE), new Heard(0, REFUSED, null));
+    call("west", new Intent.Read(View.TENTATIVE), new ObservedAnswer(0, REFUSED, null));
     disturbances.add(new Disturbance(Disturbance.Kind.STORE, "west", lastServedNanos, nowNanos));
     assertThat(broken(1L, 2L)).isEqualTo("CutOffRegionServes");
   }
@@ -194,7 +200,7 @@ final class InvariantTest {
   @Test
   void aDormantCopyExcusesOnlyItsOwnCallsAndOnlyWhileTheStoreIsAway() {
     long lastServedNanos = nowNanos;
-    call("west", new Intent.Read(View.TENTATIVE), new Heard(0, REFUSED, null));
+    call("west", new Intent.Read(View.TENTATIVE), new ObservedAnswer(0, REFUSED, null));
     operations.getLast().markCopyDormant();
     assertThat(broken(1L, 2L)).isEqualTo("CutOffRegionServes");
 
@@ -202,20 +208,20 @@ final class InvariantTest {
     assertThat(broken(1L, 2L)).isEqualTo("nothing");
 
     nowNanos += 2000 * MS;
-    call("west", new Intent.Read(View.TENTATIVE), new Heard(0, REFUSED, null));
+    call("west", new Intent.Read(View.TENTATIVE), new ObservedAnswer(0, REFUSED, null));
     assertThat(broken(1L, 2L)).isEqualTo("CutOffRegionServes");
   }
 
   @Test
   void aHealthyRegionThatPleadsOverloadWithNothingQueued() {
     Answer overloaded = new Answer.Refused(Answer.Cause.OVERLOADED, "full");
-    call("west", new Intent.Read(View.TENTATIVE), new Heard(0, overloaded, null));
+    call("west", new Intent.Read(View.TENTATIVE), new ObservedAnswer(0, overloaded, null));
     assertThat(broken(1L, 2L)).isEqualTo("CutOffRegionServes");
   }
 
   @Test
   void aStallExcusesOnlyACallThatBeganDuringItInItsRegion() {
-    call("west", new Intent.Read(View.TENTATIVE), new Heard(0, REFUSED, null));
+    call("west", new Intent.Read(View.TENTATIVE), new ObservedAnswer(0, REFUSED, null));
     long startNanos = operations.getLast().startNanos();
     stalls.add(new LinkStall("east", 0, nowNanos));
     stalls.add(new LinkStall("west", 0, startNanos));
@@ -240,7 +246,7 @@ final class InvariantTest {
 
   @Test
   void aWatchThatGoesBackwards() {
-    Heard last = confirmed(1L, 2L);
+    ObservedAnswer last = confirmed(1L, 2L);
     assertThat(brokenByWatching(last, confirmed(1L), last)).isEqualTo("WatchesAdvance");
     assertThat(brokenByWatching(tentative(1, 2, 1L, 2L), confirmed(1L), last))
         .isEqualTo("WatchesAdvance");
@@ -248,7 +254,7 @@ final class InvariantTest {
 
   @Test
   void aWatchThatShowsWhatNeverWas() {
-    Heard last = confirmed(1L, 2L);
+    ObservedAnswer last = confirmed(1L, 2L);
     assertThat(brokenByWatching(confirmed(2L), last)).isEqualTo("WatchesAdvance");
     assertThat(brokenByWatching(tentative(1, 2, 1L, 9L), last)).isEqualTo("WatchesAdvance");
   }
@@ -261,7 +267,7 @@ final class InvariantTest {
   }
 
   private String brokenByRefusing(View view, long toldVersion, long servedVersion) {
-    call("west", new Intent.Read(view), new Heard(0, REFUSED, null));
+    call("west", new Intent.Read(view), new ObservedAnswer(0, REFUSED, null));
     operations.getLast().markTold(toldVersion);
     operations.getLast().markServed(servedVersion);
     String broken = broken(1L, 2L);
@@ -269,38 +275,41 @@ final class InvariantTest {
     return broken;
   }
 
-  private String brokenByWatching(Heard... values) {
+  private String brokenByWatching(ObservedAnswer... values) {
     vigils.clear();
     vigils.add(
-        new Vigil(
+        new WatchHistory(
             SUBJECT,
             View.TENTATIVE,
-            Arrays.stream(values).map(heard -> new Vigil.Pushed(heard, "west", 1)).toList()));
+            Arrays.stream(values)
+                .map(heard -> new WatchHistory.Pushed(heard, "west", 1))
+                .toList()));
     return broken(1L, 2L);
   }
 
-  private void decide(long tag, Heard tentative, Heard verdict) {
+  private void decide(long tag, ObservedAnswer tentative, ObservedAnswer verdict) {
     call("west", Intent.Append.plain(tag), tentative, verdict);
     call("west", new Intent.Inquire(tag), verdict);
   }
 
-  private void call(String region, Intent intent, Heard... answers) {
+  private void call(String region, Intent intent, ObservedAnswer... answers) {
     nowNanos += MS;
     Operation operation = new Operation(SUBJECT, intent, region, nowNanos);
     operation.countAttempt();
-    for (Heard heard : answers) {
+    for (ObservedAnswer heard : answers) {
       nowNanos += MS;
-      operation.heard().add(new Heard(nowNanos, heard.answer(), heard.sight()));
+      operation.heard().add(new ObservedAnswer(nowNanos, heard.answer(), heard.sight()));
     }
     operations.add(operation);
   }
 
-  private static Heard confirmed(Long... log) {
-    return new Heard(0, new Answer.Confirmed(log.length, null), new Sight(List.of(log), 0));
+  private static ObservedAnswer confirmed(Long... log) {
+    return new ObservedAnswer(
+        0, new Answer.Confirmed(log.length, null), new Sight(List.of(log), 0));
   }
 
-  private static Heard tentative(long version, long position, Long... log) {
-    return new Heard(
+  private static ObservedAnswer tentative(long version, long position, Long... log) {
+    return new ObservedAnswer(
         0,
         new Answer.Tentative(version, null, null, 1, position, 0, null),
         new Sight(List.of(log), 0));

@@ -10,10 +10,10 @@ import dev.tern.core.Catalog;
 import dev.tern.core.access.Role;
 import dev.tern.core.quarantine.Ban;
 import dev.tern.core.quarantine.Quarantine;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -196,7 +196,7 @@ final class BannedLettersTest extends Casino {
     call(honest, enter(false));
     call(abroad, enter(false));
     call(honest, TableRef.Requests.moveLater("t", 30_000, false));
-    Links.Cut cut = (from, to) -> !from.region().equals(to.region());
+    SimLinks.Cut cut = (from, to) -> !from.region().equals(to.region());
     cluster.links().add(cut);
     List<Answer> answers = new ArrayList<>();
     abroad.caller().call(enter(false), answers::add);
@@ -287,7 +287,7 @@ final class BannedLettersTest extends Casino {
     restartAll();
 
     release();
-    assertThat(cluster.count(Stats.Event.SHARD_CRASHED)).isZero();
+    assertThat(cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
     cluster.deployUnchecked(new Catalog(List.of(TableType.INSTANCE, HallType.INSTANCE)));
     restartAll();
 

@@ -9,9 +9,9 @@ import dev.tern.api.spi.Request;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
+import dev.tern.core.access.AccessRule;
 import dev.tern.core.access.KeyPattern;
-import dev.tern.core.access.Pass;
-import dev.tern.core.access.Rule;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.quarantine.Quarantine;
 import dev.tern.testkit.cluster.RegionShape;
@@ -45,9 +45,9 @@ abstract class Casino {
     KeyPattern any = KeyPattern.parse("*");
     cluster.secure(
         List.of(
-            new Rule(Rule.ANY, "Table", any, Set.of(Rule.ANY)),
-            new Rule(Rule.ANY, "Hall", any, Set.of(Rule.ANY))),
-        Pass.OPEN);
+            new AccessRule(AccessRule.ANY, "Table", any, Set.of(AccessRule.ANY)),
+            new AccessRule(AccessRule.ANY, "Hall", any, Set.of(AccessRule.ANY))),
+        VerifiedToken.OPEN);
     home = cluster.start(new RegionShape("home", 3, 1, 1, 1 << 30));
     away = cluster.start(new RegionShape("away", 1, 1, 1, 1 << 30));
     assertThat(cluster.awaitReady(10_000)).isTrue();
@@ -98,7 +98,7 @@ abstract class Casino {
   }
 
   SimClient connect(SimRegion region, String subject, String... roles) {
-    Pass pass = Pass.until(Long.MAX_VALUE, Identity.of(subject, roles));
+    VerifiedToken pass = VerifiedToken.until(Long.MAX_VALUE, Identity.of(subject, roles));
     SimClient client = region.connect(CallerSettings.defaults(), pass);
     world.runForMs(1000);
     return client;

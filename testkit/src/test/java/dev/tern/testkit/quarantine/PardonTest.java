@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.testkit.cluster.SimNode;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -34,7 +34,7 @@ final class PardonTest extends Casino {
   void theBanEndsThoughItsNodeIsCutOffJustAfterTheRun() {
     waiting.suspect(TABLE, TableType.MOVE.id());
     world.runForMs(50);
-    Links.Cut cut = (from, to) -> from.equals(waiting.process()) != to.equals(waiting.process());
+    SimLinks.Cut cut = (from, to) -> from.equals(waiting.process()) != to.equals(waiting.process());
     cluster.links().add(cut);
 
     pardonAsANodeDoes();

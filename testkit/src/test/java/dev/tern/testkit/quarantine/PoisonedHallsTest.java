@@ -6,12 +6,12 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Loop;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.Wiring;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -38,7 +38,7 @@ final class PoisonedHallsTest {
     SimClient abroad = join("away");
     assertThat(cluster.awaitReady(10_000)).isTrue();
     world.runForMs(3000);
-    Links.Cut cut = (from, to) -> !from.region().equals(to.region());
+    SimLinks.Cut cut = (from, to) -> !from.region().equals(to.region());
     List<String> halls = new ArrayList<>();
     for (int i = 0; i < HALLS; i++) {
       halls.add(atHome.caller().mintKey());
@@ -60,9 +60,10 @@ final class PoisonedHallsTest {
   void theSequencersOfOneLoopTakeTurnsToBeStopped() {
     long mostInASecond = 0;
     for (int second = 0; second < 30; second++) {
-      long before = cluster.count(Stats.Event.STOPPED_AT_OWNER);
+      long before = cluster.count(HostStats.Event.STOPPED_AT_OWNER);
       world.runForMs(1000);
-      mostInASecond = Math.max(mostInASecond, cluster.count(Stats.Event.STOPPED_AT_OWNER) - before);
+      mostInASecond =
+          Math.max(mostInASecond, cluster.count(HostStats.Event.STOPPED_AT_OWNER) - before);
     }
 
     assertThat(mostInASecond).as("the first of each hall, and twenty").isBetween(1L, HALLS + 20L);
@@ -74,7 +75,7 @@ final class PoisonedHallsTest {
   void noTurnOfTheirLoopHasTwoStops() {
     SimProcess home = cluster.nodes().getFirst().process();
     home.starve(60_000, 50_000);
-    countStopsInEachTurn(home.newLoop(), cluster.count(Stats.Event.STOPPED_AT_OWNER));
+    countStopsInEachTurn(home.newLoop(), cluster.count(HostStats.Event.STOPPED_AT_OWNER));
 
     world.runForMs(3000);
 
@@ -82,7 +83,7 @@ final class PoisonedHallsTest {
   }
 
   private void countStopsInEachTurn(Loop loop, long before) {
-    long stops = cluster.count(Stats.Event.STOPPED_AT_OWNER);
+    long stops = cluster.count(HostStats.Event.STOPPED_AT_OWNER);
     mostInATurn = Math.max(mostInATurn, stops - before);
     loop.schedule(0, () -> countStopsInEachTurn(loop, stops));
   }

@@ -9,7 +9,7 @@ import dev.tern.core.access.Role;
 import dev.tern.core.quarantine.Quarantine;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -74,7 +74,7 @@ final class QuarantineTest extends Casino {
     SimClient abroad = connect(away, "abroad");
     call(honest, enter(false));
     call(abroad, enter(false));
-    Links.Cut cut = (from, to) -> !from.region().equals(to.region());
+    SimLinks.Cut cut = (from, to) -> !from.region().equals(to.region());
     cluster.links().add(cut);
     call(honest, HallRef.Requests.arm("h", true));
     List<Answer> answers = new ArrayList<>();

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Identity;
 import dev.tern.core.Catalog;
-import dev.tern.core.access.Pass;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
@@ -32,7 +32,7 @@ final class ForetoldDrawsTest {
   void norIsHisClientToldTheSecret() {
     SimCluster cluster =
         new SimCluster(new World(1), new Catalog(List.of(PunterType.INSTANCE)), Wiring.DIRECT);
-    cluster.secure(List.of(), Pass.until(Long.MAX_VALUE, Identity.of("mallory")));
+    cluster.secure(List.of(), VerifiedToken.until(Long.MAX_VALUE, Identity.of("mallory")));
     SimClient client =
         cluster.start(new RegionShape("west", 1, 1, 1, 1 << 20)).connect(CallerSettings.defaults());
 

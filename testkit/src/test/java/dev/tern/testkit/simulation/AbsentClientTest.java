@@ -7,7 +7,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,7 +91,7 @@ final class AbsentClientTest {
 
   private void stayAway(int minutes, Runnable onceAway) {
     scenario.world.runForMs(100);
-    Links.Cut away =
+    SimLinks.Cut away =
         (from, to) -> from == scenario.inEast.process() || to == scenario.inEast.process();
     scenario.cluster.links().add(away);
     onceAway.run();

@@ -12,7 +12,7 @@ import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -134,13 +134,13 @@ final class AbsentRegionTest {
       return region.nodes();
     }
 
-    void cutFor(long ms, Links.Cut cut) {
+    void cutFor(long ms, SimLinks.Cut cut) {
       cluster.links().add(cut);
       world.runForMs(ms);
       cluster.links().remove(cut);
     }
 
-    void restartInTurn(Links.Cut whileDown) {
+    void restartInTurn(SimLinks.Cut whileDown) {
       for (SimNode node : nodes()) {
         node.stop();
         assertThat(world.runUntil(() -> !node.process().alive(), 10_000)).isTrue();

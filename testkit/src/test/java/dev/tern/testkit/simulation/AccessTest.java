@@ -13,16 +13,16 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
-import dev.tern.core.access.Allowances;
+import dev.tern.core.access.AccessPolicy;
+import dev.tern.core.access.AccessRule;
 import dev.tern.core.access.GuardedCaller;
 import dev.tern.core.access.KeyPattern;
-import dev.tern.core.access.Pass;
-import dev.tern.core.access.Policy;
-import dev.tern.core.access.Rule;
-import dev.tern.core.access.Scope;
+import dev.tern.core.access.SubjectCallIds;
+import dev.tern.core.access.SubjectQuotas;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.CallMessage;
-import dev.tern.core.call.Mark;
 import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.call.WatchCursor;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
@@ -30,7 +30,7 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -41,19 +41,25 @@ import org.junit.jupiter.api.Test;
 
 /** Rules, interceptors and scopes, on the simulator. A tag of 13 is one that nobody may append. */
 final class AccessTest {
-  private static final List<Rule> RULES =
+  private static final List<AccessRule> RULES =
       List.of(
-          new Rule(Rule.ANY, "SingleProbe", KeyPattern.parse("{sub}"), Set.of(Rule.ANY)),
-          new Rule(Rule.ANY, "MultiProbe", KeyPattern.parse("guild-*"), Set.of(Rule.ANY)),
-          new Rule(Rule.ANY, "MultiProbe", KeyPattern.parse("notices"), Set.of(Rule.QUERIES)));
+          new AccessRule(
+              AccessRule.ANY, "SingleProbe", KeyPattern.parse("{sub}"), Set.of(AccessRule.ANY)),
+          new AccessRule(
+              AccessRule.ANY, "MultiProbe", KeyPattern.parse("guild-*"), Set.of(AccessRule.ANY)),
+          new AccessRule(
+              AccessRule.ANY,
+              "MultiProbe",
+              KeyPattern.parse("notices"),
+              Set.of(AccessRule.QUERIES)));
 
-  private final Allowances allowances = new Allowances();
+  private final SubjectQuotas allowances = new SubjectQuotas();
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private final Set<String> intercepted = new HashSet<>();
   private boolean keysTrusted = true;
 
   AccessTest() {
-    scenario.cluster.secure(RULES, Pass.OPEN);
+    scenario.cluster.secure(RULES, VerifiedToken.OPEN);
     scenario.deploy(new Catalog(Simulation.PROBES.types(), List.of(this::intercept)));
   }
 
@@ -68,7 +74,7 @@ final class AccessTest {
   }
 
   private SimClient player(SimRegion region, String name) {
-    Pass pass = new Pass(Identity.of(name), Long.MAX_VALUE, () -> keysTrusted);
+    VerifiedToken pass = new VerifiedToken(Identity.of(name), Long.MAX_VALUE, () -> keysTrusted);
     SimClient client = region.connect(CallerSettings.defaults(), pass);
     scenario.world.runForMs(1000);
     return client;
@@ -90,8 +96,8 @@ final class AccessTest {
 
   /** A gateway in the west, on which the player's requests each tie up so many bytes. */
   private GuardedCaller gateway(String name, int heldBytes) {
-    Policy policy = new Policy(Simulation.PROBES, RULES);
-    Pass pass = Pass.until(Long.MAX_VALUE, Identity.of(name));
+    AccessPolicy policy = new AccessPolicy(Simulation.PROBES, RULES);
+    VerifiedToken pass = VerifiedToken.until(Long.MAX_VALUE, Identity.of(name));
     SimClient node = scenario.inWest;
     return new GuardedCaller(
         node.caller(), node.process().newLoop(), policy, allowances, pass, heldBytes);
@@ -106,7 +112,8 @@ final class AccessTest {
 
   private static String labelled(UpdateReceipt receipt, String subject) {
     Answer answer = new Answer.Tentative(0, null, null, 0, 0, 0, receipt);
-    return requireNonNull(((Answer.Tentative) new Scope(subject).labelled(answer)).receipt())
+    return requireNonNull(
+            ((Answer.Tentative) new SubjectCallIds(subject).labelled(answer)).receipt())
         .token();
   }
 
@@ -191,10 +198,10 @@ final class AccessTest {
     Request look = SingleProbeRef.Requests.look("eve");
     List<Answer> answers = new ArrayList<>();
 
-    Runnable first = eve.watch(look, Mark.START, _ -> {});
-    eve.watch(look, Mark.START, change -> answers.add(change.answer()));
+    Runnable first = eve.watch(look, WatchCursor.START, _ -> {});
+    eve.watch(look, WatchCursor.START, change -> answers.add(change.answer()));
     first.run();
-    eve.watch(look, Mark.START, change -> answers.add(change.answer()));
+    eve.watch(look, WatchCursor.START, change -> answers.add(change.answer()));
     scenario.world.runForMs(2000);
 
     assertThat(answers).hasExactlyElementsOfTypes(Answer.Refused.class, Answer.Confirmed.class);
@@ -308,11 +315,11 @@ final class AccessTest {
     CallerSettings impatient = CallerSettings.defaults().withRetries(500, 3, 0, false);
     SimClient ana =
         scenario.west.connect(
-            impatient, new Pass(Identity.of("ana"), Long.MAX_VALUE, () -> keysTrusted));
+            impatient, new VerifiedToken(Identity.of("ana"), Long.MAX_VALUE, () -> keysTrusted));
     scenario.world.runForMs(1000);
     outcome(ana, append("ana", 1));
     scenario.cluster.links().loseBehindCuts();
-    Links.Cut deaf = (_, to) -> to == ana.process();
+    SimLinks.Cut deaf = (_, to) -> to == ana.process();
     scenario.cluster.links().add(deaf);
     List<Answer> answers = new ArrayList<>();
     ana.caller().call(append("ana", 2), answers::add);

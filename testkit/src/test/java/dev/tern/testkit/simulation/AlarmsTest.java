@@ -8,7 +8,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.shard.ActorClock;
-import dev.tern.core.shard.Stats.Event;
+import dev.tern.core.shard.HostStats.Event;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.market.ArchiveType;
 import dev.tern.testkit.market.Books.Plan;

@@ -12,9 +12,9 @@ import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.history.Intent;
-import dev.tern.testkit.history.Subject;
+import dev.tern.testkit.history.ProbedActor;
 import dev.tern.testkit.probe.SingleProbeType;
-import dev.tern.testkit.world.Mishaps;
+import dev.tern.testkit.world.FaultRates;
 import dev.tern.testkit.world.World;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +31,7 @@ enum Ambush {
    */
   STRANDED_READER {
     @Override
-    Report play(long seed, Wiring wiring) {
+    SeedReport play(long seed, Wiring wiring) {
       return strand(seed, wiring, Ambush::read);
     }
   },
@@ -39,7 +39,7 @@ enum Ambush {
   /** The same, but the client at the old host writes. */
   STRANDED_WRITER {
     @Override
-    Report play(long seed, Wiring wiring) {
+    SeedReport play(long seed, Wiring wiring) {
       return strand(seed, wiring, Ambush::append);
     }
   },
@@ -47,18 +47,20 @@ enum Ambush {
   /** The seed's own calls go to a lone node, which dies again and again just as it has answered. */
   DEATH_AFTER_ANSWER {
     @Override
-    Report play(long seed, Wiring wiring) {
-      return new Simulation(seed, wiring, _ -> oneRegion(1, Set.of(Fault.CRASH_AFTER_SEND))).run();
+    SeedReport play(long seed, Wiring wiring) {
+      return new Simulation(seed, wiring, _ -> oneRegion(1, Set.of(SimFault.CRASH_AFTER_SEND)))
+          .run();
     }
   };
 
-  private static final Subject SUBJECT = new Subject(Instances.SINGLE, "one");
+  private static final ProbedActor SUBJECT = new ProbedActor(Instances.SINGLE, "one");
   private static final long STORM_MS = 10_000;
   private static final long CALL_GAP_MS = 100;
 
-  abstract Report play(long seed, Wiring wiring);
+  abstract SeedReport play(long seed, Wiring wiring);
 
-  private static Report strand(long seed, Wiring wiring, BiConsumer<Simulation, SimClient> call) {
+  private static SeedReport strand(
+      long seed, Wiring wiring, BiConsumer<Simulation, SimClient> call) {
     Simulation run = new Simulation(seed, wiring, _ -> oneRegion(3, Set.of()));
     return run.run(
         () -> {
@@ -97,8 +99,8 @@ enum Ambush {
     run.recorder.append(client, SUBJECT, Intent.Append.plain(run.workload.nextTag()), identity());
   }
 
-  private static Shape oneRegion(int nodes, Set<Fault> faults) {
+  private static SeedPlan oneRegion(int nodes, Set<SimFault> faults) {
     RegionShape region = new RegionShape("virginia", nodes, 1, 1, 64 << 20);
-    return new Shape(List.of(region), region, faults, Mishaps.NONE, STORM_MS, 200, 1);
+    return new SeedPlan(List.of(region), region, faults, FaultRates.NONE, STORM_MS, 200, 1);
   }
 }

@@ -92,7 +92,8 @@ final class BacklogAtCopiesTest {
           .isInstanceOf(Answer.Confirmed.class);
 
       Answer view = scenario.call(scenario.inEast, MultiProbeRef.Requests.look(key)).getFirst();
-      assertThat(requireNonNull(Recorder.sight(view)).log()).containsExactly(0L, 1L, 2L, -1L);
+      assertThat(requireNonNull(HistoryRecorder.sight(view)).log())
+          .containsExactly(0L, 1L, 2L, -1L);
     }
   }
 
@@ -102,7 +103,7 @@ final class BacklogAtCopiesTest {
         .isInstanceOf(Answer.Rejected.class);
 
     Answer view = scenario.call(scenario.inEast, MultiProbeRef.Requests.look(key)).getFirst();
-    assertThat(requireNonNull(Recorder.sight(view)).log().contains(-1L))
+    assertThat(requireNonNull(HistoryRecorder.sight(view)).log().contains(-1L))
         .as("whether the view has the rejected update")
         .isFalse();
   }

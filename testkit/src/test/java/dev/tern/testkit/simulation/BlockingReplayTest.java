@@ -7,7 +7,7 @@ import dev.tern.api.Services;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.treasury.Bank;
@@ -129,7 +129,7 @@ final class BlockingReplayTest {
     bank = onAnotherThread(Optional.<String>empty()::orElseThrow);
 
     assertThat(heardByRetry(() -> "paid")).contains("caused by java.util.NoSuchElementException");
-    assertThat(scenario.cluster.count(Stats.Event.TASK_WORK_REDONE)).isZero();
+    assertThat(scenario.cluster.count(HostStats.Event.TASK_WORK_REDONE)).isZero();
   }
 
   @Test
@@ -155,7 +155,7 @@ final class BlockingReplayTest {
     bank = () -> statement;
 
     assertThat(heardByRetry(bank)).isEqualTo("ends in " + Integer.toHexString(letter));
-    assertThat(scenario.cluster.count(Stats.Event.TASK_WORK_REDONE)).isPositive();
+    assertThat(scenario.cluster.count(HostStats.Event.TASK_WORK_REDONE)).isPositive();
   }
 
   @Test
@@ -183,7 +183,7 @@ final class BlockingReplayTest {
         };
 
     assertThat(heardByRetry(bank)).isEqualTo(Bank.describe(failure.get()));
-    assertThat(scenario.cluster.count(Stats.Event.TASK_WORK_REDONE)).isPositive();
+    assertThat(scenario.cluster.count(HostStats.Event.TASK_WORK_REDONE)).isPositive();
   }
 
   @Test
@@ -194,7 +194,7 @@ final class BlockingReplayTest {
         };
 
     assertThat(heardByRetry(bank)).contains("closed");
-    assertThat(scenario.cluster.count(Stats.Event.TASK_WORK_REDONE)).isPositive();
+    assertThat(scenario.cluster.count(HostStats.Event.TASK_WORK_REDONE)).isPositive();
   }
 
   static Stream<Bank> banksThatRefill() {
@@ -207,7 +207,7 @@ final class BlockingReplayTest {
     bank = refilling;
 
     assertThat(heardByRetry(bank)).contains("declined");
-    assertThat(scenario.cluster.count(Stats.Event.TASK_WORK_REDONE)).isPositive();
+    assertThat(scenario.cluster.count(HostStats.Event.TASK_WORK_REDONE)).isPositive();
   }
 
   @Test

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
-import dev.tern.core.shard.Keys;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
@@ -58,16 +58,16 @@ final class BrokenInvariantTest {
     }
 
     assertThat(hideABatch).as("the batch is still to be hidden").isFalse();
-    assertThat(answers.stream().map(Recorder::sight).filter(Objects::nonNull))
+    assertThat(answers.stream().map(HistoryRecorder::sight).filter(Objects::nonNull))
         .isNotEmpty()
         .allSatisfy(sight -> assertThat(sight.log()).containsExactly(1L, 2L, 3L, 4L));
-    assertThat(scenario.cluster.count(Stats.Event.SHARD_CRASHED)).isOne();
+    assertThat(scenario.cluster.count(HostStats.Event.SHARD_CRASHED)).isOne();
   }
 
   /** Leaves the middle batch out of the one scan of the outbox that finds all three. */
   private Result<Store.Page> spoil(byte[] from, Result<Store.Page> result) {
     if (hideABatch
-        && from[0] == Keys.outboxes()[0]
+        && from[0] == StoreKeys.outboxes()[0]
         && result instanceof Result.Ok<Store.Page>(Store.Page page)
         && page.entries().size() == 3) {
       hideABatch = false;

@@ -11,14 +11,14 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +51,7 @@ final class BuildAdmissionTest {
   private final SimRegion south = cluster.start(shape("south", 1));
   private final SimClient inWest = west.connect(CallerSettings.defaults());
   private final SimClient inEast = east.connect(CallerSettings.defaults());
-  private final Links.Cut westAlone =
+  private final SimLinks.Cut westAlone =
       (from, to) -> from.region().equals("west") != to.region().equals("west");
 
   @BeforeEach
@@ -63,7 +63,7 @@ final class BuildAdmissionTest {
 
   @AfterEach
   void noShardHasCrashed() {
-    assertThat(cluster.count(Stats.Event.SHARD_CRASHED)).isZero();
+    assertThat(cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
   }
 
   @Test
@@ -71,14 +71,14 @@ final class BuildAdmissionTest {
     SimNode node = west.nodes().getFirst();
     node.stop();
     world.runForMs(5000);
-    long opened = cluster.count(Stats.Event.SHARD_OPENED);
+    long opened = cluster.count(HostStats.Event.SHARD_OPENED);
 
     restart(build(CARELESS), List.of(node));
 
     assertThat(earnInAll(0)).containsOnly(10_000L);
     assertThat(node.refusal()).contains("Vault.gold", "@RenamedFrom(\"gold\")");
     assertThat(node.process().alive()).isFalse();
-    assertThat(cluster.count(Stats.Event.SHARD_OPENED)).isEqualTo(opened);
+    assertThat(cluster.count(HostStats.Event.SHARD_OPENED)).isEqualTo(opened);
   }
 
   @Test

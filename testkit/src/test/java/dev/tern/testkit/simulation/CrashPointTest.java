@@ -7,7 +7,7 @@ import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.invariant.Violation;
-import dev.tern.testkit.world.Mishaps;
+import dev.tern.testkit.world.FaultRates;
 import dev.tern.testkit.world.World;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,12 +37,12 @@ final class CrashPointTest {
   private static final int MOST_OF_A_KIND = Integer.getInteger("tern.crashPoints", 8);
 
   private static final long PLAYS_FOR_MS = 5000;
-  private static final Shape CALM =
-      new Shape(
+  private static final SeedPlan CALM =
+      new SeedPlan(
           Stream.of("virginia", "frankfurt", "tokyo").map(CrashPointTest::region).toList(),
           region("mumbai"),
           Set.of(),
-          Mishaps.NONE,
+          FaultRates.NONE,
           0,
           0,
           1);
@@ -125,7 +125,7 @@ final class CrashPointTest {
     world.runForMs(PLAYS_FOR_MS);
   }
 
-  private static Report play(Script script, Wiring wiring, Consumer<Simulation> meanwhile) {
+  private static SeedReport play(Script script, Wiring wiring, Consumer<Simulation> meanwhile) {
     Simulation run = new Simulation(1, wiring, _ -> CALM);
     return run.run(
         () -> {

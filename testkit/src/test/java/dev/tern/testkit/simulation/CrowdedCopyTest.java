@@ -8,15 +8,15 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.access.AccessRule;
 import dev.tern.core.access.KeyPattern;
-import dev.tern.core.access.Pass;
-import dev.tern.core.access.Rule;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Peer;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
@@ -29,14 +29,16 @@ import org.junit.jupiter.api.Test;
 /** A secured cluster, in which every player may update the lobby. */
 final class CrowdedCopyTest {
   private static final ActorId LOBBY = ActorId.of(MultiProbeType.INSTANCE.id(), "lobby");
-  private static final List<Rule> RULES =
-      List.of(new Rule(Rule.ANY, "MultiProbe", KeyPattern.parse("lobby"), Set.of(Rule.ANY)));
+  private static final List<AccessRule> RULES =
+      List.of(
+          new AccessRule(
+              AccessRule.ANY, "MultiProbe", KeyPattern.parse("lobby"), Set.of(AccessRule.ANY)));
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
 
   @Test
   void twoPlayersCannotUseUpTheAccountsOfALobby() {
-    scenario.cluster.secure(RULES, Pass.OPEN);
+    scenario.cluster.secure(RULES, VerifiedToken.OPEN);
     scenario.deploy(Simulation.PROBES);
     SimClient ana = player("ana");
     assertThat(scenario.settled(ana, append(1))).isInstanceOf(Answer.Confirmed.class);
@@ -58,7 +60,7 @@ final class CrowdedCopyTest {
 
   @Test
   void aPlayerOpensOnlySoManyAccountsInATermWhicheverWayItAsks() {
-    scenario.cluster.secure(RULES, Pass.OPEN);
+    scenario.cluster.secure(RULES, VerifiedToken.OPEN);
     scenario.deploy(Simulation.PROBES);
     SimClient eve = player("eve");
     assertThat(scenario.settled(eve, append(1))).isInstanceOf(Answer.Confirmed.class);
@@ -78,7 +80,7 @@ final class CrowdedCopyTest {
     scenario.world.runForMs(2000);
 
     long confirmed = answers.stream().filter(Answer.Confirmed.class::isInstance).count();
-    assertThat(confirmed + scenario.cluster.count(Stats.Event.UPDATE_LOST)).isEqualTo(255);
+    assertThat(confirmed + scenario.cluster.count(HostStats.Event.UPDATE_LOST)).isEqualTo(255);
     assertThat(scenario.settled(eve, append(3))).isInstanceOf(Answer.Confirmed.class);
     assertThat(scenario.settled(player("bo"), append(4))).isInstanceOf(Answer.Confirmed.class);
     assertThat(scenario.settled(player("eve"), append(5))).isInstanceOf(Answer.Refused.class);
@@ -98,8 +100,8 @@ final class CrowdedCopyTest {
     return client;
   }
 
-  private static Pass passOf(String name) {
-    return Pass.until(Long.MAX_VALUE, Identity.of(name));
+  private static VerifiedToken passOf(String name) {
+    return VerifiedToken.until(Long.MAX_VALUE, Identity.of(name));
   }
 
   private static Request append(long tag) {

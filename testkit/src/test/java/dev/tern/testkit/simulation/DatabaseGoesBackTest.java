@@ -6,7 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.cluster.DatabaseWitnesses;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.probe.SingleProbeRef;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimStore;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -210,7 +210,7 @@ final class DatabaseGoesBackTest {
     List<SimNode> others = it.others();
     it.cluster.links().loseBehindCuts();
     var old = it.hostOfPurse().process();
-    Links.Cut cut = (from, to) -> to == old && from.role() == old.role();
+    SimLinks.Cut cut = (from, to) -> to == old && from.role() == old.role();
     it.cluster.links().add(cut);
     old.pause(8000);
     it.world.runForMs(5000);

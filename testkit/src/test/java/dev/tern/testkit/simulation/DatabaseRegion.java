@@ -83,7 +83,7 @@ final class DatabaseRegion {
 
   List<Long> log() {
     Answer answer = look();
-    return Objects.requireNonNull(Recorder.sight(answer), answer::toString).log();
+    return Objects.requireNonNull(HistoryRecorder.sight(answer), answer::toString).log();
   }
 
   Answer ask(Request request) {

@@ -6,7 +6,7 @@ import dev.tern.api.Identity;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
-import dev.tern.core.access.Pass;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.effects.DeadLetter;
 import dev.tern.core.effects.DeadLetterOrder;
@@ -141,7 +141,8 @@ final class DeadLetterTest {
   void aClientOfASecuredClusterCannotGiveOrders() {
     confirm(MailerRef.Requests.send(ana, bo, "throw", 0));
     var drop = new DeadLetterOrder(Action.DROP, 0, Long.MAX_VALUE);
-    scenario.cluster.secure(List.of(), Pass.until(Long.MAX_VALUE, Identity.of("game", "service")));
+    scenario.cluster.secure(
+        List.of(), VerifiedToken.until(Long.MAX_VALUE, Identity.of("game", "service")));
     scenario.deploy(new Catalog(List.of(MailerType.INSTANCE)));
 
     assertThat(

@@ -9,12 +9,12 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
+import dev.tern.core.access.AccessRule;
 import dev.tern.core.access.KeyPattern;
-import dev.tern.core.access.Pass;
-import dev.tern.core.access.Rule;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.shard.Keys;
-import dev.tern.core.state.Image;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.state.StoredState;
 import dev.tern.testkit.backlog.ForgeType;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.Wiring;
@@ -50,9 +50,11 @@ final class EndlessGrowthTest {
         }
         scenario.world.runForMs(2000);
       }
-      byte[] key = Keys.image(Keys.Role.HOME, ACTOR);
+      byte[] key = StoreKeys.image(StoreKeys.Role.HOME, ACTOR);
       headerBytes[round] =
-          Image.load(scenario.west.store().peek(ACTOR.shard(), key).orElseThrow()).header().length;
+          StoredState.load(scenario.west.store().peek(ACTOR.shard(), key).orElseThrow())
+              .header()
+              .length;
     }
 
     assertThat(headerBytes[2])
@@ -62,10 +64,11 @@ final class EndlessGrowthTest {
 
   @Test
   void aPlayerCannotGrowAHeaderThroughTheTasksOfASharedActorEither() {
-    Rule rule = new Rule(Rule.ANY, "Till", KeyPattern.parse("shop"), Set.of(Rule.ANY));
-    scenario.cluster.secure(List.of(rule), Pass.OPEN);
+    AccessRule rule =
+        new AccessRule(AccessRule.ANY, "Till", KeyPattern.parse("shop"), Set.of(AccessRule.ANY));
+    scenario.cluster.secure(List.of(rule), VerifiedToken.OPEN);
     scenario.deploy(new Catalog(List.of(SingleProbeType.INSTANCE, TillType.INSTANCE)));
-    Pass pass = Pass.until(Long.MAX_VALUE, Identity.of("eve"));
+    VerifiedToken pass = VerifiedToken.until(Long.MAX_VALUE, Identity.of("eve"));
     SimClient eve = scenario.west.connect(CallerSettings.defaults(), pass);
     scenario.world.runForMs(1000);
     List<Answer> answers = new ArrayList<>();
@@ -78,9 +81,11 @@ final class EndlessGrowthTest {
         scenario.world.runForMs(20);
       }
       scenario.world.runForMs(2000);
-      byte[] key = Keys.image(Keys.Role.HOME, ACTOR);
+      byte[] key = StoreKeys.image(StoreKeys.Role.HOME, ACTOR);
       headerBytes[round] =
-          Image.load(scenario.west.store().peek(ACTOR.shard(), key).orElseThrow()).header().length;
+          StoredState.load(scenario.west.store().peek(ACTOR.shard(), key).orElseThrow())
+              .header()
+              .length;
     }
 
     assertThat(answers).hasSize(2000).hasOnlyElementsOfType(Answer.Confirmed.class);
@@ -139,7 +144,7 @@ final class EndlessGrowthTest {
       scenario.world.runForMs(10 * 60_000);
     }
 
-    byte[] first = Keys.outcome(ACTOR, 0, CallId.named("k0"));
+    byte[] first = StoreKeys.outcome(ACTOR, 0, CallId.named("k0"));
     assertThat(scenario.east.store().peek(ACTOR.shard(), first))
         .as("the first outcome, four hours later")
         .isEmpty();

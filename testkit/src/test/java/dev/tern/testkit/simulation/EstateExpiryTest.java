@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.directory.Topology.Standing;
-import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage.Bequest;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Peer;
-import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.world.SimProcess;
@@ -26,16 +26,16 @@ final class EstateExpiryTest {
 
   @Test
   void aLateRepeatOfTheLeaversClockDoesNotMakeAnExpiredUpdateSeemLost() {
-    List<Envelope> clocks = new ArrayList<>();
+    List<ShardEnvelope> clocks = new ArrayList<>();
     scenario
         .cluster
         .internet()
         .onSend(
             (_, message) -> {
-              if (message instanceof Envelope it
+              if (message instanceof ShardEnvelope it
                   && it.body() instanceof Bequest bequest
                   && bequest.memories().stream()
-                      .anyMatch(one -> Keys.isMemoryOfRegion(one.key()))) {
+                      .anyMatch(one -> StoreKeys.isMemoryOfRegion(one.key()))) {
                 clocks.add(it);
               }
             });

@@ -11,7 +11,7 @@ import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology.Standing;
-import dev.tern.core.shard.Thresholds;
+import dev.tern.core.shard.HostThresholds;
 import dev.tern.core.store.Commit;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
@@ -20,7 +20,7 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.MultiProbeType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -63,7 +63,7 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   @Test
   void aLeavingRegionThatIsCutOffStillTakesTentativeUpdates() {
     join("north");
-    Links.Cut noHeir = (from, to) -> from.region().equals("east") && to.region().equals("north");
+    SimLinks.Cut noHeir = (from, to) -> from.region().equals("east") && to.region().equals("north");
     scenario.cluster.links().add(noHeir);
     scenario.east.nodes().getFirst().requestLeave("north");
     world.runForMs(3000);
@@ -153,7 +153,7 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   @ExpectedToFail("L61")
   void norForOneToWhichACommitHasToBeSentAgain() {
     scenario.east.store().slowDown(900);
-    Links.Cut hiccup = (_, to) -> to == scenario.east.store().process();
+    SimLinks.Cut hiccup = (_, to) -> to == scenario.east.store().process();
     scenario.cluster.links().add(hiccup);
     scenario.inEast.caller().call(append(1), _ -> {});
     world.runForMs(20);
@@ -290,7 +290,7 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
 
   @Test
   void thePiecesOfAStateThatWasBeingStagedAreDeletedAfterACrash() {
-    scenario.cluster.useThresholds(new Thresholds(4 << 20, 32 << 10, 60 << 10, 512, 1));
+    scenario.cluster.useThresholds(new HostThresholds(4 << 20, 32 << 10, 60 << 10, 512, 1));
     restart(scenario.west);
     scenario.settled(scenario.inWest, append(1));
     int shard = ActorId.of(MultiProbeType.INSTANCE.id(), "m").shard();
@@ -300,7 +300,7 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
                 () -> scenario.west.store().peek(shard, Commit.stagingKey()).isPresent(), 2000))
         .isTrue();
     // As if the actor had been deleted, or had shrunk: the shard never stages another state.
-    scenario.cluster.useThresholds(Thresholds.DEFAULTS);
+    scenario.cluster.useThresholds(HostThresholds.DEFAULTS);
     restart(scenario.west);
     world.runForMs(60 * MINUTE_MS);
 
@@ -341,7 +341,7 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
 
   private List<Long> viewInEast() {
     Answer view = scenario.settled(scenario.inEast, MultiProbeRef.Requests.look("m"));
-    return requireNonNull(Recorder.sight(view)).log();
+    return requireNonNull(HistoryRecorder.sight(view)).log();
   }
 
   private void restart(SimRegion region) {

@@ -12,7 +12,7 @@ import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +43,7 @@ final class FirstContactTest {
     SimNode east = scenario.east.nodes().getFirst();
     SimClient client = rejoinAfterAnUpdate();
     SimNode west = scenario.cluster.regions().getLast().nodes().getFirst();
-    Links.Cut unheard = (from, to) -> from == east.process() && to == west.process();
+    SimLinks.Cut unheard = (from, to) -> from == east.process() && to == west.process();
     world.runForMs(10_000);
     west.crash();
     scenario.cluster.links().add(unheard);
@@ -85,7 +85,7 @@ final class FirstContactTest {
   }
 
   /** Reads ten times a second, with the cut in place for the first two seconds. */
-  private void assertNeverEmptyDuring(SimClient client, Links.Cut cut) {
+  private void assertNeverEmptyDuring(SimClient client, SimLinks.Cut cut) {
     List<Answer> answers = new ArrayList<>();
     scenario.cluster.links().add(cut);
     for (int ms = 0; ms < 6000; ms += 100) {
@@ -109,7 +109,7 @@ final class FirstContactTest {
     assertThat(scenario.call(client, LOOK)).hasExactlyElementsOfTypes(Answer.Tentative.class);
   }
 
-  private Links.Cut eastsStoreAway() {
+  private SimLinks.Cut eastsStoreAway() {
     return (_, to) -> to == scenario.east.store().process();
   }
 

@@ -7,7 +7,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology.Standing;
-import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
@@ -105,7 +105,7 @@ final class ForgottenDaysTest {
 
   private boolean isKept(int day) {
     int region = scenario.west.entry().orElseThrow().id();
-    byte[] key = Keys.memory(ACTOR, region, idOf(day));
+    byte[] key = StoreKeys.memory(ACTOR, region, idOf(day));
     return scenario.west.store().peek(ACTOR.shard(), key).isPresent();
   }
 

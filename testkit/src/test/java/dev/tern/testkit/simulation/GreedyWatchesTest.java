@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
-import dev.tern.core.access.Pass;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.CallMessage;
-import dev.tern.core.call.Mark;
-import dev.tern.core.call.Question;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.call.WatchCursor;
+import dev.tern.core.call.WatchKey;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.wayward.AtlasRef;
 import dev.tern.testkit.wayward.AtlasType;
@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What watches with large arguments or large values can make a host, or a gateway, hold. */
 final class GreedyWatchesTest {
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
-  private final Rogue rogue = new Rogue(scenario, Pass.OPEN);
+  private final Rogue rogue = new Rogue(scenario, VerifiedToken.OPEN);
 
   GreedyWatchesTest() {
     scenario.deploy(new Catalog(List.of(AtlasType.INSTANCE)));
@@ -67,7 +67,7 @@ final class GreedyWatchesTest {
     }
     assertThat(
             scenario.world.runUntil(
-                () -> scenario.cluster.count(Stats.Event.WATCH_PUSHED) > 0, 2000))
+                () -> scenario.cluster.count(HostStats.Event.WATCH_PUSHED) > 0, 2000))
         .isTrue();
 
     assertThat(EndlessGrowthTest.heapMib() - beforeMib).isLessThan(100);
@@ -116,11 +116,11 @@ final class GreedyWatchesTest {
   }
 
   private long evaluations() {
-    return scenario.cluster.count(Stats.Event.WATCH_EVALUATED);
+    return scenario.cluster.count(HostStats.Event.WATCH_EVALUATED);
   }
 
   private static CallMessage.Await awaitOfNonsense(int bytes) {
     Request query = Request.of(AtlasType.TILE, "world", new byte[bytes]);
-    return new CallMessage.Await(1, Question.of(query), Mark.START);
+    return new CallMessage.Await(1, WatchKey.of(query), WatchCursor.START);
   }
 }

@@ -8,14 +8,14 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.backlog.ArenaRef;
 import dev.tern.testkit.backlog.ArenaType;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +31,7 @@ final class HostMemoryTest {
   private final SimNode west = scenario.west.nodes().getFirst();
   private final SimNode east = scenario.east.nodes().getFirst();
   private final SimProcess store = scenario.west.store().process();
-  private final Links.Cut stopped = (from, to) -> from == store || to == store;
+  private final SimLinks.Cut stopped = (from, to) -> from == store || to == store;
   private final List<Answer> answers = new ArrayList<>();
 
   @Test
@@ -149,7 +149,7 @@ final class HostMemoryTest {
     }
     scenario.world.runForMs(2000);
 
-    assertThat(scenario.cluster.count(Stats.Event.CALL_REFUSED)).isPositive();
+    assertThat(scenario.cluster.count(HostStats.Event.CALL_REFUSED)).isPositive();
     assertThat(answers).hasSize(30).hasOnlyElementsOfType(Answer.Confirmed.class);
   }
 

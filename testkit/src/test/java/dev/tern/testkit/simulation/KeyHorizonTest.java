@@ -7,8 +7,8 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
-import dev.tern.core.shard.Keys;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
@@ -34,7 +34,7 @@ final class KeyHorizonTest {
     deployInWest(new Catalog(List.of(SingleProbeType.INSTANCE)));
     List<Answer> repeat = scenario.call(scenario.inEast, keyed(2));
     scenario.world.runForMs(55 * MINUTE_MS);
-    assertThat(scenario.cluster.count(Stats.Event.COPY_FELL_DORMANT)).isPositive();
+    assertThat(scenario.cluster.count(HostStats.Event.COPY_FELL_DORMANT)).isPositive();
 
     deployInWest(Simulation.PROBES);
     scenario.world.runForMs(MINUTE_MS);
@@ -87,7 +87,7 @@ final class KeyHorizonTest {
 
   private boolean isKept(long tag) {
     CallId id = CallId.named("k" + tag);
-    byte[] key = Keys.outcome(ACTOR, 0, id.withClient(~id.client()));
+    byte[] key = StoreKeys.outcome(ACTOR, 0, id.withClient(~id.client()));
     return scenario.west.store().peek(ACTOR.shard(), key).isPresent();
   }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.CallId;
 import dev.tern.core.directory.Topology.Standing;
-import dev.tern.core.shard.Postmark;
+import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
@@ -49,7 +49,7 @@ final class LastRelaysTest {
         .call(
             MultiProbeRef.Requests.append(register, number, 0),
             keyOfItsOwn ? id : id.asAwaited(0),
-            keyOfItsOwn ? Postmark.insteadOf(id).asFloor(doubtful) : 0,
+            keyOfItsOwn ? TaskKeyStamp.insteadOf(id).asFloor(doubtful) : 0,
             _ -> {});
   }
 }

@@ -8,14 +8,14 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
-import dev.tern.core.shard.Keys;
-import dev.tern.core.shard.Postmark;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.treasury.TreasuryRef;
 import dev.tern.testkit.treasury.TreasuryType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,7 +55,8 @@ final class LateAttemptTest {
     scenario.settled(scenario.inWest, TreasuryRef.Requests.change("crown", 90));
     scenario.settled(scenario.inEast, TreasuryRef.Requests.change("far", 0));
     scenario.settled(scenario.inWest, TreasuryRef.Requests.balance("far"));
-    Links.Cut noAnswers = (from, to) -> from.region().equals("east") && to.region().equals("west");
+    SimLinks.Cut noAnswers =
+        (from, to) -> from.region().equals("east") && to.region().equals("west");
     scenario.cluster.links().add(noAnswers);
     assertThat(scenario.call(scenario.inWest, PAY_OUT).getFirst())
         .isInstanceOf(Answer.InDoubt.class);
@@ -65,11 +66,11 @@ final class LateAttemptTest {
   }
 
   /** Its number is in the id of its hold, which sorts first, mixed with the key. */
-  private Postmark postmark() {
-    byte[] outcomes = Keys.outcomes(FAR, 0);
+  private TaskKeyStamp postmark() {
+    byte[] outcomes = StoreKeys.outcomes(FAR, 0);
     byte[] hold = scenario.east.store().keys(FAR.shard(), outcomes).getFirst();
     CallId id = CallId.read(new Input(hold, outcomes.length, hold.length - outcomes.length));
     assertThat(id.client()).isZero();
-    return new Postmark(id.sequence() ^ CallId.named("pay-out").sequence());
+    return new TaskKeyStamp(id.sequence() ^ CallId.named("pay-out").sequence());
   }
 }

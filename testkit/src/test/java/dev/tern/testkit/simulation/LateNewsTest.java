@@ -3,7 +3,7 @@ package dev.tern.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
@@ -73,13 +73,13 @@ final class LateNewsTest {
   @Test
   void aLateRepeatOfAnUnsubscriptionDoesNotEndTheNextSubscription() {
     useInBothRegions();
-    List<Envelope> unsubscriptions = new ArrayList<>();
+    List<ShardEnvelope> unsubscriptions = new ArrayList<>();
     scenario
         .cluster
         .internet()
         .onSend(
             (_, message) -> {
-              if (message instanceof Envelope it
+              if (message instanceof ShardEnvelope it
                   && it.body() instanceof ShardMessage.Cached cached
                   && !cached.following()) {
                 unsubscriptions.add(it);
@@ -87,7 +87,7 @@ final class LateNewsTest {
             });
     scenario.world.runForMs(3_700_000);
     appendInWest(2);
-    Envelope late = unsubscriptions.getFirst();
+    ShardEnvelope late = unsubscriptions.getFirst();
     assertThat(logInEast()).containsExactly(1L, 2L);
 
     SimProcess network = new SimProcess(scenario.world, "east", "wire", SimProcess.Role.CLIENT);
@@ -116,6 +116,6 @@ final class LateNewsTest {
   private List<Long> logInEast() {
     Answer answer = scenario.call(scenario.inEast, MultiProbeRef.Requests.look("m")).getFirst();
     scenario.world.runForMs(1000);
-    return Objects.requireNonNull(Recorder.sight(answer)).log();
+    return Objects.requireNonNull(HistoryRecorder.sight(answer)).log();
   }
 }

@@ -65,7 +65,7 @@ final class LeaseTest {
 
   @Test
   void everyPromiseHoldsUnderFaults() {
-    Campaign campaign = Campaign.run(seed -> new Simulation(seed, LEASED), 1, 100, 2, _ -> {});
+    SeedBatch campaign = SeedBatch.run(seed -> new Simulation(seed, LEASED), 1, 100, 2, _ -> {});
 
     assertThat(campaign.failures()).extracting(it -> it.seed() + ": " + it.failure()).isEmpty();
   }

@@ -9,11 +9,11 @@ import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Standing;
-import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage.Bequest;
 import dev.tern.core.port.Address;
-import dev.tern.core.shard.Keys;
-import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
@@ -21,7 +21,7 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -116,7 +116,7 @@ final class LeavingTest {
     Request shared = MultiProbeRef.Requests.append("multi", 1, 0);
     assertThat(versionAfter(inSouth, shared)).isEqualTo(1);
     // An update that cannot reach its sequencer keeps the region from finishing.
-    Links.Cut cut = (from, to) -> from.region().equals("west") && to.region().equals("south");
+    SimLinks.Cut cut = (from, to) -> from.region().equals("west") && to.region().equals("south");
     scenario.cluster.links().add(cut);
     scenario.call(scenario.inWest, shared);
     scenario.west.nodes().getFirst().requestLeave("east");
@@ -143,8 +143,8 @@ final class LeavingTest {
     // As a host that was paused in the midst of the actor's handover would send it on waking.
     Store.Entry stale =
         new Store.Entry(
-            Keys.memory(receipt.actor(), receipt.region(), receipt.id()),
-            new Memory(0, receipt.method(), tentative).toBytes());
+            StoreKeys.memory(receipt.actor(), receipt.region(), receipt.id()),
+            new StoredOutcome(0, receipt.method(), tentative).toBytes());
     int heir = scenario.east.entry().orElseThrow().id();
     Bequest page = new Bequest(1, List.of(stale), List.of());
     SimProcess sleeper = new SimProcess(scenario.world, "west", "sleeper", SimProcess.Role.NODE);
@@ -153,7 +153,7 @@ final class LeavingTest {
         .internet()
         .bind(sleeper, new Address("west", "sleeper", 0, 0))
         .peer(scenario.east.seeds().getFirst())
-        .send(new Envelope(receipt.region(), heir, receipt.actor().shard(), page));
+        .send(new ShardEnvelope(receipt.region(), heir, receipt.actor().shard(), page));
     scenario.world.runForMs(2000);
 
     assertThat(scenario.inquire(scenario.inEast, answers)).isInstanceOf(Answer.Confirmed.class);

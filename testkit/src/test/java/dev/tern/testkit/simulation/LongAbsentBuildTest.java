@@ -16,7 +16,7 @@ import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +76,7 @@ final class LongAbsentBuildTest {
     assertThat(earnInAll()).containsOnly(100L);
     SimNode absent = west.nodes().getLast();
     List<SimNode> others = west.nodes().subList(0, 2);
-    Links.Cut alone = (from, to) -> from.equals(absent.process()) != to.equals(absent.process());
+    SimLinks.Cut alone = (from, to) -> from.equals(absent.process()) != to.equals(absent.process());
     cluster.links().add(alone);
     restart(MOVING, others);
     assertThat(earnInAll()).containsOnly(200L);
@@ -97,7 +97,7 @@ final class LongAbsentBuildTest {
     SimClient inEast = east.connect(CallerSettings.defaults());
     assertThat(cluster.awaitReady(20_000)).isTrue();
     world.runForMs(3000);
-    Links.Cut apart = (from, to) -> from.region().equals("east") != to.region().equals("east");
+    SimLinks.Cut apart = (from, to) -> from.region().equals("east") != to.region().equals("east");
     cluster.links().add(apart);
     for (ActorType<?> release : List.of(MOVING, MOVED)) {
       restart(release, west.nodes());
@@ -142,7 +142,7 @@ final class LongAbsentBuildTest {
     SimNode absent = east.nodes().getLast();
     absent.crash();
     restart(MOVING, cluster.nodes().stream().filter(it -> it != absent).toList());
-    Links.Cut apart = (from, to) -> from.region().equals("east") != to.region().equals("east");
+    SimLinks.Cut apart = (from, to) -> from.region().equals("east") != to.region().equals("east");
     cluster.links().add(apart);
     restart(MOVED, west.nodes());
     restart(MOVED, north.nodes());

@@ -7,7 +7,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -82,7 +82,8 @@ final class LostChildTaskTest {
     SimStore.Copy older = store.copy();
     client.caller().call(payment(order), _ -> {});
     assertThat(
-            world.runUntil(() -> !store.keys(PAYEE.shard(), Keys.memories(PAYEE)).isEmpty(), 2000))
+            world.runUntil(
+                () -> !store.keys(PAYEE.shard(), StoreKeys.memories(PAYEE)).isEmpty(), 2000))
         .isTrue();
     lose(older);
   }

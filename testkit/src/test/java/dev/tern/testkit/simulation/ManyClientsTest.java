@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef;
@@ -39,8 +39,8 @@ final class ManyClientsTest {
   @Test
   void newClientsStayOutOfAFullHeaderAndCostNoRead() {
     everyClientCalls(scenario.inWest, 1);
-    assertThat(scenario.cluster.count(Stats.Event.CLIENT_ANNEXED)).isEqualTo(CLIENTS - 1);
-    assertThat(scenario.cluster.count(Stats.Event.OUTCOME_READ)).isZero();
+    assertThat(scenario.cluster.count(HostStats.Event.CLIENT_ANNEXED)).isEqualTo(CLIENTS - 1);
+    assertThat(scenario.cluster.count(HostStats.Event.OUTCOME_READ)).isZero();
   }
 
   /** Each client's call of that number gets the same version, whether it runs or is a repeat. */

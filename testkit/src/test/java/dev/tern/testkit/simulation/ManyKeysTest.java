@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef;
@@ -34,18 +34,19 @@ final class ManyKeysTest {
 
     repeatsAreKnownAndNewKeysRun();
 
-    assertThat(scenario.cluster.count(Stats.Event.OUTCOME_READ_SPARED_BY_SWEEP)).isPositive();
+    assertThat(scenario.cluster.count(HostStats.Event.OUTCOME_READ_SPARED_BY_SWEEP)).isPositive();
   }
 
   @Test
   void aLaterSweepTakesItsTimeAndLosesNoKeyThatComesMeanwhile() {
     scenario.world.runForMs(10 * 60_000 + 15_000);
-    assertThat(scenario.cluster.count(Stats.Event.SWEEP_PAUSED)).isBetween(1L, KEYS / 2L);
+    assertThat(scenario.cluster.count(HostStats.Event.SWEEP_PAUSED)).isBetween(1L, KEYS / 2L);
 
     repeatsAreKnownAndNewKeysRun();
     scenario.world.runForMs(9 * 60_000);
 
-    assertThat(scenario.cluster.count(Stats.Event.SWEEP_PAUSED)).isGreaterThanOrEqualTo(KEYS - 1);
+    assertThat(scenario.cluster.count(HostStats.Event.SWEEP_PAUSED))
+        .isGreaterThanOrEqualTo(KEYS - 1);
     for (int key = 0; key < KEYS; key++) {
       assertThat(versionOf("old", key)).isEqualTo(key + 1);
       assertThat(versionOf("new", key)).isEqualTo(KEYS + key + 1);

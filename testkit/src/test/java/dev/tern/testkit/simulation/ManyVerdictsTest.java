@@ -13,8 +13,8 @@ import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
-import dev.tern.core.shard.Keys;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.RegionShape;
@@ -25,7 +25,7 @@ import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.wayward.Build;
 import dev.tern.testkit.wayward.WaywardRef.Requests;
 import dev.tern.testkit.wayward.WaywardType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -84,7 +84,7 @@ final class ManyVerdictsTest {
 
   @AfterEach
   void noShardHasCrashed() {
-    assertThat(scenario.cluster.count(Stats.Event.SHARD_CRASHED)).isZero();
+    assertThat(scenario.cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
   }
 
   @Test
@@ -121,7 +121,7 @@ final class ManyVerdictsTest {
     connect(scenario.east).caller().call(update, idOf(calls.get(2500)), 0, again::add);
     scenario.world.runForMs(2000);
 
-    assertThat(scenario.cluster.count(Stats.Event.ARCHIVE_READ)).isPositive();
+    assertThat(scenario.cluster.count(HostStats.Event.ARCHIVE_READ)).isPositive();
     assertConfirmed(again.getLast(), 2501);
     assertThat(sum(scenario.inWest)).isEqualTo(5000);
   }
@@ -131,7 +131,7 @@ final class ManyVerdictsTest {
     scenario.partition();
     List<List<Answer>> calls = send(scenario.inEast, 100_000, _ -> update);
     SimProcess client = scenario.inEast.process();
-    Links.Cut away = (from, to) -> from == client || to == client;
+    SimLinks.Cut away = (from, to) -> from == client || to == client;
     scenario.cluster.links().add(away);
     scenario.heal();
     scenario.world.runForMs(10_000);
@@ -245,7 +245,7 @@ final class ManyVerdictsTest {
     scenario.world.runForMs(20_000);
 
     assertThat(scenario.west.is(Standing.LEFT)).isTrue();
-    assertThat(scenario.cluster.count(Stats.Event.ORDERED_ASIDE)).isPositive();
+    assertThat(scenario.cluster.count(HostStats.Event.ORDERED_ASIDE)).isPositive();
     assertThat(versions).isEqualTo(LongStream.rangeClosed(1, 60_000).boxed().toList());
     assertThat(sum(scenario.inEast)).isEqualTo(60_000);
   }
@@ -262,7 +262,7 @@ final class ManyVerdictsTest {
     List<SimClient> clients = far.stream().limit(cutOff.size()).map(this::connect).toList();
     clients.forEach(client -> scenario.call(client, built(Requests.sum("w"))));
     scenario.world.runForMs(2000);
-    Links.Cut deaf = (from, to) -> from.region().equals("west") && cutOff.contains(to.region());
+    SimLinks.Cut deaf = (from, to) -> from.region().equals("west") && cutOff.contains(to.region());
     scenario.cluster.links().add(deaf);
     List<Long> versions = new ArrayList<>();
     for (int i = 0; i < 23; i++) {
@@ -271,7 +271,7 @@ final class ManyVerdictsTest {
       }
     }
     scenario.world.runForMs(3000);
-    assertThat(scenario.cluster.count(Stats.Event.UPDATE_SEQUENCED)).isEqualTo(69);
+    assertThat(scenario.cluster.count(HostStats.Event.UPDATE_SEQUENCED)).isEqualTo(69);
 
     scenario.west.nodes().getFirst().requestLeave("east");
     scenario.world.runForMs(5000);
@@ -353,11 +353,11 @@ final class ManyVerdictsTest {
     @Override
     public void write(
         Commit.Operation operation, byte[] bytes, int keyAt, int keyLength, int at, int length) {
-      if (bytes[keyAt] == Keys.images(Keys.Role.COPY)[0]) {
+      if (bytes[keyAt] == StoreKeys.images(StoreKeys.Role.COPY)[0]) {
         largestCopyBytes = Math.max(largestCopyBytes, length);
-      } else if (bytes[keyAt] == Keys.archives()[0] && operation == Commit.Operation.DELETE) {
+      } else if (bytes[keyAt] == StoreKeys.archives()[0] && operation == Commit.Operation.DELETE) {
         archivedPages.remove(ByteBuffer.wrap(bytes, keyAt, keyLength));
-      } else if (bytes[keyAt] == Keys.archives()[0]) {
+      } else if (bytes[keyAt] == StoreKeys.archives()[0]) {
         archivedPages.add(ByteBuffer.wrap(bytes, keyAt, keyLength));
         archivedBytes += length;
       }

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -51,7 +51,7 @@ final class MissedVerdictsTest {
     answers.clear();
 
     var away = clients.stream().map(SimClient::process).collect(Collectors.toSet());
-    Links.Cut cut = (from, to) -> away.contains(from) || away.contains(to);
+    SimLinks.Cut cut = (from, to) -> away.contains(from) || away.contains(to);
     scenario.cluster.links().add(cut);
     scenario.heal();
     scenario.world.runForMs(60_000);
@@ -66,6 +66,6 @@ final class MissedVerdictsTest {
         .isEqualTo(CLIENTS * UPDATES_EACH / 2);
     assertThat(answers.stream().filter(Answer.Rejected.class::isInstance).count())
         .isEqualTo(CLIENTS * UPDATES_EACH / 2);
-    assertThat(scenario.cluster.count(Stats.Event.UPDATE_LOST)).isZero();
+    assertThat(scenario.cluster.count(HostStats.Event.UPDATE_LOST)).isZero();
   }
 }

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /** The west and the east are cut apart, and the north reaches both. */
 final class MoveBesideACutTest {
-  private static final Links.Cut WEST_FROM_EAST =
+  private static final SimLinks.Cut WEST_FROM_EAST =
       (from, to) -> Set.of("west", "east").equals(Set.copyOf(List.of(from.region(), to.region())));
 
   private final World world = new World(1);
@@ -48,13 +48,13 @@ final class MoveBesideACutTest {
     }
     assertThat(ask(inEast, append().withMoveHere())).isInstanceOf(Answer.Confirmed.class);
     assertThat(ask(inNorth, append().withMoveHere())).isInstanceOf(Answer.Confirmed.class);
-    assertThat(cluster.count(Stats.Event.HANDOVER_TAKEN)).isEqualTo(5);
+    assertThat(cluster.count(HostStats.Event.HANDOVER_TAKEN)).isEqualTo(5);
   }
 
   @Test
   void anActorThatTheCutCatchesOnItsWayIsRefusedUntilItHealsAndLosesNothing() {
     inEast.caller().call(append().withMoveHere(), _ -> {});
-    assertThat(world.runUntil(() -> cluster.count(Stats.Event.HANDOVER_STARTED) > 0, 2000))
+    assertThat(world.runUntil(() -> cluster.count(HostStats.Event.HANDOVER_STARTED) > 0, 2000))
         .isTrue();
     cluster.links().add(WEST_FROM_EAST);
     world.runForMs(10_000);

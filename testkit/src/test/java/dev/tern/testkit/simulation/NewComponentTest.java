@@ -13,7 +13,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.api.spi.TypedMethod;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -70,7 +70,7 @@ final class NewComponentTest {
 
   @AfterEach
   void noShardHasCrashed() {
-    assertThat(scenario.cluster.count(Stats.Event.SHARD_CRASHED)).isZero();
+    assertThat(scenario.cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
   }
 
   @Test

@@ -6,8 +6,8 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.host.HostSettings;
-import dev.tern.core.shard.Stats;
-import dev.tern.core.shard.Thresholds;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.HostThresholds;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import java.util.List;
@@ -27,7 +27,7 @@ final class OffloadedOrderingTest {
             @Override
             public HostSettings settings(HostSettings defaults) {
               return defaults.withThresholds(
-                  new Thresholds(4 << 20, 1, 1, 1, Thresholds.DEFAULTS.stagedPieceBytes()));
+                  new HostThresholds(4 << 20, 1, 1, 1, HostThresholds.DEFAULTS.stagedPieceBytes()));
             }
           });
 
@@ -49,16 +49,16 @@ final class OffloadedOrderingTest {
       }
       scenario.world.runForMs(7);
     }
-    assertThat(scenario.cluster.count(Stats.Event.HANDOVER_STARTED)).isEqualTo(ACTORS);
+    assertThat(scenario.cluster.count(HostStats.Event.HANDOVER_STARTED)).isEqualTo(ACTORS);
     scenario.world.runForMs(20_000);
 
     assertThat(scenario.west.is(Topology.Standing.LEFT)).isTrue();
-    assertThat(scenario.cluster.count(Stats.Event.SHARD_CRASHED)).isZero();
+    assertThat(scenario.cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
     for (int actor = 0; actor < ACTORS; actor++) {
       List<Answer> latest =
           scenario.call(
               scenario.inEast, MultiProbeRef.Requests.look("k" + actor).withView(View.LATEST));
-      assertThat(Objects.requireNonNull(Recorder.sight(latest.getFirst())).log())
+      assertThat(Objects.requireNonNull(HistoryRecorder.sight(latest.getFirst())).log())
           .isEqualTo(LongStream.range(0, tags).boxed().toList());
     }
   }

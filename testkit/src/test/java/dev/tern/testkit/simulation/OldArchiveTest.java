@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
-import dev.tern.core.access.Pass;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.CallMessage.Track;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
-import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.Wiring;
@@ -22,8 +22,8 @@ import org.junit.jupiter.api.Test;
 /** Earlier builds marked a copy's archive in the outbox, and said nothing of it to the shard. */
 final class OldArchiveTest {
   private static final ActorId LOBBY = ActorId.of(MultiProbeType.INSTANCE.id(), "lobby");
-  private static final byte[] MARK = Keys.outbox(Keys.Role.COPY, LOBBY);
-  private static final byte[] PAGE = Keys.archive(LOBBY, 7, false, 0);
+  private static final byte[] MARK = StoreKeys.outbox(StoreKeys.Role.COPY, LOBBY);
+  private static final byte[] PAGE = StoreKeys.archive(LOBBY, 7, false, 0);
   private static final byte[] META = {'w'};
 
   private final Scenario scenario = new Scenario(new EarlierBuild());
@@ -32,7 +32,8 @@ final class OldArchiveTest {
   @Test
   void itsMarkIsDroppedAndItsPagesAreSweptThoughTheNodeRestartsInBetween() {
     earlier = true;
-    new Rogue(scenario, Pass.OPEN).send(new Track(0, LOBBY, 7, 0, 100, List.of(), 1L << 40));
+    new Rogue(scenario, VerifiedToken.OPEN)
+        .send(new Track(0, LOBBY, 7, 0, 100, List.of(), 1L << 40));
     scenario.world.runForMs(3000);
     earlier = false;
     assertThat(List.of(MARK, PAGE)).allMatch(this::stored);

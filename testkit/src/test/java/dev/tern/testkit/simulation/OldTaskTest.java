@@ -10,8 +10,8 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
-import dev.tern.core.shard.Keys;
-import dev.tern.core.shard.Memory;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeType;
@@ -93,17 +93,18 @@ final class OldTaskTest {
   private byte[] makeOld(long seed, int index, int lessBytes) {
     Output name = new Output().writeLong(seed).writeInt(index);
     TASK.write(name);
-    byte[] key = Keys.outcome(CROWN, 0, CallId.digestOf(name.toBytes()));
-    Memory stored = Memory.read(scenario.west.store().peek(CROWN.shard(), key).orElseThrow());
+    byte[] key = StoreKeys.outcome(CROWN, 0, CallId.digestOf(name.toBytes()));
+    StoredOutcome stored =
+        StoredOutcome.read(scenario.west.store().peek(CROWN.shard(), key).orElseThrow());
     byte[] step = result(stored.answer());
     byte[] old = Arrays.copyOf(step, step.length - lessBytes);
-    Memory rewritten =
-        new Memory(
+    StoredOutcome rewritten =
+        new StoredOutcome(
             stored.keptAtS(),
             stored.method(),
             new Answer.Confirmed(0, old),
             0,
-            lessBytes == NEWER_BYTES ? Memory.Term.USUAL : stored.term());
+            lessBytes == NEWER_BYTES ? StoredOutcome.Term.USUAL : stored.term());
     scenario.west.store().poke(CROWN.shard(), key, rewritten.toBytes());
     return old;
   }

@@ -9,7 +9,7 @@ import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +44,7 @@ final class PatientClientTest {
     scenario.settled(scenario.inWest, update);
     world.runForMs(15 * MINUTE_MS - 5000);
 
-    Links.Cut mute = (from, _) -> from == client.process();
+    SimLinks.Cut mute = (from, _) -> from == client.process();
     scenario.cluster.links().add(mute);
     List<Answer> answers = new ArrayList<>();
     client.caller().call(update, answers::add);
@@ -61,8 +61,8 @@ final class PatientClientTest {
     world.runForMs(1000);
     scenario.settled(client, append(0));
 
-    Links.Cut deaf = (_, to) -> to == client.process();
-    Links.Cut mute = (from, _) -> from == client.process();
+    SimLinks.Cut deaf = (_, to) -> to == client.process();
+    SimLinks.Cut mute = (from, _) -> from == client.process();
     scenario.cluster.links().add(deaf);
     List<Answer> answers = new ArrayList<>();
     client.caller().call(update, answers::add);
@@ -80,7 +80,7 @@ final class PatientClientTest {
 
   private List<Long> log() {
     Answer look = scenario.settled(scenario.inWest, SingleProbeRef.Requests.look("s"));
-    return requireNonNull(Recorder.sight(look)).log();
+    return requireNonNull(HistoryRecorder.sight(look)).log();
   }
 
   private static Request append(long tag) {

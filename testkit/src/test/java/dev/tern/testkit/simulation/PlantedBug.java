@@ -5,7 +5,7 @@ import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Location;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
-import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.Wiring;
@@ -93,7 +93,7 @@ enum PlantedBug implements Wiring {
   NO_ALARM {
     @Override
     public Store store(Store store, Loop loop) {
-      return new LosingWrites(store, (key, _) -> key[0] == Keys.alarms(0)[0]);
+      return new LosingWrites(store, (key, _) -> key[0] == StoreKeys.alarms(0)[0]);
     }
   },
 
@@ -101,9 +101,11 @@ enum PlantedBug implements Wiring {
   NO_MAIL_MARK {
     @Override
     public Store store(Store store, Loop loop) {
-      byte outbox = Keys.mail(ActorId.of(0, ""))[0];
+      byte outbox = StoreKeys.mail(ActorId.of(0, ""))[0];
       return new LosingWrites(
-          store, (key, _) -> key[0] == outbox && Arrays.equals(key, Keys.mail(Keys.actorOf(key))));
+          store,
+          (key, _) ->
+              key[0] == outbox && Arrays.equals(key, StoreKeys.mail(StoreKeys.actorOf(key))));
     }
   },
 

@@ -55,12 +55,15 @@ final class PlantedBugTest {
     assertCaught(LongStream.rangeClosed(1, MAX_AMBUSHES), ambush::play, bug, invariant);
   }
 
-  private static Report ordinary(long seed, Wiring wiring) {
+  private static SeedReport ordinary(long seed, Wiring wiring) {
     return new Simulation(seed, wiring).run();
   }
 
   private static void assertCaught(
-      LongStream seeds, BiFunction<Long, Wiring, Report> play, PlantedBug bug, String invariant) {
+      LongStream seeds,
+      BiFunction<Long, Wiring, SeedReport> play,
+      PlantedBug bug,
+      String invariant) {
     Predicate<Long> breaks =
         seed ->
             play.apply(seed, bug).failure() instanceof Violation it

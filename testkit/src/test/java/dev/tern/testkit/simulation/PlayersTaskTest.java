@@ -9,12 +9,12 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
-import dev.tern.core.access.Allowances;
+import dev.tern.core.access.AccessPolicy;
+import dev.tern.core.access.AccessRule;
 import dev.tern.core.access.GuardedCaller;
 import dev.tern.core.access.KeyPattern;
-import dev.tern.core.access.Pass;
-import dev.tern.core.access.Policy;
-import dev.tern.core.access.Rule;
+import dev.tern.core.access.SubjectQuotas;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimRegion;
@@ -33,9 +33,11 @@ import org.junit.jupiter.api.Test;
 
 /** A player's tasks. Each posts a prize to some wallet, and then its price to the till. */
 final class PlayersTaskTest {
-  private static final List<Rule> RULES =
-      List.of(new Rule(Rule.ANY, Rule.ANY, KeyPattern.parse("till"), Set.of("work")));
-  private static final Pass MALLORY = Pass.until(Long.MAX_VALUE, Identity.of("mallory"));
+  private static final List<AccessRule> RULES =
+      List.of(
+          new AccessRule(AccessRule.ANY, AccessRule.ANY, KeyPattern.parse("till"), Set.of("work")));
+  private static final VerifiedToken MALLORY =
+      VerifiedToken.until(Long.MAX_VALUE, Identity.of("mallory"));
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private final Catalog catalog =
@@ -45,7 +47,7 @@ final class PlayersTaskTest {
           Services.NONE.with(OutsideWorld.class, new OutsideWorld(scenario.world.random())));
 
   PlayersTaskTest() {
-    scenario.cluster.secure(RULES, Pass.OPEN);
+    scenario.cluster.secure(RULES, VerifiedToken.OPEN);
     scenario.deploy(catalog);
     List.of("till", "a", "b").forEach(this::jobsIn);
   }
@@ -103,7 +105,7 @@ final class PlayersTaskTest {
     send(connect(scenario.west), task, 5, 5);
     scenario.heal();
     scenario.world.runForMs(70_000);
-    Pass promoted = Pass.until(Long.MAX_VALUE, Identity.of("mallory", "service"));
+    VerifiedToken promoted = VerifiedToken.until(Long.MAX_VALUE, Identity.of("mallory", "service"));
     SimClient service = scenario.west.connect(CallerSettings.defaults(), promoted);
     scenario.world.runForMs(1000);
 
@@ -121,8 +123,8 @@ final class PlayersTaskTest {
         new GuardedCaller(
             scenario.inWest.caller(),
             scenario.inWest.process().newLoop(),
-            new Policy(catalog, RULES),
-            new Allowances(),
+            new AccessPolicy(catalog, RULES),
+            new SubjectQuotas(),
             MALLORY,
             0);
     List<Answer> answers = new ArrayList<>();

@@ -5,18 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.Catalog;
-import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Result;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.copies.TickerRef;
 import dev.tern.testkit.copies.TickerType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -67,11 +67,11 @@ final class RebaseTest {
     scenario.world.runForMs(100);
 
     // The backlog drains, while a rebase waits for a part of it that was spilled.
-    holdsScan = () -> scans.isEmpty() && count(Stats.Event.SHADOW_REBASE) > 0;
+    holdsScan = () -> scans.isEmpty() && count(HostStats.Event.SHADOW_REBASE) > 0;
     scenario.cluster.internet().onSend((_, message) -> note(message));
     scenario.heal();
     // The burst is held back for a while, so that its verdicts come in a push of their own.
-    Links.Cut burstHeld =
+    SimLinks.Cut burstHeld =
         (from, to) -> burstSent && from.region().equals("east") && to.region().equals("west");
     scenario.cluster.links().add(burstHeld);
     await(() -> burstSent);
@@ -85,7 +85,7 @@ final class RebaseTest {
     holdsCommits = true;
     scenario.world.runForMs(600);
     burst();
-    await(() -> count(Stats.Event.UPDATE_TENTATIVE) > ticks);
+    await(() -> count(HostStats.Event.UPDATE_TENTATIVE) > ticks);
     holdsCommits = false;
     commits.forEach(Runnable::run);
     scenario.world.runForMs(20);
@@ -98,9 +98,10 @@ final class RebaseTest {
   }
 
   private void note(Message message) {
-    if (message instanceof Envelope it && it.body() instanceof ShardMessage.Push push) {
+    if (message instanceof ShardEnvelope it && it.body() instanceof ShardMessage.Push push) {
       pushedPosition = Math.max(pushedPosition, push.position());
-    } else if (message instanceof Envelope it && it.body() instanceof ShardMessage.Submit submit) {
+    } else if (message instanceof ShardEnvelope it
+        && it.body() instanceof ShardMessage.Submit submit) {
       burstSent |= submit.batch().length < BALLAST_BYTES;
     }
   }
@@ -118,7 +119,7 @@ final class RebaseTest {
         .call(TickerRef.Requests.tick(KEY, ++ticks, new byte[ballastBytes]), _ -> {});
   }
 
-  private long count(Stats.Event event) {
+  private long count(HostStats.Event event) {
     return scenario.cluster.count(event);
   }
 

@@ -10,7 +10,7 @@ import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -71,7 +71,7 @@ final class ReceiptRecordTest {
     SimClient asker = scenario.newClientInWest();
     assertThat(lost).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.InDoubt.class);
     assertThat(scenario.inquire(asker, lost)).isInstanceOf(Answer.Rejected.class);
-    assertThat(Recorder.sight(scenario.inquire(asker, first))).isNotNull();
+    assertThat(HistoryRecorder.sight(scenario.inquire(asker, first))).isNotNull();
     assertThat(scenario.latestLog("m")).containsExactly(1L, 2L);
   }
 
@@ -98,7 +98,7 @@ final class ReceiptRecordTest {
   void aFreshLossIsRejectedThoughItsClientStillAwaitsAVerdictThatHasExpired(boolean forOverAWeek) {
     List<Answer> old = scenario.call(scenario.inWest, append(2));
     SimProcess client = scenario.inWest.process();
-    Links.Cut away = (from, to) -> from == client || to == client;
+    SimLinks.Cut away = (from, to) -> from == client || to == client;
     scenario.cluster.links().add(away);
     world.runForMs(45 * 60_000);
     scenario.settled(scenario.inEast, append(3));

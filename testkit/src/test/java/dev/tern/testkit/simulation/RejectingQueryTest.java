@@ -10,7 +10,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
 import dev.tern.core.call.CallMessage.Change;
-import dev.tern.core.call.Mark;
+import dev.tern.core.call.WatchCursor;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.Wiring;
 import java.util.ArrayList;
@@ -83,9 +83,9 @@ final class RejectingQueryTest {
 
   @Test
   void aResumedWatchWaitsForItsCopyWhileANewOneEnds() {
-    Mark mark = watch(ahead, SECOND, Mark.START).getFirst().mark();
+    WatchCursor mark = watch(ahead, SECOND, WatchCursor.START).getFirst().mark();
     List<Change> resumed = watch(behind, SECOND, mark);
-    List<Change> fresh = watch(behind, SECOND, Mark.START);
+    List<Change> fresh = watch(behind, SECOND, WatchCursor.START);
     assertThat(answers(fresh)).hasExactlyElementsOfTypes(Answer.Rejected.class);
     assertThat(resumed).isEmpty();
 
@@ -99,7 +99,7 @@ final class RejectingQueryTest {
 
   @Test
   void aWatchOutlivesATentativeDeletionThatIsRejected() {
-    List<Change> seen = watch(behind, request("count"), Mark.START);
+    List<Change> seen = watch(behind, request("count"), WatchCursor.START);
     List<Answer> closing = scenario.call(behind, request("closeIfOnlyOne"));
     scenario.world.runForMs(3000);
     scenario.heal();
@@ -114,11 +114,11 @@ final class RejectingQueryTest {
   void aWatchThatBothViewsRejectEndsThoughUpdatesAreTentative() {
     scenario.call(behind, request("place"));
 
-    assertThat(answers(watch(behind, request("never"), Mark.START)))
+    assertThat(answers(watch(behind, request("never"), WatchCursor.START)))
         .hasExactlyElementsOfTypes(Answer.Rejected.class);
   }
 
-  private List<Change> watch(SimClient client, Request query, Mark after) {
+  private List<Change> watch(SimClient client, Request query, WatchCursor after) {
     List<Change> changes = new ArrayList<>();
     client.caller().watch(query, after, changes::add);
     scenario.world.runForMs(2000);

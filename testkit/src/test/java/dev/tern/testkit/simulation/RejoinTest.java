@@ -9,7 +9,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology.Standing;
-import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Bequest;
 import dev.tern.core.link.ShardMessage.EstatePage;
@@ -20,8 +20,8 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.MultiProbeType;
-import dev.tern.testkit.world.Links;
 import dev.tern.testkit.world.ReadBehavior;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -46,7 +46,7 @@ final class RejoinTest {
     List<Answer> applied = scenario.call(scenario.inWest, append(2));
     List<Answer> declined = scenario.call(scenario.inWest, append(3).withIfVersion(0));
     List<Answer> keyed = scenario.call(scenario.inWest, append(4).withIdempotencyKey("k"));
-    Links.Cut away = cutOff(scenario.inWest);
+    SimLinks.Cut away = cutOff(scenario.inWest);
     leave(scenario.west, "east");
     join("west");
     scenario.cluster.links().remove(away);
@@ -64,7 +64,7 @@ final class RejoinTest {
     SimClient patient =
         scenario.west.connect(CallerSettings.defaults().withRetries(5000, 12, 0, false));
     world.runForMs(1000);
-    Links.Cut deaf = (_, to) -> to == patient.process();
+    SimLinks.Cut deaf = (_, to) -> to == patient.process();
     scenario.cluster.links().add(deaf);
     List<Answer> answers = scenario.call(patient, append(2));
     leave(scenario.west, "east");
@@ -235,7 +235,7 @@ final class RejoinTest {
     loseWithItsClient(keyed);
     leave(scenario.west, "east");
     SimClient again = connect(join("west"));
-    Links.Cut apart = cutOff("west");
+    SimLinks.Cut apart = cutOff("west");
     List<Answer> atNamesake = scenario.call(again, keyed);
     assertThat(version(scenario.settled(scenario.inEast, keyed))).isEqualTo(2);
     scenario.east.nodes().forEach(SimNode::crash);
@@ -280,7 +280,7 @@ final class RejoinTest {
     List<Answer> lost = loseWithItsClient(keyed);
     leave(scenario.west, "east");
     SimClient again = connect(join("west"));
-    Links.Cut apart = cutOff("west");
+    SimLinks.Cut apart = cutOff("west");
     assertThat(version(scenario.settled(scenario.inEast, keyed))).isEqualTo(2);
     assertThat(scenario.inquire(again, lost)).isInstanceOf(Answer.Tentative.class);
     world.runForMs(35 * 60_000);
@@ -351,7 +351,7 @@ final class RejoinTest {
     Request paid = append(2).withIdempotencyKey("paid");
     scenario.settled(scenario.inWest, paid);
     leave(scenario.west, "north");
-    Links.Cut noHeir = (from, to) -> from.region().equals("west") && to.region().equals("north");
+    SimLinks.Cut noHeir = (from, to) -> from.region().equals("west") && to.region().equals("north");
     scenario.cluster.links().add(noHeir);
     SimRegion again = join("west");
     SimClient client = connect(again);
@@ -379,7 +379,7 @@ final class RejoinTest {
         .internet()
         .onSend(
             (_, message) -> {
-              if (message instanceof Envelope it && it.shard() == shard) {
+              if (message instanceof ShardEnvelope it && it.shard() == shard) {
                 sent.add(it.body());
               }
             });
@@ -432,8 +432,8 @@ final class RejoinTest {
     return scenario.inquire(client, answers);
   }
 
-  private Links.Cut cutOff(String region) {
-    Links.Cut apart = (from, to) -> from.region().equals(region) != to.region().equals(region);
+  private SimLinks.Cut cutOff(String region) {
+    SimLinks.Cut apart = (from, to) -> from.region().equals(region) != to.region().equals(region);
     scenario.cluster.links().add(apart);
     return apart;
   }
@@ -442,8 +442,8 @@ final class RejoinTest {
     scenario.cluster.links().add((from, to) -> from == one && to == other);
   }
 
-  private Links.Cut cutOff(SimClient client) {
-    Links.Cut away = (from, to) -> from == client.process() || to == client.process();
+  private SimLinks.Cut cutOff(SimClient client) {
+    SimLinks.Cut away = (from, to) -> from == client.process() || to == client.process();
     scenario.cluster.links().add(away);
     return away;
   }

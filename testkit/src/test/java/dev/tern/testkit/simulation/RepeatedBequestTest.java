@@ -6,15 +6,15 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
 import dev.tern.core.directory.Topology.Standing;
-import dev.tern.core.link.Envelope;
+import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage.Bequest;
 import dev.tern.core.port.Address;
-import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -42,16 +42,16 @@ final class RepeatedBequestTest {
     assertThat(declined.getLast())
         .isInstanceOfSatisfying(Answer.Rejected.class, it -> assertThat(it.lost()).isFalse());
 
-    Links.Cut noStore = cut(leaver.process(), scenario.west.store().process());
+    SimLinks.Cut noStore = cut(leaver.process(), scenario.west.store().process());
     List<Answer> lost = submit(70, APPEND);
-    Links.Cut away = (from, _) -> from == scenario.inWest.process();
+    SimLinks.Cut away = (from, _) -> from == scenario.inWest.process();
     scenario.cluster.links().add(away);
     leaver.crash();
     scenario.cluster.links().remove(noStore);
     leaver.start();
     world.runForMs(5000);
 
-    Envelope firstOwnersPage = leaveUntilAPageIsSent();
+    ShardEnvelope firstOwnersPage = leaveUntilAPageIsSent();
     scenario.partition();
     leaver.crash();
     leaver.start();
@@ -85,7 +85,7 @@ final class RepeatedBequestTest {
     assertThat(world.runUntil(() -> scenario.west.is(Standing.LEFT), 60_000)).isTrue();
     leaver.crash();
     leaver.start();
-    Envelope secondOwnersHeader = awaitBequestOf(RepeatedBequestTest::isHeader);
+    ShardEnvelope secondOwnersHeader = awaitBequestOf(RepeatedBequestTest::isHeader);
     scenario.west.destroy();
     deliverLate(secondOwnersHeader);
     world.runForMs(3000);
@@ -101,19 +101,19 @@ final class RepeatedBequestTest {
     return scenario.call(scenario.inWest, update);
   }
 
-  private Envelope leaveUntilAPageIsSent() {
+  private ShardEnvelope leaveUntilAPageIsSent() {
     leaver.requestLeave("east");
     return awaitBequestOf(RepeatedBequestTest::isPage);
   }
 
-  private Envelope awaitBequestOf(Predicate<Store.Entry> wanted) {
-    List<Envelope> sent = new ArrayList<>();
+  private ShardEnvelope awaitBequestOf(Predicate<Store.Entry> wanted) {
+    List<ShardEnvelope> sent = new ArrayList<>();
     scenario
         .cluster
         .internet()
         .onSend(
             (_, message) -> {
-              if (message instanceof Envelope it
+              if (message instanceof ShardEnvelope it
                   && it.body() instanceof Bequest bequest
                   && bequest.memories().stream().anyMatch(wanted)) {
                 sent.add(it);
@@ -124,21 +124,21 @@ final class RepeatedBequestTest {
   }
 
   private static boolean isHeader(Store.Entry memory) {
-    return !Keys.isMemoryOfRegion(memory.key()) && !isPage(memory);
+    return !StoreKeys.isMemoryOfRegion(memory.key()) && !isPage(memory);
   }
 
   private static boolean isPage(Store.Entry memory) {
-    return !Keys.isMemoryOfRegion(memory.key())
-        && !Keys.callOfMemory(memory.key()).equals(CallId.NONE);
+    return !StoreKeys.isMemoryOfRegion(memory.key())
+        && !StoreKeys.callOfMemory(memory.key()).equals(CallId.NONE);
   }
 
-  private Links.Cut cut(SimProcess one, SimProcess other) {
-    Links.Cut cut = (from, to) -> from == one && to == other;
+  private SimLinks.Cut cut(SimProcess one, SimProcess other) {
+    SimLinks.Cut cut = (from, to) -> from == one && to == other;
     scenario.cluster.links().add(cut);
     return cut;
   }
 
-  private void deliverLate(Envelope message) {
+  private void deliverLate(ShardEnvelope message) {
     SimProcess process = new SimProcess(world, "west", "straggler", SimProcess.Role.NODE);
     scenario
         .cluster

@@ -9,7 +9,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
@@ -92,7 +92,7 @@ final class RepeatedKeyTest {
 
     Answer latest =
         scenario.settled(scenario.inWest, MultiProbeRef.Requests.look("m").withView(View.LATEST));
-    assertThat(requireNonNull(Recorder.sight(latest)).log()).endsWith(3L);
+    assertThat(requireNonNull(HistoryRecorder.sight(latest)).log()).endsWith(3L);
   }
 
   @Test
@@ -120,7 +120,7 @@ final class RepeatedKeyTest {
     assertThat(scenario.settled(newClientInEast(), KEYED)).isInstanceOf(Answer.Rejected.class);
     Answer latest =
         scenario.settled(scenario.inWest, MultiProbeRef.Requests.look("m").withView(View.LATEST));
-    assertThat(requireNonNull(Recorder.sight(latest)).log()).containsExactly(1L, 3L);
+    assertThat(requireNonNull(HistoryRecorder.sight(latest)).log()).containsExactly(1L, 3L);
   }
 
   /** The east forgets its outcome long before the partition ends, unless it is held. */
@@ -155,7 +155,7 @@ final class RepeatedKeyTest {
     impatient.caller().inquire(receipt, told::add);
     assertThat(
             scenario.world.runUntil(
-                () -> scenario.cluster.count(Stats.Event.KEY_WITHDRAWN) == 1, 1000))
+                () -> scenario.cluster.count(HostStats.Event.KEY_WITHDRAWN) == 1, 1000))
         .isTrue();
     impatient.caller().call(KEYED, told::add);
     scenario.world.runForMs(2000);
@@ -176,7 +176,7 @@ final class RepeatedKeyTest {
     scenario.world.runForMs(10);
     cutEastFromItsStore();
     scenario.world.runForMs(600);
-    assertThat(scenario.cluster.count(Stats.Event.UPDATE_SEQUENCED)).isEqualTo(2);
+    assertThat(scenario.cluster.count(HostStats.Event.UPDATE_SEQUENCED)).isEqualTo(2);
 
     assertThat(scenario.call(another, KEYED)).noneMatch(Answer.Confirmed.class::isInstance);
   }
@@ -194,7 +194,7 @@ final class RepeatedKeyTest {
     cutEastFromItsStore();
 
     assertThat(scenario.inquire(asker, first)).isInstanceOf(Answer.Refused.class);
-    assertThat(scenario.cluster.count(Stats.Event.UPDATE_LOST)).isOne();
+    assertThat(scenario.cluster.count(HostStats.Event.UPDATE_LOST)).isOne();
   }
 
   /** The first host's clock had run on unsaved, so the next one's starts from an earlier time. */

@@ -9,7 +9,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Address;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
@@ -19,7 +19,7 @@ import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.treasury.TreasuryRef;
 import dev.tern.testkit.treasury.TreasuryType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,16 +62,16 @@ final class RetentionTest {
     String payer = keyHostedBy(client, north.nodes().getFirst());
     scenario.call(client, TreasuryRef.Requests.change(crown, 0));
     List<Answer> answers = new ArrayList<>();
-    long commits = scenario.cluster.count(Stats.Event.COMMIT);
+    long commits = scenario.cluster.count(HostStats.Event.COMMIT);
     Request once = TreasuryRef.Requests.levy(crown, List.of(payer)).withIdempotencyKey("once");
     client.caller().call(once, answers::add);
-    scenario.world.runUntil(() -> scenario.cluster.count(Stats.Event.COMMIT) > commits, 1000);
+    scenario.world.runUntil(() -> scenario.cluster.count(HostStats.Event.COMMIT) > commits, 1000);
     sleeper.process().pause(40 * MINUTE_MS);
 
     scenario.world.runForMs(41 * MINUTE_MS);
 
     assertThat(answers).hasExactlyElementsOfTypes(Answer.Confirmed.class);
-    assertThat(scenario.cluster.count(Stats.Event.TASK_RESUMED)).isEqualTo(1);
+    assertThat(scenario.cluster.count(HostStats.Event.TASK_RESUMED)).isEqualTo(1);
     assertThat(version(scenario.call(client, TreasuryRef.Requests.balance(payer)))).isEqualTo(1);
   }
 
@@ -208,7 +208,7 @@ final class RetentionTest {
     scenario.partition();
     List<Answer> answers = scenario.call(scenario.inEast, append(2));
     scenario.world.runForMs(100);
-    Links.Cut asleep =
+    SimLinks.Cut asleep =
         (from, to) -> from == scenario.inEast.process() || to == scenario.inEast.process();
     scenario.cluster.links().add(asleep);
     restart(scenario.east.nodes().getFirst());
@@ -234,7 +234,7 @@ final class RetentionTest {
       scenario.world.runForMs(5000);
     }
 
-    assertThat(scenario.cluster.count(Stats.Event.UNSUBSCRIBED)).isPositive();
+    assertThat(scenario.cluster.count(HostStats.Event.UNSUBSCRIBED)).isPositive();
     assertThat(version(scenario.call(scenario.inEast, look()))).isEqualTo(4);
   }
 

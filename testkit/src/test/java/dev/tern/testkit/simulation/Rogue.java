@@ -2,7 +2,7 @@ package dev.tern.testkit.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tern.core.access.Pass;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Network;
@@ -16,7 +16,7 @@ final class Rogue {
   private final Scenario scenario;
   private final Network network;
 
-  Rogue(Scenario scenario, Pass pass) {
+  Rogue(Scenario scenario, VerifiedToken pass) {
     Address address = new Address("east", "rogue-" + pass.identity().subject(), 0, 0);
     var end = scenario.cluster.internet().bind(scenario.inEast.process(), address);
     end.present(pass);

@@ -6,11 +6,11 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
-import dev.tern.core.access.Pass;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.CallMessage.Track;
 import dev.tern.core.call.VerdictRun;
-import dev.tern.core.shard.Keys;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
@@ -31,11 +31,11 @@ final class RogueTracksTest {
       MultiProbeRef.Requests.append("lobby", 1, 0).withIfVersion(999);
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
-  private final Rogue rogue = new Rogue(scenario, Pass.OPEN);
+  private final Rogue rogue = new Rogue(scenario, VerifiedToken.OPEN);
 
   @AfterEach
   void noShardHasCrashed() {
-    assertThat(count(Stats.Event.SHARD_CRASHED)).isZero();
+    assertThat(count(HostStats.Event.SHARD_CRASHED)).isZero();
   }
 
   @Test
@@ -47,17 +47,17 @@ final class RogueTracksTest {
       scenario.world.runForMs(1);
     }
     scenario.world.runForMs(3000);
-    assertThat(count(Stats.Event.ACTOR_EVICTED)).isGreaterThan(1000);
+    assertThat(count(HostStats.Event.ACTOR_EVICTED)).isGreaterThan(1000);
 
     restartEast();
-    assertThat(count(Stats.Event.OUTBOX_RESUMED)).isZero();
+    assertThat(count(HostStats.Event.OUTBOX_RESUMED)).isZero();
     assertThat(copies).allMatch(this::hasPage);
 
     scenario.world.runForMs(25 * 60_000);
     assertThat(copies).noneMatch(this::hasPage);
-    long commits = count(Stats.Event.COMMIT);
+    long commits = count(HostStats.Event.COMMIT);
     scenario.world.runForMs(10 * 60_000);
-    assertThat(count(Stats.Event.COMMIT)).isEqualTo(commits);
+    assertThat(count(HostStats.Event.COMMIT)).isEqualTo(commits);
   }
 
   @Test
@@ -71,11 +71,11 @@ final class RogueTracksTest {
       scenario.world.runForMs(10);
     }
     scenario.world.runForMs(30_000);
-    long fellDormant = count(Stats.Event.COPY_FELL_DORMANT);
+    long fellDormant = count(HostStats.Event.COPY_FELL_DORMANT);
     assertThat(fellDormant).isGreaterThan(200);
 
     scenario.world.runForMs(5 * 60_000);
-    assertThat(count(Stats.Event.COPY_FELL_DORMANT)).isEqualTo(fellDormant);
+    assertThat(count(HostStats.Event.COPY_FELL_DORMANT)).isEqualTo(fellDormant);
 
     scenario.heal();
     scenario.world.runForMs(20 * 60_000);
@@ -168,14 +168,18 @@ final class RogueTracksTest {
   }
 
   private boolean hasPage(ActorId copy) {
-    return scenario.east.store().peek(copy.shard(), Keys.archive(copy, 7, false, 0)).isPresent();
+    return scenario
+        .east
+        .store()
+        .peek(copy.shard(), StoreKeys.archive(copy, 7, false, 0))
+        .isPresent();
   }
 
   private long saves() {
-    return count(Stats.Event.DELTA_WRITTEN) + count(Stats.Event.SNAPSHOT_WRITTEN);
+    return count(HostStats.Event.DELTA_WRITTEN) + count(HostStats.Event.SNAPSHOT_WRITTEN);
   }
 
-  private long count(Stats.Event event) {
+  private long count(HostStats.Event event) {
     return scenario.cluster.count(event);
   }
 

@@ -15,7 +15,7 @@ import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +31,7 @@ final class Scenario {
   final SimRegion east;
   final SimClient inWest;
   final SimClient inEast;
-  private final Links.Cut partition = (from, to) -> !from.region().equals(to.region());
+  private final SimLinks.Cut partition = (from, to) -> !from.region().equals(to.region());
 
   Scenario(Wiring wiring) {
     cluster = new SimCluster(world, Simulation.PROBES, wiring);
@@ -69,7 +69,7 @@ final class Scenario {
   /** The confirmed order of a multi-instance probe, as the east reads it. */
   List<Long> latestLog(String key) {
     Answer latest = settled(inEast, MultiProbeRef.Requests.look(key).withView(View.LATEST));
-    return Objects.requireNonNull(Recorder.sight(latest)).log();
+    return Objects.requireNonNull(HistoryRecorder.sight(latest)).log();
   }
 
   /** Asks after the receipt in the first of a call's answers. */

@@ -6,9 +6,9 @@ import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
-import dev.tern.core.schema.Marks;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
+import dev.tern.core.schema.TypeQualifiers;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -173,7 +173,7 @@ final class SchemaHistoryTest {
     Schema one = hero("int level = 1; int gold, coins;");
     Schema five = hero("int level = 5; int gold, coins;");
 
-    assertOnlyTheMoverOutlastsTheDrop(one.withOnly(Marks.CLASSES), one, five);
+    assertOnlyTheMoverOutlastsTheDrop(one.withOnly(TypeQualifiers.CLASSES), one, five);
   }
 
   @Test
@@ -185,7 +185,7 @@ final class SchemaHistoryTest {
 
   @ParameterizedTest
   @EnumSource(names = {"NONE", "CLASSES"})
-  void codeFromBeforeADropIsRefusedThoughAnEarlierReleaseRecordedItsSchema(Marks marks) {
+  void codeFromBeforeADropIsRefusedThoughAnEarlierReleaseRecordedItsSchema(TypeQualifiers marks) {
     Schema both = hero("Deque<String> turns; int gold, coins;");
     Schema dropped = hero("@Dropped(\"gold\") :: Deque<String> turns; int coins;");
     SchemaHistory history =
@@ -292,14 +292,14 @@ final class SchemaHistoryTest {
     Schema ofClass = hero("static class Pet { int age; } Pet pet;");
     Schema ofRecord = hero("record Pet(int age) {} Pet pet;");
 
-    assertThat(ofClass.withOnly(Marks.NONE))
-        .isEqualTo(ofRecord.withOnly(Marks.CLASSES))
-        .isNotEqualTo(ofClass.withOnly(Marks.CLASSES));
+    assertThat(ofClass.withOnly(TypeQualifiers.NONE))
+        .isEqualTo(ofRecord.withOnly(TypeQualifiers.CLASSES))
+        .isNotEqualTo(ofClass.withOnly(TypeQualifiers.CLASSES));
   }
 
   @ParameterizedTest
   @EnumSource(names = {"NONE", "CLASSES"})
-  void aBuildFromBeforeClassesWereMarkedMayComeBackWhenItIsCompiledAgain(Marks marks) {
+  void aBuildFromBeforeClassesWereMarkedMayComeBackWhenItIsCompiledAgain(TypeQualifiers marks) {
     String source = "static class Pet { int age; } Pet pet; Deque<String> turns;";
     Schema again = hero(source);
     SchemaHistory history =
@@ -313,7 +313,7 @@ final class SchemaHistoryTest {
 
   @ParameterizedTest
   @EnumSource(names = {"NONE", "CLASSES"})
-  void ifItIsTheLatestItsClassesAreMarkedFromThenOn(Marks marks) {
+  void ifItIsTheLatestItsClassesAreMarkedFromThenOn(TypeQualifiers marks) {
     Schema again = hero("static class Pet { int age; } Pet pet; Deque<String> turns;");
     SchemaHistory history = SchemaHistory.NONE.with(again.withOnly(marks)).with(again);
 

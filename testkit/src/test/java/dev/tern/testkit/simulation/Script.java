@@ -8,7 +8,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.history.Intent;
-import dev.tern.testkit.history.Subject;
+import dev.tern.testkit.history.ProbedActor;
 import dev.tern.testkit.world.World;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -67,9 +67,9 @@ enum Script {
     }
   };
 
-  private static final Subject SINGLE = new Subject(Instances.SINGLE, "one");
-  private static final Subject MULTI = new Subject(Instances.MULTI, "many");
-  private static final Subject ABROAD = new Subject(Instances.MULTI, "abroad");
+  private static final ProbedActor SINGLE = new ProbedActor(Instances.SINGLE, "one");
+  private static final ProbedActor MULTI = new ProbedActor(Instances.MULTI, "many");
+  private static final ProbedActor ABROAD = new ProbedActor(Instances.MULTI, "abroad");
 
   /** Steps that the protocol must be seen to take, or the script has ceased to play it. */
   final String landmarks;
@@ -90,14 +90,14 @@ enum Script {
   }
 
   private static void callBoth(Simulation run, SimClient client) {
-    for (Subject subject : List.of(SINGLE, MULTI)) {
+    for (ProbedActor subject : List.of(SINGLE, MULTI)) {
       append(run, client, subject, identity());
       run.recorder.read(client, subject, View.TENTATIVE, identity());
     }
   }
 
   private static void append(
-      Simulation run, SimClient client, Subject subject, UnaryOperator<Request> options) {
+      Simulation run, SimClient client, ProbedActor subject, UnaryOperator<Request> options) {
     run.recorder.append(client, subject, Intent.Append.plain(run.workload.nextTag()), options);
   }
 

@@ -11,7 +11,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.RegionShape;
@@ -21,7 +21,7 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +82,7 @@ final class SealTest {
     scenario.world.runForMs(2000);
     tryAppend(scenario.inEast, key, 1, confirmed);
 
-    Links.Cut apart = cutHosts("east", "west");
+    SimLinks.Cut apart = cutHosts("east", "west");
     staleTopology = beforeTheLeave;
     node.start();
     assertThat(scenario.cluster.awaitReady(10_000)).isTrue();
@@ -102,7 +102,7 @@ final class SealTest {
   void anEmptiedShardCreatesNoActorThatCouldReplaceTheHeirs() {
     String key = scenario.inWest.caller().mintKey();
     emptyWithoutLeaving(scenario.west, "east");
-    Links.Cut cut = cutHosts("west", "east");
+    SimLinks.Cut cut = cutHosts("west", "east");
     scenario.call(scenario.inWest, SingleProbeRef.Requests.look(key));
     endLeave(scenario.west);
     assertThat(log(scenario.inEast, append(key, 1))).containsExactly(1L);
@@ -130,9 +130,9 @@ final class SealTest {
     scenario.inEast.caller().call(SingleProbeRef.Requests.look("s").withMoveHere(), _ -> {});
     assertThat(
             scenario.world.runUntil(
-                () -> scenario.cluster.count(Stats.Event.HANDOVER_STARTED) == 1, 2000))
+                () -> scenario.cluster.count(HostStats.Event.HANDOVER_STARTED) == 1, 2000))
         .isTrue();
-    Links.Cut cut = cutHosts("west", "east");
+    SimLinks.Cut cut = cutHosts("west", "east");
     emptyWithoutLeaving(scenario.east, "south");
     scenario.cluster.links().remove(cut);
     scenario.world.runForMs(10_000);
@@ -157,8 +157,8 @@ final class SealTest {
   }
 
   /** The directory's replicas still reach each other. */
-  private Links.Cut cutHosts(String from, String to) {
-    Links.Cut cut =
+  private SimLinks.Cut cutHosts(String from, String to) {
+    SimLinks.Cut cut =
         (sender, receiver) ->
             sender.role() == SimProcess.Role.NODE
                 && sender.region().equals(from)

@@ -42,8 +42,8 @@ final class SimulationTest {
 
   @Test
   void theFirstSeedsKeepEveryPromiseAndReachEveryBranch() {
-    Campaign campaign =
-        Campaign.runUntil(
+    SeedBatch campaign =
+        SeedBatch.runUntil(
             seed ->
                 makesCalls(seed) ? new Simulation(seed).run() : ReceiptSimulation.run(seed, null),
             SEEDS + RECEIPT_SEEDS,
@@ -64,7 +64,7 @@ final class SimulationTest {
     return (seed - 1) % (SEEDS + RECEIPT_SEEDS) < SEEDS;
   }
 
-  private static Set<String> missed(Campaign campaign) {
+  private static Set<String> missed(SeedBatch campaign) {
     Set<String> missed = new TreeSet<>(EVENTS);
     missed.addAll(campaign.seedsReaching().keySet());
     missed.removeAll(campaign.reached());
@@ -76,7 +76,7 @@ final class SimulationTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void aSeedReplaysExactlyWhetherTracedOrNot(long seed) {
     List<String> trace = new ArrayList<>();
-    Report traced = new Simulation(seed).traceTo(trace::add).run();
+    SeedReport traced = new Simulation(seed).traceTo(trace::add).run();
 
     assertThat(trace).isNotEmpty();
     assertThat(new Simulation(seed).run()).isEqualTo(traced);

@@ -6,7 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.treasury.TreasuryRef;
@@ -75,7 +75,7 @@ final class SlowTaskTest {
   @Test
   void whichItDoesNotMakeStartOver() {
     assertThat(balancesAfterTaskOf(4 * SLOW).getLast()).isNotNegative();
-    assertThat(scenario.cluster.count(Stats.Event.TASK_RESUMED)).isZero();
+    assertThat(scenario.cluster.count(HostStats.Event.TASK_RESUMED)).isZero();
   }
 
   private List<Long> balancesAfterTaskOf(int pieces) {

@@ -7,8 +7,8 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.host.HostSettings;
-import dev.tern.core.shard.Stats;
-import dev.tern.core.shard.Thresholds;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.HostThresholds;
 import dev.tern.core.store.Commit;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
@@ -29,7 +29,8 @@ final class StagedSaveTest {
           new Wiring() {
             @Override
             public HostSettings settings(HostSettings defaults) {
-              return defaults.withThresholds(new Thresholds(4 << 20, 32 << 10, 60 << 10, 512, 1));
+              return defaults.withThresholds(
+                  new HostThresholds(4 << 20, 32 << 10, 60 << 10, 512, 1));
             }
           });
   private final int shard = ActorId.of(append(0).method().type().id(), KEY).shard();
@@ -43,11 +44,11 @@ final class StagedSaveTest {
 
   @Test
   void aStagedSaveIsReadBackAndLeavesNoPieces() {
-    long stagedBefore = scenario.cluster.count(Stats.Event.SNAPSHOT_STAGED);
+    long stagedBefore = scenario.cluster.count(HostStats.Event.SNAPSHOT_STAGED);
     updateUntilStaging(scenario.west);
     scenario.world.runForMs(2000);
 
-    assertThat(scenario.cluster.count(Stats.Event.SNAPSHOT_STAGED) - stagedBefore)
+    assertThat(scenario.cluster.count(HostStats.Event.SNAPSHOT_STAGED) - stagedBefore)
         .as("by the sequencer and a copy; one with a large header saves a delta")
         .isGreaterThanOrEqualTo(2);
     assertThat(staging(scenario.west) || staging(scenario.east)).isFalse();
@@ -80,7 +81,8 @@ final class StagedSaveTest {
     restart(scenario.east);
 
     Answer copied = scenario.settled(scenario.inEast, MultiProbeRef.Requests.look(KEY));
-    assertThat(Objects.requireNonNull(Recorder.sight(copied)).log()).containsExactly(0L, 1L, 2L);
+    assertThat(Objects.requireNonNull(HistoryRecorder.sight(copied)).log())
+        .containsExactly(0L, 1L, 2L);
     scenario.heal();
     scenario.world.runForMs(5000);
     assertAllConfirmedOnce();
@@ -97,7 +99,7 @@ final class StagedSaveTest {
   @Test
   void aHandoverDoesNotWaitForStaging() {
     scenario.west.nodes().getFirst().requestLeave("east");
-    while (scenario.cluster.count(Stats.Event.HANDOVER_STARTED) == 0 && tags < 2000) {
+    while (scenario.cluster.count(HostStats.Event.HANDOVER_STARTED) == 0 && tags < 2000) {
       scenario.inEast.caller().call(append(tags++), answers::add);
       scenario.world.runForMs(50);
     }
@@ -130,9 +132,9 @@ final class StagedSaveTest {
   private void assertAllConfirmedOnce() {
     List<Long> all = LongStream.range(0, tags).boxed().toList();
     Answer copied = scenario.settled(scenario.inEast, MultiProbeRef.Requests.look(KEY));
-    assertThat(Objects.requireNonNull(Recorder.sight(copied)).log()).isEqualTo(all);
+    assertThat(Objects.requireNonNull(HistoryRecorder.sight(copied)).log()).isEqualTo(all);
     assertThat(scenario.latestLog(KEY)).isEqualTo(all);
     assertThat(answers).filteredOn(Answer.Confirmed.class::isInstance).hasSize((int) tags - 2);
-    assertThat(scenario.cluster.count(Stats.Event.SHARD_CRASHED)).isZero();
+    assertThat(scenario.cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
   }
 }

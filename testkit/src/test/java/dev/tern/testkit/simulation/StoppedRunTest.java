@@ -8,7 +8,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
@@ -62,7 +62,7 @@ final class StoppedRunTest implements StoppableType.Judge {
 
   @AfterEach
   void noShardHasCrashed() {
-    assertThat(scenario.cluster.count(Stats.Event.SHARD_CRASHED)).isZero();
+    assertThat(scenario.cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
   }
 
   @Test
@@ -75,7 +75,7 @@ final class StoppedRunTest implements StoppableType.Judge {
     assertStopped(inWest(poison));
     assertThat(log(scenario.inWest, SingleProbeRef.Requests.look("a"))).containsExactly(2L);
     assertThat(stoppedAtMs).hasSize(1);
-    assertThat(scenario.cluster.count(Stats.Event.RUN_CONVICTED)).isOne();
+    assertThat(scenario.cluster.count(HostStats.Event.RUN_CONVICTED)).isOne();
   }
 
   @Test
@@ -96,7 +96,7 @@ final class StoppedRunTest implements StoppableType.Judge {
     scenario.heal();
     scenario.world.runForMs(20_000);
     assertThat(scenario.latestLog("m")).isEqualTo(innocent);
-    assertThat(scenario.cluster.count(Stats.Event.RUN_CONVICTED)).isZero();
+    assertThat(scenario.cluster.count(HostStats.Event.RUN_CONVICTED)).isZero();
   }
 
   @Test
@@ -117,7 +117,7 @@ final class StoppedRunTest implements StoppableType.Judge {
     LongStream shown = LongStream.rangeClosed(2, 100).flatMap(tag -> LongStream.of(-tag, tag));
     assertThat(tentativeLog())
         .isEqualTo(LongStream.concat(LongStream.of(0, 1), shown).boxed().toList());
-    assertThat(scenario.cluster.count(Stats.Event.RUN_CONVICTED)).isZero();
+    assertThat(scenario.cluster.count(HostStats.Event.RUN_CONVICTED)).isZero();
 
     scenario.heal();
     scenario.world.runForMs(20_000);
@@ -255,7 +255,7 @@ final class StoppedRunTest implements StoppableType.Judge {
     }
 
     assertThat(stoppedAtMs).hasSize(4);
-    assertThat(scenario.cluster.count(Stats.Event.RUN_CONVICTED)).isZero();
+    assertThat(scenario.cluster.count(HostStats.Event.RUN_CONVICTED)).isZero();
   }
 
   @Test
@@ -295,8 +295,8 @@ final class StoppedRunTest implements StoppableType.Judge {
     if (offending.contains(ByteBuffer.wrap(arguments.readRaw(arguments.remaining())))) {
       return true;
     }
-    boolean atCopy = stopsAtCopies && name.equals("append") && StopDealer.atACopy();
-    boolean poison = poisoned.contains(name) && !(harmlessAtCopies && StopDealer.atACopy());
+    boolean atCopy = stopsAtCopies && name.equals("append") && StopInjector.atACopy();
+    boolean poison = poisoned.contains(name) && !(harmlessAtCopies && StopInjector.atACopy());
     return noted(--runsToChance == 0 || poison || atCopy);
   }
 
@@ -339,7 +339,7 @@ final class StoppedRunTest implements StoppableType.Judge {
   }
 
   private List<Long> log(SimClient client, Request look) {
-    return Objects.requireNonNull(Recorder.sight(scenario.settled(client, look))).log();
+    return Objects.requireNonNull(HistoryRecorder.sight(scenario.settled(client, look))).log();
   }
 
   private static void assertStopped(Answer answer) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -51,7 +51,7 @@ final class StoreGoesBackTest {
     scenario.inEast.caller().call(append(2).withMoveHere(), _ -> {});
     assertThat(
             scenario.world.runUntil(
-                () -> scenario.cluster.count(Stats.Event.HANDOVER_TAKEN) > 0, 2000))
+                () -> scenario.cluster.count(HostStats.Event.HANDOVER_TAKEN) > 0, 2000))
         .isTrue();
     restartOn(old);
 
@@ -188,7 +188,7 @@ final class StoreGoesBackTest {
     world.runForMs(15_000);
 
     if (settled.apply(SingleProbeRef.Requests.look(PURSE)) instanceof Answer.Confirmed read) {
-      assertThat(Objects.requireNonNull(Recorder.sight(read)).log()).containsExactly(1L, 2L);
+      assertThat(Objects.requireNonNull(HistoryRecorder.sight(read)).log()).containsExactly(1L, 2L);
     }
   }
 
@@ -212,7 +212,7 @@ final class StoreGoesBackTest {
 
   private List<Long> log(SimClient client) {
     Answer answer = scenario.settled(client, SingleProbeRef.Requests.look(PURSE));
-    return Objects.requireNonNull(Recorder.sight(answer), answer::toString).log();
+    return Objects.requireNonNull(HistoryRecorder.sight(answer), answer::toString).log();
   }
 
   private static Request append(long tag) {

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
-import dev.tern.core.access.Pass;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Result;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.RegionShape;
@@ -23,7 +23,7 @@ import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -75,7 +75,7 @@ final class StuckShardsTest {
             .filter(it -> !it.name().equals(it.status().coordinator().host()))
             .findFirst()
             .orElseThrow();
-    Links.Cut cut = (from, to) -> isWayToStore(node, from, to) || isWayToStore(node, to, from);
+    SimLinks.Cut cut = (from, to) -> isWayToStore(node, from, to) || isWayToStore(node, to, from);
     cluster.links().add(cut);
     node.crash();
     node.start();
@@ -94,7 +94,7 @@ final class StuckShardsTest {
   void aTrackWithAnOverlongKeyStopsNobodysCommits() {
     awaitHealth();
     var rogue = cluster.internet().bind(client.process(), new Address("west", "rogue", 0, 0));
-    rogue.present(Pass.OPEN);
+    rogue.present(VerifiedToken.OPEN);
     for (int i = 0; i < 20; i++) {
       ActorId actor = ActorId.of(MultiProbeType.INSTANCE.id(), i + "x".repeat(70_000));
       Peer host = rogue.peer(client.routes().owner(actor.shard()));
@@ -104,7 +104,7 @@ final class StuckShardsTest {
     world.runForMs(60_000);
 
     assertThat(confirmedOfAll()).isEqualTo(ACTORS);
-    assertThat(cluster.count(Stats.Event.SHARD_CRASHED)).isZero();
+    assertThat(cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
   }
 
   @Test
@@ -118,7 +118,7 @@ final class StuckShardsTest {
 
     assertThat(answers).singleElement().isInstanceOf(Answer.InDoubt.class);
     assertThat(confirmedOfAll()).isEqualTo(ACTORS);
-    assertThat(cluster.count(Stats.Event.COMMIT_RESENT)).isZero();
+    assertThat(cluster.count(HostStats.Event.COMMIT_RESENT)).isZero();
   }
 
   @Test
@@ -141,7 +141,7 @@ final class StuckShardsTest {
     }
     world.runForMs(5000);
 
-    assertThat(cluster.count(Stats.Event.COMMIT_RESENT)).isPositive();
+    assertThat(cluster.count(HostStats.Event.COMMIT_RESENT)).isPositive();
     assertThat(confirmedOfAll()).isEqualTo(ACTORS);
   }
 

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.caller.Slumber;
+import dev.tern.core.caller.PauseDetector;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +31,7 @@ final class SuspendedNodeTest {
 
     scenario.west.nodes().forEach(node -> node.process().stepWallClock(40 * 60_000));
 
-    assertThat(scenario.settled(scenario.inWest, keyed)).isEqualTo(Slumber.JUST_ENDED);
+    assertThat(scenario.settled(scenario.inWest, keyed)).isEqualTo(PauseDetector.JUST_ENDED);
     assertThat(scenario.settled(scenario.inWest, SingleProbeRef.Requests.append("a", 3, 0)))
         .isInstanceOfSatisfying(
             Answer.Confirmed.class, it -> assertThat(it.version()).isEqualTo(3));
@@ -45,7 +45,7 @@ final class SuspendedNodeTest {
 
     scenario.west.nodes().forEach(node -> node.process().learnOfSuspension(40 * 60_000));
 
-    assertThat(scenario.settled(scenario.inWest, keyed)).isEqualTo(Slumber.JUST_ENDED);
+    assertThat(scenario.settled(scenario.inWest, keyed)).isEqualTo(PauseDetector.JUST_ENDED);
   }
 
   @Test
@@ -142,7 +142,7 @@ final class SuspendedNodeTest {
     scenario.settled(scenario.inEast, keyed);
     scenario.world.runForMs(40 * 60_000);
     SimProcess node = scenario.west.nodes().getFirst().process();
-    Links.Cut stall = (from, to) -> from == node && to.role() == SimProcess.Role.STORE;
+    SimLinks.Cut stall = (from, to) -> from == node && to.role() == SimProcess.Role.STORE;
     scenario.cluster.links().add(stall);
     scenario.inWest.caller().callOnce(bringsActor ? keyed.withMoveHere() : keyed, false, _ -> {});
     scenario.world.runForMs(50);

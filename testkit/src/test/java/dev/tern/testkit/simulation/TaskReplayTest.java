@@ -9,7 +9,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.api.spi.TypedMethod;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
@@ -20,7 +20,7 @@ import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.Sight;
 import dev.tern.testkit.treasury.TreasuryRef;
 import dev.tern.testkit.treasury.TreasuryType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -88,7 +88,7 @@ final class TaskReplayTest {
     for (String silent : List.of("south", "east")) {
       Request levy =
           TreasuryRef.Requests.levy("crown", List.of("other", "far")).withIdempotencyKey(silent);
-      Links.Cut cut = (from, to) -> from.region().equals(silent) != to.region().equals(silent);
+      SimLinks.Cut cut = (from, to) -> from.region().equals(silent) != to.region().equals(silent);
       scenario.cluster.links().add(cut);
       scenario.world.runForMs(3000);
       assertThat(scenario.call(scenario.inWest, levy).getFirst())
@@ -191,7 +191,7 @@ final class TaskReplayTest {
 
     scenario.world.runForMs(2000);
     assertThat(ofMove).singleElement().isInstanceOf(Answer.Confirmed.class);
-    assertThat(scenario.cluster.count(Stats.Event.HANDOVER_TAKEN)).isEqualTo(1);
+    assertThat(scenario.cluster.count(HostStats.Event.HANDOVER_TAKEN)).isEqualTo(1);
     assertThat(balance("crown")).isEqualTo(-1);
   }
 
@@ -293,7 +293,7 @@ final class TaskReplayTest {
     String register = scenario.inEast.caller().mintKey();
     scenario.call(scenario.inWest, MultiProbeRef.Requests.append(register, 0, 0));
     confirmed(inSouth, TreasuryRef.Requests.balance("crown"));
-    Links.Cut cut = (from, to) -> from.region().equals("east") != to.region().equals("east");
+    SimLinks.Cut cut = (from, to) -> from.region().equals("east") != to.region().equals("east");
     scenario.cluster.links().add(cut);
     Request task = TreasuryRef.Requests.noteAndPay("crown", register).withIdempotencyKey("once");
     assertThat(scenario.call(scenario.inWest, task).getFirst()).isInstanceOf(Answer.InDoubt.class);
@@ -308,7 +308,7 @@ final class TaskReplayTest {
 
     confirmed(inSouth, task);
 
-    assertThat(scenario.cluster.count(Stats.Event.HANDOVER_TAKEN)).isEqualTo(1);
+    assertThat(scenario.cluster.count(HostStats.Event.HANDOVER_TAKEN)).isEqualTo(1);
     assertThat(balance("crown")).isEqualTo(-1);
     Request look = MultiProbeRef.Requests.look(register).withView(View.LATEST);
     assertThat(((Sight) confirmed(inSouth, look)).log()).containsExactly(0L, 1L);
@@ -317,7 +317,8 @@ final class TaskReplayTest {
   @Test
   void aTaskCannotMakeUpForAnUpdateThatWasAppliedUnheard() {
     Request pay = TreasuryRef.Requests.payOrUndo("crown", "far").withIdempotencyKey("once");
-    Links.Cut noAnswers = (from, to) -> from.region().equals("east") && to.region().equals("west");
+    SimLinks.Cut noAnswers =
+        (from, to) -> from.region().equals("east") && to.region().equals("west");
     scenario.cluster.links().add(noAnswers);
     scenario.call(scenario.inWest, pay);
     scenario.world.runForMs(5000);

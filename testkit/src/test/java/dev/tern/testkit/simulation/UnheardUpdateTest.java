@@ -7,7 +7,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.api.spi.TypedMethod;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
-import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
@@ -15,7 +15,7 @@ import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.treasury.TreasuryRef;
 import dev.tern.testkit.treasury.TreasuryType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -141,7 +141,8 @@ final class UnheardUpdateTest {
   void norDoesANestedTaskWithAKeyOfItsOwnStartAgain() {
     confirmed(scenario.inEast, TreasuryRef.Requests.change("far", 90));
     Request collect = TreasuryRef.Requests.collectUnderKey("crown", "far").withIdempotencyKey("k");
-    Links.Cut noAnswers = (from, to) -> from.region().equals("east") && to.region().equals("west");
+    SimLinks.Cut noAnswers =
+        (from, to) -> from.region().equals("east") && to.region().equals("west");
     scenario.cluster.links().add(noAnswers);
     scenario.call(scenario.inWest, collect);
     restartWest();
@@ -282,7 +283,8 @@ final class UnheardUpdateTest {
   void norDoesANestedTaskStartAgain() {
     confirmed(scenario.inEast, TreasuryRef.Requests.change("far", 90));
     Request collect = TreasuryRef.Requests.collect("crown", "far").withIdempotencyKey("once");
-    Links.Cut noAnswers = (from, to) -> from.region().equals("east") && to.region().equals("west");
+    SimLinks.Cut noAnswers =
+        (from, to) -> from.region().equals("east") && to.region().equals("west");
     scenario.cluster.links().add(noAnswers);
     scenario.call(scenario.inWest, collect);
     scenario.west.nodes().forEach(SimNode::crash);
@@ -398,8 +400,8 @@ final class UnheardUpdateTest {
   private long outcomesOf(int type, String key) {
     ActorId actor = ActorId.of(type, key);
     return Stream.of(scenario.west, scenario.east)
-        .flatMap(it -> it.store().keys(actor.shard(), Keys.memories(actor)).stream())
-        .filter(it -> Keys.isOutcome(it) || Keys.callOfMemory(it).named())
+        .flatMap(it -> it.store().keys(actor.shard(), StoreKeys.memories(actor)).stream())
+        .filter(it -> StoreKeys.isOutcome(it) || StoreKeys.callOfMemory(it).named())
         .count();
   }
 
@@ -407,7 +409,8 @@ final class UnheardUpdateTest {
   private Request payOutUnheard(Request task) {
     confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 90));
     Request payOut = task.withIdempotencyKey("once");
-    Links.Cut noAnswers = (from, to) -> from.region().equals("east") && to.region().equals("west");
+    SimLinks.Cut noAnswers =
+        (from, to) -> from.region().equals("east") && to.region().equals("west");
     scenario.cluster.links().add(noAnswers);
     assertThat(scenario.call(scenario.inWest, payOut).getFirst())
         .isInstanceOf(Answer.InDoubt.class);

@@ -7,7 +7,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology.Standing;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -16,7 +16,7 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.SimStore;
 import dev.tern.testkit.world.World;
@@ -37,7 +37,7 @@ final class UnheardWitnessTest {
   private final SimRegion east = cluster.start(new RegionShape("east", 3, 1, 1, 1 << 20));
   private final SimClient inWest = west.connect(CallerSettings.defaults());
   private final SimClient inEast = east.connect(CallerSettings.defaults());
-  private final List<Links.Cut> cuts = new ArrayList<>();
+  private final List<SimLinks.Cut> cuts = new ArrayList<>();
 
   @Test
   void afterARestartAnAnswerForOtherShardsDoesNotVouchForThisOne() {
@@ -122,7 +122,7 @@ final class UnheardWitnessTest {
     SimNode giver = hostOfPurse(west);
     cluster.links().loseBehindCuts();
     inEast.caller().call(append(2).withMoveHere(), _ -> {});
-    assertThat(world.runUntil(() -> cluster.count(Stats.Event.HANDOVER_STARTED) > 0, 2000))
+    assertThat(world.runUntil(() -> cluster.count(HostStats.Event.HANDOVER_STARTED) > 0, 2000))
         .isTrue();
     cluster
         .links()
@@ -133,7 +133,7 @@ final class UnheardWitnessTest {
                         .anyMatch(it -> it != giver && it.process().equals(to)));
     world.runForMs(400);
 
-    assertThat(cluster.count(Stats.Event.HANDOVER_TAKEN)).isZero();
+    assertThat(cluster.count(HostStats.Event.HANDOVER_TAKEN)).isZero();
   }
 
   @ParameterizedTest
@@ -185,7 +185,7 @@ final class UnheardWitnessTest {
     boolean firstLeads = others.getFirst().name().equals(giver.status().coordinator().host());
     SimNode absent = others.get(firstLeads ? 1 : 0);
     SimNode third = others.get(firstLeads ? 0 : 1);
-    Links.Cut away = (from, to) -> (from == absent.process()) != (to == absent.process());
+    SimLinks.Cut away = (from, to) -> (from == absent.process()) != (to == absent.process());
     cluster.links().add(away);
     world.runForMs(700);
     List<Answer> move = new ArrayList<>();
@@ -211,7 +211,7 @@ final class UnheardWitnessTest {
     SimStore.Copy old = fillThePurse();
     cluster.links().loseBehindCuts();
     SimNode absent = bystander();
-    Links.Cut away = (from, to) -> (from == absent.process()) != (to == absent.process());
+    SimLinks.Cut away = (from, to) -> (from == absent.process()) != (to == absent.process());
     absent.process().pause(pausedMs + 50);
     world.runForMs(pausedMs);
     cluster.links().add(away);
@@ -231,7 +231,7 @@ final class UnheardWitnessTest {
     SimNode giver = hostOfPurse(west);
     List<SimProcess> two =
         west.nodes().stream().filter(it -> it != giver).map(SimNode::process).toList();
-    Links.Cut apart = (from, to) -> two.contains(from) != two.contains(to);
+    SimLinks.Cut apart = (from, to) -> two.contains(from) != two.contains(to);
     cluster.links().add(apart);
     world.runForMs(beforeMoveMs);
     Answer move = moveAsSoonAsAllowed();
@@ -274,7 +274,7 @@ final class UnheardWitnessTest {
     inEast.caller().call(append(2).withMoveHere(), _ -> {});
     world.runForMs(600);
 
-    assertThat(cluster.count(Stats.Event.HANDOVER_TAKEN)).isOne();
+    assertThat(cluster.count(HostStats.Event.HANDOVER_TAKEN)).isOne();
   }
 
   @Test
@@ -328,7 +328,7 @@ final class UnheardWitnessTest {
               });
       world.runUntil(() -> !confirmed.isEmpty(), 200);
     }
-    assertThat(cluster.count(Stats.Event.HANDOVER_TAKEN)).isOne();
+    assertThat(cluster.count(HostStats.Event.HANDOVER_TAKEN)).isOne();
     return confirmed.getFirst();
   }
 
@@ -392,7 +392,7 @@ final class UnheardWitnessTest {
 
   private void sever(String one, String other) {
     Set<String> both = Set.of(one, other);
-    Links.Cut cut = (from, to) -> both.equals(Set.copyOf(List.of(from.region(), to.region())));
+    SimLinks.Cut cut = (from, to) -> both.equals(Set.copyOf(List.of(from.region(), to.region())));
     cuts.add(cut);
     cluster.links().add(cut);
   }

@@ -9,7 +9,7 @@ import dev.tern.core.Catalog;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.Wiring;
@@ -17,7 +17,7 @@ import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.treasury.TreasuryRef;
 import dev.tern.testkit.treasury.TreasuryType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -76,21 +76,21 @@ final class UnknownRegionTest {
       scenario.inWest.caller().call(TreasuryRef.Requests.mail("ana", "~57~" + i, 1), _ -> {});
     }
     scenario.world.runForMs(30_000);
-    assertThat(scenario.cluster.count(Stats.Event.LETTER_SENT)).isGreaterThanOrEqualTo(600);
+    assertThat(scenario.cluster.count(HostStats.Event.LETTER_SENT)).isGreaterThanOrEqualTo(600);
     assertThat(balance(scenario.inWest, "ana")).isZero();
-    long calls = scenario.cluster.count(Stats.Event.CALL);
-    long failures = scenario.cluster.count(Stats.Event.DELIVERY_FAILED);
+    long calls = scenario.cluster.count(HostStats.Event.CALL);
+    long failures = scenario.cluster.count(HostStats.Event.DELIVERY_FAILED);
 
     scenario.world.runForMs(60_000);
 
-    assertThat(scenario.cluster.count(Stats.Event.CALL)).isEqualTo(calls);
-    assertThat(scenario.cluster.count(Stats.Event.DELIVERY_FAILED)).isEqualTo(failures);
+    assertThat(scenario.cluster.count(HostStats.Event.CALL)).isEqualTo(calls);
+    assertThat(scenario.cluster.count(HostStats.Event.DELIVERY_FAILED)).isEqualTo(failures);
   }
 
   @Test
   void aRegionThatWasCutOffWhileAnotherJoinedRejectsNothingOfIts() {
     join("south");
-    Links.Cut cut = (from, to) -> from.region().equals("west") != to.region().equals("west");
+    SimLinks.Cut cut = (from, to) -> from.region().equals("west") != to.region().equals("west");
     String ana = scenario.inWest.caller().mintKey();
     scenario.cluster.links().add(cut);
     SimClient inNorth = join("north");

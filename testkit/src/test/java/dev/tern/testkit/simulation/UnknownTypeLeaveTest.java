@@ -16,7 +16,7 @@ import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeType;
-import dev.tern.testkit.world.Links;
+import dev.tern.testkit.world.SimLinks;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -70,7 +70,7 @@ final class UnknownTypeLeaveTest {
     scenario.settled(scenario.inWest, MultiProbeRef.Requests.append("m", 1, 0));
     scenario.latestLog("m");
     scenario.settled(scenario.inEast, MultiProbeRef.Requests.look("m"));
-    Links.Cut answers = (from, to) -> from.region().equals("west") && to.region().equals("east");
+    SimLinks.Cut answers = (from, to) -> from.region().equals("west") && to.region().equals("east");
     List<Answer> update = scenario.call(scenario.inEast, MultiProbeRef.Requests.append("m", 2, 0));
     scenario.cluster.links().add(answers);
     scenario.world.runForMs(3000);

@@ -10,8 +10,8 @@ import dev.tern.api.spi.Request;
 import dev.tern.api.spi.TypedMethod;
 import dev.tern.core.Catalog;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.shard.Stats;
-import dev.tern.core.shard.Thresholds;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.HostThresholds;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
@@ -116,7 +116,7 @@ final class UpgradeTest {
   @Test
   void aRegionWhoseUpdatesWaitForAnUpgradeGoesOnAcceptingMore() {
     scenario.cluster.useThresholds(
-        new Thresholds(4 << 20, 1, 1, 1, Thresholds.DEFAULTS.stagedPieceBytes()));
+        new HostThresholds(4 << 20, 1, 1, 1, HostThresholds.DEFAULTS.stagedPieceBytes()));
     findGemAheadOfTheSequencer();
     List<Answer> answers = new ArrayList<>();
 
@@ -127,7 +127,7 @@ final class UpgradeTest {
     }
     scenario.world.runForMs(3000);
 
-    assertThat(scenario.cluster.count(Stats.Event.ORDERED_ASIDE)).isPositive();
+    assertThat(scenario.cluster.count(HostStats.Event.ORDERED_ASIDE)).isPositive();
     assertThat(answers).filteredOn(Answer.Tentative.class::isInstance).hasSize(1000);
   }
 

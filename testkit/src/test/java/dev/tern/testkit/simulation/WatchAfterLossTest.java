@@ -6,10 +6,10 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.call.CallMessage.Change;
-import dev.tern.core.call.Mark;
+import dev.tern.core.call.WatchCursor;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
-import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 /** An actor has gone back with no restore, as it may when an operator accepts a loss. */
 final class WatchAfterLossTest {
   private static final ActorId SINGLE = ActorId.of(SingleProbeType.INSTANCE.id(), "s");
-  private static final byte[] IMAGE = Keys.image(Keys.Role.HOME, SINGLE);
+  private static final byte[] IMAGE = StoreKeys.image(StoreKeys.Role.HOME, SINGLE);
 
   /** While this is set, the store gives it for the single-instance actor. */
   private byte @Nullable [] oldImage;
@@ -51,7 +51,7 @@ final class WatchAfterLossTest {
     byte[] old = scenario.west.store().peek(SINGLE.shard(), IMAGE).orElseThrow().clone();
     append(scenario, tag -> SingleProbeRef.Requests.append("s", tag, 0), 5);
     List<Change> told =
-        watch(scenario, scenario.inWest, SingleProbeRef.Requests.look("s"), Mark.START);
+        watch(scenario, scenario.inWest, SingleProbeRef.Requests.look("s"), WatchCursor.START);
 
     SimNode node = scenario.west.nodes().getFirst();
     node.crash();
@@ -59,7 +59,7 @@ final class WatchAfterLossTest {
     node.start();
     scenario.world.runForMs(10_000);
 
-    assertThat(told).hasSize(2).last().extracting(Change::answer).isEqualTo(Mark.UNDONE);
+    assertThat(told).hasSize(2).last().extracting(Change::answer).isEqualTo(WatchCursor.UNDONE);
   }
 
   @Test
@@ -74,10 +74,10 @@ final class WatchAfterLossTest {
   void aWatchThatIsOnlyAheadOfACutOffCopyWaitsForIt() {
     Request look = MultiProbeRef.Requests.look("m");
     append(scenario, tag -> MultiProbeRef.Requests.append("m", tag, 0), 1);
-    watch(scenario, scenario.inEast, look, Mark.START);
+    watch(scenario, scenario.inEast, look, WatchCursor.START);
     scenario.partition();
     append(scenario, tag -> MultiProbeRef.Requests.append("m", tag, 0), 3);
-    Mark ahead = watch(scenario, scenario.inWest, look, Mark.START).getLast().mark();
+    WatchCursor ahead = watch(scenario, scenario.inWest, look, WatchCursor.START).getLast().mark();
 
     List<Change> told = watch(scenario, scenario.inEast, look, ahead);
     scenario.world.runForMs(20_000);
@@ -94,16 +94,16 @@ final class WatchAfterLossTest {
   private void assertEndsAlone(Request look, LongFunction<Request> update) {
     Scenario lost = new Scenario(Wiring.DIRECT);
     append(lost, update, 5);
-    Mark mark = watch(lost, lost.inWest, look, Mark.START).getLast().mark();
+    WatchCursor mark = watch(lost, lost.inWest, look, WatchCursor.START).getLast().mark();
     append(scenario, update, 1);
 
     List<Change> resumed = watch(scenario, scenario.inWest, look, mark);
-    List<Change> fresh = watch(scenario, scenario.inWest, look, Mark.START);
+    List<Change> fresh = watch(scenario, scenario.inWest, look, WatchCursor.START);
     List<Change> resumedLater = watch(scenario, scenario.inWest, look, mark);
     append(scenario, update, 1);
 
-    assertThat(resumed).extracting(Change::answer).containsExactly(Mark.UNDONE);
-    assertThat(resumedLater).extracting(Change::answer).containsExactly(Mark.UNDONE);
+    assertThat(resumed).extracting(Change::answer).containsExactly(WatchCursor.UNDONE);
+    assertThat(resumedLater).extracting(Change::answer).containsExactly(WatchCursor.UNDONE);
     assertThat(fresh.getLast().mark().version()).isEqualTo(2);
   }
 
@@ -113,7 +113,8 @@ final class WatchAfterLossTest {
     }
   }
 
-  private static List<Change> watch(Scenario in, SimClient client, Request query, Mark after) {
+  private static List<Change> watch(
+      Scenario in, SimClient client, Request query, WatchCursor after) {
     List<Change> told = new ArrayList<>();
     client.caller().watch(query, after, told::add);
     in.world.runForMs(1000);

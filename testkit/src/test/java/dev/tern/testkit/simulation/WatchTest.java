@@ -9,7 +9,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.Target;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
@@ -35,13 +35,13 @@ final class WatchTest {
   void aChangeReachesAnotherRegionWithoutBeingAskedFor() {
     append(west, 1);
     List<Reading<Sight>> seen = watchSingle(east);
-    long forwarded = count(Stats.Event.CALL_FORWARDED);
+    long forwarded = count(HostStats.Event.CALL_FORWARDED);
 
     append(west, 2);
     scenario.world.runForMs(PROMPT_MS);
 
     assertThat(logs(seen)).containsExactly(List.of(1L), List.of(1L, 2L));
-    assertThat(count(Stats.Event.CALL_FORWARDED)).isEqualTo(forwarded);
+    assertThat(count(HostStats.Event.CALL_FORWARDED)).isEqualTo(forwarded);
   }
 
   @Test
@@ -98,8 +98,8 @@ final class WatchTest {
                         SingleProbeRef.Requests.look("s"),
                         answer -> versions[i] = (int) ((Answer.Confirmed) answer).version()));
     scenario.world.runForMs(1000);
-    long evaluated = count(Stats.Event.WATCH_EVALUATED);
-    long pushed = count(Stats.Event.WATCH_PUSHED);
+    long evaluated = count(HostStats.Event.WATCH_EVALUATED);
+    long pushed = count(HostStats.Event.WATCH_PUSHED);
 
     for (int tag = 1; tag <= 1000; tag++) {
       west.caller().call(SingleProbeRef.Requests.append("s", tag, 0), _ -> {});
@@ -108,8 +108,8 @@ final class WatchTest {
     scenario.world.runForMs(2 * PROMPT_MS);
 
     assertThat(versions).containsOnly(1001);
-    assertThat(count(Stats.Event.WATCH_EVALUATED) - evaluated).isBetween(10L, 22L);
-    assertThat(count(Stats.Event.WATCH_PUSHED) - pushed).isLessThan(3 * 22);
+    assertThat(count(HostStats.Event.WATCH_EVALUATED) - evaluated).isBetween(10L, 22L);
+    assertThat(count(HostStats.Event.WATCH_PUSHED) - pushed).isLessThan(3 * 22);
   }
 
   @Test
@@ -151,13 +151,13 @@ final class WatchTest {
     scenario.world.runForMs(1000);
     watch.close();
     scenario.world.runForMs(25_000);
-    long evaluated = count(Stats.Event.WATCH_EVALUATED);
+    long evaluated = count(HostStats.Event.WATCH_EVALUATED);
 
     append(west, 1);
     scenario.world.runForMs(10_000);
 
     assertThat(watch.ended()).isCompleted();
-    assertThat(count(Stats.Event.WATCH_EVALUATED)).isEqualTo(evaluated);
+    assertThat(count(HostStats.Event.WATCH_EVALUATED)).isEqualTo(evaluated);
   }
 
   @Test
@@ -183,7 +183,7 @@ final class WatchTest {
         .hasOnlyElementsOfType(Answer.Confirmed.class);
   }
 
-  private long count(Stats.Event event) {
+  private long count(HostStats.Event event) {
     return scenario.cluster.count(event);
   }
 

@@ -9,7 +9,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
-import dev.tern.core.shard.Stats;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.wayward.Build;
@@ -35,7 +35,7 @@ final class WaywardActorTest {
 
   @AfterEach
   void noShardHasCrashed() {
-    assertThat(scenario.cluster.count(Stats.Event.SHARD_CRASHED)).isZero();
+    assertThat(scenario.cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
   }
 
   @ParameterizedTest

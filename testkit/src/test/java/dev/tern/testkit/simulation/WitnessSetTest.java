@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.cluster.DatabaseWitnesses;
-import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
@@ -249,7 +249,8 @@ final class WitnessSetTest {
 
   private static void assertLacksNone(DatabaseRegion it, List<Long> confirmed) {
     if (it.look() instanceof Answer.Confirmed answer) {
-      assertThat(Objects.requireNonNull(Recorder.sight(answer)).log()).containsAll(confirmed);
+      assertThat(Objects.requireNonNull(HistoryRecorder.sight(answer)).log())
+          .containsAll(confirmed);
     }
   }
 
@@ -267,6 +268,6 @@ final class WitnessSetTest {
   }
 
   private static byte[] lastMark(DatabaseRegion it) {
-    return it.region.store().peek(SHARD, Keys.lastMark()).orElseThrow();
+    return it.region.store().peek(SHARD, StoreKeys.lastMark()).orElseThrow();
   }
 }

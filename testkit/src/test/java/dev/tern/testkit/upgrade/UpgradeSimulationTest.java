@@ -2,7 +2,7 @@ package dev.tern.testkit.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.testkit.simulation.Campaign;
+import dev.tern.testkit.simulation.SeedBatch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,8 +17,8 @@ final class UpgradeSimulationTest {
 
   @Test
   void theFirstSeedsKeepTheGoldAndReachEveryRefusal() {
-    Campaign campaign =
-        Campaign.runUntil(
+    SeedBatch campaign =
+        SeedBatch.runUntil(
             seed -> UpgradeSimulation.run(seed, null),
             60,
             4,

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 final class SimStoreTest extends StoreContract {
   private final World world = new World(1);
   private final Store store =
-      new SimStore(world, new Links(world), "here", 2)
+      new SimStore(world, new SimLinks(world), "here", 2)
           .connect(new SimProcess(world, "here", "host", SimProcess.Role.NODE));
 
   @Override

@@ -5,39 +5,39 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.fuzz.Decoding;
-import dev.tern.store.raft.group.guard.Position;
-import dev.tern.store.raft.group.guard.Standing;
+import dev.tern.store.raft.group.guard.LogPosition;
+import dev.tern.store.raft.group.guard.ReplicaStatus;
 
 /** The decoders of the RAFT protocol: the envelope, and the bodies that it carries. */
 final class RaftFuzzTest {
   @FuzzTest
   void decode(byte[] bytes) {
-    byte[] sealed = Sealed.write(new Output(), out -> out.writeRaw(bytes)).toBytes();
+    byte[] sealed = ChecksummedBytes.write(new Output(), out -> out.writeRaw(bytes)).toBytes();
     Decoding.bounded(bytes.length, () -> open(bytes));
     Decoding.bounded(bytes.length, () -> open(sealed));
   }
 
   private static Object open(byte[] message) {
-    Envelope envelope = Envelope.read(_ -> true, new Input(message));
+    RaftEnvelope envelope = RaftEnvelope.read(_ -> true, new Input(message));
     Input body = envelope.body();
     return switch (envelope.kind()) {
       case ANSWER -> {
-        Standing.read(body);
+        ReplicaStatus.read(body);
         body.readBoolean();
-        yield History.read(body);
+        yield ReplicaHistory.read(body);
       }
-      case SALVAGE -> Position.read(body);
+      case SALVAGE -> LogPosition.read(body);
       case APPEND -> {
-        Lineage.read(body);
+        TermHistory.read(body);
         yield Protobufs.parseInPlace(RpcRequests.AppendEntriesRequest.parser(), body);
       }
       case VOTE -> {
-        Lineage.read(body);
+        TermHistory.read(body);
         yield Protobufs.parse(RpcRequests.RequestVoteRequest.parser(), body);
       }
       case TIMEOUT_NOW -> Protobufs.parse(RpcRequests.TimeoutNowRequest.parser(), body);
       case INSTALL_SNAPSHOT -> {
-        Lineage.read(body);
+        TermHistory.read(body);
         yield Protobufs.parse(RpcRequests.InstallSnapshotRequest.parser(), body);
       }
       case GET_FILE -> Protobufs.parse(RpcRequests.GetFileRequest.parser(), body);

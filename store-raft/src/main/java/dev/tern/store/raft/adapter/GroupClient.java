@@ -30,30 +30,30 @@ public final class GroupClient {
 
   private final Loop loop;
   private final int group;
-  private final Finder finder;
+  private final LeaderFinder finder;
   private final LeaderRequests requests;
-  private final ReplicaQuestions questions;
+  private final ReplicaReads questions;
   private boolean ticking;
 
   public GroupClient(Loop loop, Network network, Address self, int group, List<Address> seeds) {
     this.loop = loop;
     this.group = group;
-    finder = new Finder(loop, network, self, group, seeds, this::deposed);
+    finder = new LeaderFinder(loop, network, self, group, seeds, this::deposed);
     requests = new LeaderRequests(loop, group, finder);
-    questions = new ReplicaQuestions(loop, group, finder);
+    questions = new ReplicaReads(loop, group, finder);
   }
 
   /** The nodes that this loop has heard of as the group's members. Some may have left it. */
   public List<Address> knownMembers() {
-    return finder.contacts().stream().map(Contact::address).toList();
+    return finder.contacts().stream().map(ReplicaLiveness::address).toList();
   }
 
-  /** See {@link Finder#mayBeOutgrown}. While an answer is read, the leader is who gave it. */
+  /** See {@link LeaderFinder#mayBeOutgrown}. While an answer is read, the leader is who gave it. */
   public boolean mayBeOutgrown() {
     return finder.mayBeOutgrown();
   }
 
-  /** See {@link Finder#spansRegions}, with the same proviso. */
+  /** See {@link LeaderFinder#spansRegions}, with the same proviso. */
   boolean spansRegions() {
     return finder.spansRegions();
   }
@@ -66,7 +66,7 @@ public final class GroupClient {
   /** Sends the leader a message that may be lost. */
   public void tell(StoreMessage message) {
     finder.refresh();
-    Contact leader = finder.leader();
+    ReplicaLiveness leader = finder.leader();
     if (leader != null) {
       leader.peer().send(message);
     }
@@ -85,7 +85,7 @@ public final class GroupClient {
   }
 
   public void disconnected(Address address) {
-    Contact contact = finder.contact(address);
+    ReplicaLiveness contact = finder.contact(address);
     if (contact != null) {
       lose(contact);
     }
@@ -142,7 +142,7 @@ public final class GroupClient {
   }
 
   private void tick() {
-    for (Contact contact : List.copyOf(finder.contacts())) {
+    for (ReplicaLiveness contact : List.copyOf(finder.contacts())) {
       if (contact.tick()) {
         contact.probe(group, loop.millis());
       }
@@ -161,13 +161,13 @@ public final class GroupClient {
     }
   }
 
-  private void lose(Contact contact) {
+  private void lose(ReplicaLiveness contact) {
     contact.shun();
     finder.depose(contact);
     questions.abandon(contact);
   }
 
-  private void deposed(Contact leader) {
+  private void deposed(ReplicaLiveness leader) {
     requests.abandon(leader);
   }
 }

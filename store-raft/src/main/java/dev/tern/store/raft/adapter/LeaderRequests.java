@@ -3,7 +3,7 @@ package dev.tern.store.raft.adapter;
 import dev.tern.api.spi.Input;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
-import dev.tern.store.raft.wire.Reply;
+import dev.tern.store.raft.wire.ReplicaReply;
 import dev.tern.store.raft.wire.StoreMessage.Action;
 import dev.tern.store.raft.wire.StoreMessage.Request;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 final class LeaderRequests {
   private record Waiting(Request request, long sinceMs, Consumer<Result<Input>> done) {}
 
-  private record Sent(Contact to, long atMs, Consumer<Result<Input>> done) {}
+  private record Sent(ReplicaLiveness to, long atMs, Consumer<Result<Input>> done) {}
 
   private static final int MAX_REQUESTS = 8192;
   private static final long MAX_WAITING_BYTES = 128 << 20;
@@ -30,13 +30,13 @@ final class LeaderRequests {
 
   private final Loop loop;
   private final int group;
-  private final Finder finder;
+  private final LeaderFinder finder;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final Long2ObjectLinkedOpenHashMap<Sent> sent = new Long2ObjectLinkedOpenHashMap<>();
   private long waitingBytes;
   private long nextId;
 
-  LeaderRequests(Loop loop, int group, Finder finder) {
+  LeaderRequests(Loop loop, int group, LeaderFinder finder) {
     this.loop = loop;
     this.group = group;
     this.finder = finder;
@@ -58,7 +58,7 @@ final class LeaderRequests {
 
   /** Sends what waits. What the connection has no room for stays first in line. */
   void flush() {
-    Contact leader = finder.leader();
+    ReplicaLiveness leader = finder.leader();
     while (leader != null
         && !waiting.isEmpty()
         && leader.peer().send(waiting.getFirst().request())) {
@@ -72,7 +72,7 @@ final class LeaderRequests {
     }
   }
 
-  void replied(Reply reply) {
+  void replied(ReplicaReply reply) {
     Sent request = sent.remove(reply.id());
     if (request == null) {
       return;
@@ -90,7 +90,7 @@ final class LeaderRequests {
   }
 
   /** Fails all that was sent to a node that is no longer taken for the leader. */
-  void abandon(Contact leader) {
+  void abandon(ReplicaLiveness leader) {
     List<Sent> abandoned = List.copyOf(sent.values());
     sent.clear();
     for (Sent request : abandoned) {

@@ -74,7 +74,7 @@ public final class RaftDirectory implements Directory {
   @Override
   public void lookUp(ActorId actor, Consumer<Result<Location>> done) {
     group.ask(
-        DirectoryRequests.lookUp(actor), ReplicaQuestions.READ_WEIGHT, false, Location::read, done);
+        DirectoryRequests.lookUp(actor), ReplicaReads.READ_WEIGHT, false, Location::read, done);
   }
 
   @Override
@@ -84,8 +84,7 @@ public final class RaftDirectory implements Directory {
 
   @Override
   public void topology(Consumer<Result<Topology>> done) {
-    group.ask(
-        DirectoryRequests.topology(), ReplicaQuestions.READ_WEIGHT, false, Topology::read, done);
+    group.ask(DirectoryRequests.topology(), ReplicaReads.READ_WEIGHT, false, Topology::read, done);
   }
 
   @Override

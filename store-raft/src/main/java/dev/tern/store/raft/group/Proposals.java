@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The entries that a leader has taken on. Each is answered once, whatever becomes of JRaft. */
 final class Proposals {
   static final long MAX_PENDING_BYTES = 2L * Replica.MAX_ENTRY_BYTES;
-  private static final int MAX_PENDING = Engine.QUEUE_SLOTS / 2;
+  private static final int MAX_PENDING = RaftEngine.QUEUE_SLOTS / 2;
 
   private final Loop loop;
   private final RaftNode node;
@@ -34,10 +34,10 @@ final class Proposals {
     this.leader = leader;
   }
 
-  void add(byte[] entry, long term, Consumer<Outcome> callback) {
+  void add(byte[] entry, long term, Consumer<ReplicaResult> callback) {
     if (pending.size() == MAX_PENDING || pendingBytes + entry.length > MAX_PENDING_BYTES) {
-      Outcome refusal =
-          new Outcome.Refused("the group is overloaded; try again later", leader.get());
+      ReplicaResult refusal =
+          new ReplicaResult.Refused("the group is overloaded; try again later", leader.get());
       loop.execute(() -> callback.accept(refusal));
       return;
     }
@@ -64,16 +64,17 @@ final class Proposals {
   void close() {
     unsent.clear();
     for (Proposal proposal : List.copyOf(pending)) {
-      loop.execute(() -> proposal.finish(new Outcome.InDoubt("the replica has closed", null)));
+      loop.execute(
+          () -> proposal.finish(new ReplicaResult.InDoubt("the replica has closed", null)));
     }
   }
 
   final class Proposal implements Closure {
     private final int bytes;
-    private final Consumer<Outcome> callback;
-    private byte[] result = Leadership.NOTHING;
+    private final Consumer<ReplicaResult> callback;
+    private byte[] result = LeaderOperations.NOTHING;
 
-    private Proposal(int bytes, Consumer<Outcome> callback) {
+    private Proposal(int bytes, Consumer<ReplicaResult> callback) {
       this.bytes = bytes;
       this.callback = callback;
     }
@@ -85,7 +86,7 @@ final class Proposals {
     }
 
     void report() {
-      finish(new Outcome.Done(result));
+      finish(new ReplicaResult.Done(result));
     }
 
     /** JRaft calls this only with a failure. It is busy only before it has appended the entry. */
@@ -95,11 +96,11 @@ final class Proposals {
           () ->
               finish(
                   status.getRaftError() == RaftError.EBUSY
-                      ? new Outcome.Refused(status.toString(), leader.get())
-                      : new Outcome.InDoubt(status.toString(), leader.get())));
+                      ? new ReplicaResult.Refused(status.toString(), leader.get())
+                      : new ReplicaResult.InDoubt(status.toString(), leader.get())));
     }
 
-    private void finish(Outcome outcome) {
+    private void finish(ReplicaResult outcome) {
       if (pending.remove(this)) {
         pendingBytes -= bytes;
         callback.accept(outcome);

@@ -13,7 +13,7 @@ final class ReopenPolicy {
   /** A machine that opens and then keeps failing may have a file that can no longer be read. */
   private static final int FAILURES_BEFORE_REBUILD = 3;
 
-  private Disk.Doubt doubt = Disk.Doubt.NONE;
+  private ReplicaStorage.Doubt doubt = ReplicaStorage.Doubt.NONE;
   private int failures;
   private int failuresOnceOpen;
   private long closedAtMs;
@@ -24,12 +24,12 @@ final class ReopenPolicy {
   /**
    * @param opened whether the run had opened the disk, and so dealt with the doubt it was given
    */
-  void failed(String cause, Disk.Doubt newDoubt, boolean opened, long nowMs) {
+  void failed(String cause, ReplicaStorage.Doubt newDoubt, boolean opened, long nowMs) {
     failures++;
     boolean rebuild = opened && ++failuresOnceOpen == FAILURES_BEFORE_REBUILD;
     doubt = opened || newDoubt.compareTo(doubt) > 0 ? newDoubt : doubt;
-    if (rebuild && doubt == Disk.Doubt.NONE) {
-      doubt = Disk.Doubt.MACHINE;
+    if (rebuild && doubt == ReplicaStorage.Doubt.NONE) {
+      doubt = ReplicaStorage.Doubt.MACHINE;
     }
     problem = cause;
     closedAtMs = nowMs;
@@ -57,7 +57,7 @@ final class ReopenPolicy {
     }
   }
 
-  Disk.Doubt doubt() {
+  ReplicaStorage.Doubt doubt() {
     return doubt;
   }
 

@@ -3,7 +3,7 @@ package dev.tern.store.raft.group;
 import dev.tern.core.Check;
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
-import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.guard.LogPosition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -24,14 +24,14 @@ public interface Replica {
    *
    * @param entry not to be changed afterwards
    */
-  void propose(byte[] entry, Consumer<Outcome> callback);
+  void propose(byte[] entry, Consumer<ReplicaResult> callback);
 
   /**
    * Reports {@code Done} once this machine contains every entry that any replica had applied before
    * the call. A majority confirms the leadership each time, so no clock is trusted. Only the leader
    * serves it.
    */
-  void barrier(Consumer<Outcome> callback);
+  void barrier(Consumer<ReplicaResult> callback);
 
   /** Who leads, as far as this replica knows. */
   @Nullable Address leader();
@@ -42,7 +42,7 @@ public interface Replica {
   long servingTerm();
 
   /** The last entry that it has applied, while it serves as leader. Ask it on the loop. */
-  Position committed();
+  LogPosition committed();
 
   /** Whether it has caught up since it last opened. Until then, nothing may be read from it. */
   boolean caughtUp();
@@ -53,7 +53,7 @@ public interface Replica {
   /** Whether its own log shows the group on other nodes. Call it on the loop. */
   boolean sawItsRemoval();
 
-  Health health();
+  ReplicaHealth health();
 
   /** Runs the listener on the loop when the leader, the members or {@link #caughtUp} change. */
   void onChange(Runnable listener);
@@ -62,7 +62,7 @@ public interface Replica {
    * On the leader, replaces the members. Newcomers, opened with {@link GroupSettings#joining},
    * catch up before they count; if they take long it is refused, and asking again carries on.
    */
-  void changeMembers(List<Address> members, Consumer<Outcome> callback);
+  void changeMembers(List<Address> members, Consumer<ReplicaResult> callback);
 
   /** On the leader, starts to hand leadership to a member, or to the most up to date if null. */
   void transferLeadership(@Nullable Address successor);

@@ -6,10 +6,10 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
-import dev.tern.store.raft.group.guard.Position;
-import dev.tern.store.raft.group.guard.Standing;
+import dev.tern.store.raft.group.guard.LogPosition;
+import dev.tern.store.raft.group.guard.ReplicaStatus;
 import dev.tern.store.raft.group.jraft.RaftLibrary;
-import dev.tern.store.raft.group.log.Background;
+import dev.tern.store.raft.group.log.BackgroundJobs;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +23,7 @@ public final class Replicas {
   private final boolean guarded;
   private final Map<String, GuardedReplica> groups = new HashMap<>();
   private final RaftLibrary raft;
-  private final Background background;
+  private final BackgroundJobs background;
   private final ReplicaOwner owner;
 
   /**
@@ -38,13 +38,20 @@ public final class Replicas {
       Network network,
       Address self,
       RaftLibrary raft,
-      Background background,
+      BackgroundJobs background,
       ReplicaOwner owner) {
     this(loop, network, self, raft, background, owner, true);
   }
 
   Replicas(Loop loop, Network network, Address self, boolean guarded) {
-    this(loop, network, self, RaftLibrary.JRAFT, Background.threads(), ReplicaOwner.NONE, guarded);
+    this(
+        loop,
+        network,
+        self,
+        RaftLibrary.JRAFT,
+        BackgroundJobs.threads(),
+        ReplicaOwner.NONE,
+        guarded);
   }
 
   private Replicas(
@@ -52,7 +59,7 @@ public final class Replicas {
       Network network,
       Address self,
       RaftLibrary raft,
-      Background background,
+      BackgroundJobs background,
       ReplicaOwner owner,
       boolean guarded) {
     this.owner = owner;
@@ -71,14 +78,14 @@ public final class Replicas {
    *
    * @param opener called in the background, and again whenever the replica reopens
    */
-  public Replica open(GroupSettings settings, Machine.Opener opener) {
+  public Replica open(GroupSettings settings, ReplicatedStateMachine.Opener opener) {
     GuardedReplica former = groups.get(settings.name());
     if (former != null && !former.stopped().isDone()) {
       throw new IllegalStateException("the group " + settings.name() + " is open; stop it first");
     }
     GuardedReplica replica =
         new GuardedReplica(
-            new Wire(
+            new ReplicaContext(
                 settings,
                 self,
                 loop,
@@ -87,7 +94,7 @@ public final class Replicas {
                 raft,
                 owner,
                 new DiskCounters(),
-                new Occupants(self, loop)),
+                new ReplicaIncarnations(self, loop)),
             opener,
             guarded);
     groups.put(settings.name(), replica);
@@ -102,27 +109,27 @@ public final class Replicas {
   }
 
   private void receive(Peer from, Input message) {
-    Envelope envelope = Envelope.read(from, message);
+    RaftEnvelope envelope = RaftEnvelope.read(from, message);
     GuardedReplica group = groups.get(envelope.group());
     if (group != null && !group.stopped().isDone()) {
       group.receive(envelope);
-    } else if (envelope.kind() == Envelope.Kind.NEEDED) {
+    } else if (envelope.kind() == RaftEnvelope.Kind.NEEDED) {
       owner.needed(
           envelope.group(),
           envelope.body().readList(Address::read),
-          Position.read(envelope.body()));
-    } else if (envelope.kind() == Envelope.Kind.QUESTION
-        && owner.standingWithoutReplica(envelope.group()) instanceof Standing standing) {
+          LogPosition.read(envelope.body()));
+    } else if (envelope.kind() == RaftEnvelope.Kind.QUESTION
+        && owner.standingWithoutReplica(envelope.group()) instanceof ReplicaStatus standing) {
       envelope
           .replyTo()
           .send(
-              new Wire.Letter(
+              new ReplicaContext.Letter(
                   envelope.group(),
                   self,
-                  Envelope.Kind.ANSWER,
+                  RaftEnvelope.Kind.ANSWER,
                   envelope.id(),
                   standing::write,
-                  Occupants.Stamp.NONE));
+                  ReplicaIncarnations.Stamp.NONE));
     }
   }
 }

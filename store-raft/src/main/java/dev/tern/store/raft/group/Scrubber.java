@@ -29,7 +29,7 @@ final class Scrubber {
   }
 
   private interface SnapshotCheck {
-    void run(Snapshot snapshot, Path folder) throws IOException;
+    void run(SnapshotManifest snapshot, Path folder) throws IOException;
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -40,8 +40,8 @@ final class Scrubber {
   private static final long LONGEST_REST_NANOS = 50_000_000;
   private static final int SNAPSHOTS_TRIED = 3;
 
-  private final Wire wire;
-  private final Disk disk;
+  private final ReplicaContext wire;
+  private final ReplicaStorage disk;
   private final ScrubSettings settings;
 
   /** The rest of the pass. Only the step under way touches it, or the loop if there is none. */
@@ -54,7 +54,7 @@ final class Scrubber {
   private @Nullable Finding foundInPass;
   private volatile boolean closed;
 
-  Scrubber(Wire wire, Disk disk) {
+  Scrubber(ReplicaContext wire, ReplicaStorage disk) {
     this.wire = wire;
     this.disk = disk;
     settings = wire.settings().scrub();
@@ -94,7 +94,7 @@ final class Scrubber {
   private @Nullable Finding attempt(Step next) {
     try {
       return next.run();
-    } catch (Corrupt e) {
+    } catch (CorruptData e) {
       return new Finding(String.valueOf(e.getMessage()), false);
     } catch (IOException | RuntimeException e) {
       if (!closed) {
@@ -124,7 +124,7 @@ final class Scrubber {
 
   private @Nullable Finding listFiles() {
     steps.add(this::ballot);
-    Snapshot snapshot = disk.snapshot();
+    SnapshotManifest snapshot = disk.snapshot();
     if (snapshot != null) {
       steps.add(() -> inSnapshot((_, folder) -> disk.repair.verifyManifest(folder)));
       snapshot.checksums().keySet().forEach(name -> steps.add(() -> snapshotFile(name)));
@@ -155,9 +155,9 @@ final class Scrubber {
   /** A snapshot may be replaced and deleted while it is read, which is no sign of damage. */
   private @Nullable Finding inSnapshot(SnapshotCheck check) throws IOException {
     for (int tries = 0; tries < SNAPSHOTS_TRIED; tries++) {
-      if (disk.snapshot() instanceof Snapshot snapshot && !isReplaced(snapshot)) {
+      if (disk.snapshot() instanceof SnapshotManifest snapshot && !isReplaced(snapshot)) {
         try {
-          check.run(snapshot, Snapshot.folder(disk.snapshots, snapshot.position().index()));
+          check.run(snapshot, SnapshotManifest.folder(disk.snapshots, snapshot.position().index()));
           return null;
         } catch (IOException e) {
           if (closed || !isReplaced(snapshot)) {
@@ -170,8 +170,8 @@ final class Scrubber {
     return null;
   }
 
-  private boolean isReplaced(Snapshot snapshot) throws IOException {
-    return Snapshot.newestIndex(disk.snapshots) > snapshot.position().index();
+  private boolean isReplaced(SnapshotManifest snapshot) throws IOException {
+    return SnapshotManifest.newestIndex(disk.snapshots) > snapshot.position().index();
   }
 
   private @Nullable Finding segment(long firstIndex) throws IOException {
@@ -191,7 +191,7 @@ final class Scrubber {
       if (!disk.machine.files().contains(file)) {
         return null;
       }
-      if (e instanceof Corrupt) {
+      if (e instanceof CorruptData) {
         return new Finding(file + " is damaged: " + e.getMessage(), true);
       }
       throw e;
@@ -199,12 +199,12 @@ final class Scrubber {
   }
 
   private boolean isInSnapshot(Path file) throws IOException {
-    Snapshot snapshot = disk.snapshot();
+    SnapshotManifest snapshot = disk.snapshot();
     if (snapshot == null) {
       return false;
     }
-    Path folder = Snapshot.folder(disk.snapshots, snapshot.position().index());
-    Path twin = Snapshot.machineFiles(folder).resolve(file.getFileName().toString());
+    Path folder = SnapshotManifest.folder(disk.snapshots, snapshot.position().index());
+    Path twin = SnapshotManifest.machineFiles(folder).resolve(file.getFileName().toString());
     return Files.exists(twin) && Files.isSameFile(twin, file);
   }
 

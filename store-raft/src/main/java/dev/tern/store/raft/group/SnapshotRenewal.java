@@ -7,8 +7,8 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import dev.tern.api.spi.Input;
-import dev.tern.store.raft.group.guard.Position;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.guard.LogPosition;
+import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.group.log.SegmentLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,9 +28,10 @@ final class SnapshotRenewal {
   private final Path snapshots;
   private final SnapshotRepair repair;
   private final SegmentLog log;
-  private final Machine machine;
+  private final ReplicatedStateMachine machine;
 
-  SnapshotRenewal(Path snapshots, SnapshotRepair repair, SegmentLog log, Machine machine) {
+  SnapshotRenewal(
+      Path snapshots, SnapshotRepair repair, SegmentLog log, ReplicatedStateMachine machine) {
     this.snapshots = snapshots;
     this.repair = repair;
     this.log = log;
@@ -38,35 +39,38 @@ final class SnapshotRenewal {
   }
 
   /** Throws unless the machine is sound, and it and the log have all that the snapshot had. */
-  Snapshot replace(Snapshot damaged) throws IOException {
-    Position at = damaged.position();
+  SnapshotManifest replace(SnapshotManifest damaged) throws IOException {
+    LogPosition at = damaged.position();
     if (damaged.reachIndex() > at.index()
-        && !log.holds(new Position(at.term(), damaged.reachIndex()))) {
-      throw new Corrupt("the snapshot may hold entries that the log lacks");
+        && !log.holds(new LogPosition(at.term(), damaged.reachIndex()))) {
+      throw new CorruptData("the snapshot may hold entries that the log lacks");
     }
     SnapshotMeta meta = metaAt(Math.max(at.index(), machine.appliedIndex()), damaged.meta());
     applyUpTo(at.index());
     Path staged = snapshots.resolve("temp");
-    Folders.delete(staged);
-    Snapshot renewed = save(meta, Files.createDirectory(staged));
-    Path folder = Snapshot.folder(snapshots, renewed.position().index());
+    DurableFolders.delete(staged);
+    SnapshotManifest renewed = save(meta, Files.createDirectory(staged));
+    Path folder = SnapshotManifest.folder(snapshots, renewed.position().index());
     if (Files.exists(folder)) {
       // The folder never lacks a manifest, for the log would then carry on from nothing.
-      Folders.delete(Snapshot.machineFiles(folder));
-      Files.move(Snapshot.machineFiles(staged), Snapshot.machineFiles(folder), ATOMIC_MOVE);
-      Files.move(Snapshot.manifest(staged), Snapshot.manifest(folder), ATOMIC_MOVE);
+      DurableFolders.delete(SnapshotManifest.machineFiles(folder));
+      Files.move(
+          SnapshotManifest.machineFiles(staged),
+          SnapshotManifest.machineFiles(folder),
+          ATOMIC_MOVE);
+      Files.move(SnapshotManifest.manifest(staged), SnapshotManifest.manifest(folder), ATOMIC_MOVE);
       renewed.writeListing(folder);
-      Folders.sync(folder);
-      Folders.delete(staged);
+      DurableFolders.sync(folder);
+      DurableFolders.delete(staged);
     } else {
       Files.move(staged, folder, ATOMIC_MOVE);
     }
-    Folders.sync(snapshots);
+    DurableFolders.sync(snapshots);
     return renewed;
   }
 
   /** The term and the members at an entry that is not before the snapshot. */
-  private SnapshotMeta metaAt(long index, SnapshotMeta earlier) throws Corrupt {
+  private SnapshotMeta metaAt(long index, SnapshotMeta earlier) throws CorruptData {
     SnapshotMeta.Builder meta = earlier.toBuilder();
     for (long next = earlier.getLastIncludedIndex() + 1; next <= index; next++) {
       LogEntry entry = entry(next);
@@ -94,30 +98,31 @@ final class SnapshotRenewal {
     machine.endBatch();
   }
 
-  private Snapshot save(SnapshotMeta meta, Path folder) throws IOException {
-    Path files = Snapshot.machineFiles(folder);
+  private SnapshotManifest save(SnapshotMeta meta, Path folder) throws IOException {
+    Path files = SnapshotManifest.machineFiles(folder);
     machine.save(files);
     Map<String, Integer> checksums = new HashMap<>();
     long bytes = 0;
-    for (Path file : Folders.list(files)) {
-      Folders.sync(file);
+    for (Path file : DurableFolders.list(files)) {
+      DurableFolders.sync(file);
       checksums.put(file.getFileName().toString(), repair.protect(file));
       machine.verify(file); // The machine may share the very file that is damaged.
       bytes += Files.size(file);
     }
-    Folders.sync(files);
-    Snapshot snapshot = new Snapshot(meta, checksums, bytes, meta.getLastIncludedIndex());
+    DurableFolders.sync(files);
+    SnapshotManifest snapshot =
+        new SnapshotManifest(meta, checksums, bytes, meta.getLastIncludedIndex());
     snapshot.writeManifest(folder, repair);
     snapshot.writeListing(folder);
-    Folders.sync(folder);
+    DurableFolders.sync(folder);
     return snapshot;
   }
 
-  private LogEntry entry(long index) throws Corrupt {
+  private LogEntry entry(long index) throws CorruptData {
     if (log.getEntry(index) instanceof LogEntry entry) {
       return entry;
     }
-    throw new Corrupt("the log lacks entry " + index);
+    throw new CorruptData("the log lacks entry " + index);
   }
 
   private static List<String> names(@Nullable List<PeerId> peers) {

@@ -2,7 +2,7 @@ package dev.tern.store.raft.group;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.group.scrub.ParityFile;
 import dev.tern.store.raft.group.scrub.ReadPacer;
 import dev.tern.store.raft.group.scrub.UncachedFile;
@@ -38,7 +38,7 @@ final class SnapshotRepair {
   /** Writes the parity of a new file, and returns its checksum. */
   int protect(Path file) throws IOException {
     try {
-      Path unnamed = Folders.create(parity).resolve("new");
+      Path unnamed = DurableFolders.create(parity).resolve("new");
       Files.deleteIfExists(unnamed);
       int checksum = new ParityFile(unnamed).write(file, ReadPacer.FULL_SPEED);
       Path named = parityOf(file.getFileName().toString(), checksum);
@@ -46,16 +46,16 @@ final class SnapshotRepair {
       return checksum;
     } catch (IOException e) {
       LOG.warn("{} has no parity until the next scrub: {}", file, e.toString());
-      return Snapshot.checksum(file);
+      return SnapshotManifest.checksum(file);
     }
   }
 
   /** Sees to it that there is a sound second copy of a sound manifest. */
-  void protectManifest(Snapshot snapshot, byte[] manifest) {
+  void protectManifest(SnapshotManifest snapshot, byte[] manifest) {
     Path copy = manifestCopy(snapshot.position().index());
     try {
       if (!Files.exists(copy) || !Arrays.equals(manifest, UncachedFile.readAll(copy))) {
-        Folders.create(parity);
+        DurableFolders.create(parity);
         Files.write(copy, manifest);
       }
     } catch (IOException e) {
@@ -63,69 +63,72 @@ final class SnapshotRepair {
     }
   }
 
-  /** As {@link Snapshot#read}, but it first mends what it can of the lists of contents. */
-  Snapshot read(Path folder) throws IOException {
+  /** As {@link SnapshotManifest#read}, but it first mends what it can of the lists of contents. */
+  SnapshotManifest read(Path folder) throws IOException {
     try {
-      return Snapshot.read(folder);
-    } catch (Corrupt damage) {
-      if (Snapshot.newestIndex(Objects.requireNonNull(folder.getParent()))
-          > Snapshot.indexOf(folder)) {
+      return SnapshotManifest.read(folder);
+    } catch (CorruptData damage) {
+      if (SnapshotManifest.newestIndex(Objects.requireNonNull(folder.getParent()))
+          > SnapshotManifest.indexOf(folder)) {
         throw damage; // It has been replaced, and JRaft may be deleting it.
       }
-      Path manifest = Snapshot.manifest(folder);
-      for (Path source : new Path[] {manifest, manifestCopy(Snapshot.indexOf(folder))}) {
+      Path manifest = SnapshotManifest.manifest(folder);
+      for (Path source : new Path[] {manifest, manifestCopy(SnapshotManifest.indexOf(folder))}) {
         byte[] bytes = Files.exists(source) ? UncachedFile.readAll(source) : new byte[0];
-        Snapshot snapshot = Snapshot.parse(bytes);
+        SnapshotManifest snapshot = SnapshotManifest.parse(bytes);
         if (snapshot != null) {
           if (!source.equals(manifest)) {
-            Folders.sync(Files.write(manifest, bytes));
+            DurableFolders.sync(Files.write(manifest, bytes));
           }
           snapshot.writeListing(folder);
-          Folders.sync(folder);
+          DurableFolders.sync(folder);
           repaired(folder);
-          return Snapshot.read(folder);
+          return SnapshotManifest.read(folder);
         }
       }
       throw damage;
     }
   }
 
-  /** Reads and mends every file, and throws {@link Corrupt} unless all is then as it was saved. */
+  /**
+   * Reads and mends every file, and throws {@link CorruptData} unless all is then as it was saved.
+   */
   void verify(Path folder) throws IOException {
-    Snapshot snapshot = verifyManifest(folder);
+    SnapshotManifest snapshot = verifyManifest(folder);
     for (String name : snapshot.checksums().keySet()) {
       verifyFile(folder, snapshot, name, ReadPacer.FULL_SPEED);
     }
   }
 
-  Snapshot verifyManifest(Path folder) throws IOException {
-    Snapshot snapshot = read(folder);
-    protectManifest(snapshot, Files.readAllBytes(Snapshot.manifest(folder)));
+  SnapshotManifest verifyManifest(Path folder) throws IOException {
+    SnapshotManifest snapshot = read(folder);
+    protectManifest(snapshot, Files.readAllBytes(SnapshotManifest.manifest(folder)));
     return snapshot;
   }
 
-  void verifyFile(Path folder, Snapshot snapshot, String name, ReadPacer pacer) throws IOException {
-    Path file = Snapshot.machineFiles(folder).resolve(name);
+  void verifyFile(Path folder, SnapshotManifest snapshot, String name, ReadPacer pacer)
+      throws IOException {
+    Path file = SnapshotManifest.machineFiles(folder).resolve(name);
     if (!Files.exists(file)) {
-      throw new Corrupt("the snapshot file " + file + " is missing");
+      throw new CorruptData("the snapshot file " + file + " is missing");
     }
     int checksum = snapshot.checksums().get(name);
     switch (new ParityFile(parityOf(name, checksum)).check(file, checksum, pacer)) {
       case SOUND -> {}
       case REPAIRED -> repaired(file);
       case BEYOND_REPAIR ->
-          throw new Corrupt("the snapshot file " + file + " is damaged beyond its parity");
+          throw new CorruptData("the snapshot file " + file + " is damaged beyond its parity");
     }
   }
 
   /** Deletes what does not belong to this snapshot. */
-  void keepOnly(@Nullable Snapshot snapshot) throws IOException {
+  void keepOnly(@Nullable SnapshotManifest snapshot) throws IOException {
     Set<Path> needed = new HashSet<>();
     if (snapshot != null) {
       needed.add(manifestCopy(snapshot.position().index()));
       snapshot.checksums().forEach((name, checksum) -> needed.add(parityOf(name, checksum)));
     }
-    for (Path file : Folders.list(parity)) {
+    for (Path file : DurableFolders.list(parity)) {
       if (!needed.contains(file)) {
         Files.deleteIfExists(file);
       }

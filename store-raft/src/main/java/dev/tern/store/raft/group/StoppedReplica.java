@@ -4,11 +4,11 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import dev.tern.api.spi.Input;
 import dev.tern.core.port.Address;
-import dev.tern.store.raft.group.guard.Guard;
-import dev.tern.store.raft.group.guard.Position;
-import dev.tern.store.raft.group.log.Background;
-import dev.tern.store.raft.group.log.Folders;
-import dev.tern.store.raft.group.log.Salvage;
+import dev.tern.store.raft.group.guard.LogPosition;
+import dev.tern.store.raft.group.guard.RejoinGuard;
+import dev.tern.store.raft.group.log.BackgroundJobs;
+import dev.tern.store.raft.group.log.DurableFolders;
+import dev.tern.store.raft.group.log.LogSalvage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -29,19 +29,23 @@ public final class StoppedReplica implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StoppedReplica.class);
 
   private final Path copy;
-  private final Disk disk;
-  private final Machine.Opener opener;
+  private final ReplicaStorage disk;
+  private final ReplicatedStateMachine.Opener opener;
 
   /** Tables that reach past a gap in every log, which then carries on from them; or null. */
-  private @Nullable Machine tables;
+  private @Nullable ReplicatedStateMachine tables;
 
-  private Position tablesAt = Position.NONE;
+  private LogPosition tablesAt = LogPosition.NONE;
 
   /**
    * @param copy a folder that does not exist yet, and is deleted on closing
    */
   public StoppedReplica(
-      Path replica, Path copy, Address self, Background background, Machine.Opener opener)
+      Path replica,
+      Path copy,
+      Address self,
+      BackgroundJobs background,
+      ReplicatedStateMachine.Opener opener)
       throws IOException {
     this.copy = copy;
     this.opener = opener;
@@ -49,8 +53,14 @@ public final class StoppedReplica implements AutoCloseable {
     GroupSettings settings = GroupSettings.joining("stopped", copy, List.of(self));
     // The machine is rebuilt, since it may be damaged where only a read would find that out.
     disk =
-        new Disk(
-            settings, self, background, new DiskCounters(), opener, Disk.Doubt.MACHINE, _ -> {});
+        new ReplicaStorage(
+            settings,
+            self,
+            background,
+            new DiskCounters(),
+            opener,
+            ReplicaStorage.Doubt.MACHINE,
+            _ -> {});
     try {
       salvageFrom(List.of(this));
     } catch (IOException | RuntimeException e) {
@@ -61,7 +71,7 @@ public final class StoppedReplica implements AutoCloseable {
 
   private static void copyTree(Path from, Path to) throws IOException {
     Files.createDirectories(to);
-    for (Path part : Folders.list(from)) {
+    for (Path part : DurableFolders.list(from)) {
       Path target = to.resolve(part.getFileName().toString());
       if (Files.isDirectory(part)) {
         copyTree(part, target);
@@ -86,7 +96,8 @@ public final class StoppedReplica implements AutoCloseable {
     Comparator<StoppedReplica> order =
         Comparator.comparing(StoppedReplica::end).thenComparing(StoppedReplica::knowsItsTerms);
     for (StoppedReplica replica : replicas.stream().sorted(order.reversed()).toList()) {
-      if (!replica.end().equals(Position.NONE) && histories.stream().allMatch(replica::forksFrom)) {
+      if (!replica.end().equals(LogPosition.NONE)
+          && histories.stream().allMatch(replica::forksFrom)) {
         histories.add(replica);
       }
     }
@@ -104,7 +115,7 @@ public final class StoppedReplica implements AutoCloseable {
 
   /** An entry that is damaged in every log may have been applied to tables that are sound. */
   private boolean goesOnFrom(Path folder) throws IOException {
-    if (!(openIfSound(folder) instanceof Machine found)) {
+    if (!(openIfSound(folder) instanceof ReplicatedStateMachine found)) {
       return false;
     }
     long index = found.appliedIndex();
@@ -116,17 +127,17 @@ public final class StoppedReplica implements AutoCloseable {
     tables = found;
     long term = 0;
     for (Path log : disk.damage.logs()) {
-      term = Math.max(term, Salvage.termAt(index, log));
+      term = Math.max(term, LogSalvage.termAt(index, log));
     }
-    tablesAt = new Position(term == 0 ? disk.damage.lost().term() : term, index);
+    tablesAt = new LogPosition(term == 0 ? disk.damage.lost().term() : term, index);
     if (!disk.log.reset(index + 1)) {
       throw new IOException("cannot write to " + copy + "; check its room");
     }
     return true;
   }
 
-  private @Nullable Machine openIfSound(Path folder) {
-    Machine machine = null;
+  private @Nullable ReplicatedStateMachine openIfSound(Path folder) {
+    ReplicatedStateMachine machine = null;
     try {
       machine = opener.open(folder);
       for (Path file : machine.files()) {
@@ -151,7 +162,7 @@ public final class StoppedReplica implements AutoCloseable {
 
   private void salvageFrom(List<StoppedReplica> sources) throws IOException {
     for (byte[] found = nextIn(sources); found.length > 0; found = nextIn(sources)) {
-      if (disk.log.appendEntries(Salvage.entries(end(), found)) == 0) {
+      if (disk.log.appendEntries(LogSalvage.entries(end(), found)) == 0) {
         throw new IOException("cannot write to " + copy + "; check its room");
       }
     }
@@ -170,12 +181,12 @@ public final class StoppedReplica implements AutoCloseable {
    * deposed leader's last entries do not count, and nor does what an operator has given up.
    */
   private boolean forksFrom(StoppedReplica further) {
-    if (Guard.predatesLoss(end(), further.end())) {
+    if (RejoinGuard.predatesLoss(end(), further.end())) {
       return false;
     }
-    Position known = disk.everApplied().max(disk.log.notedCommitted());
-    Position committed = end().reaches(known) ? known : end();
-    Lineage theirs = further.disk.terms.lineage();
+    LogPosition known = disk.everApplied().max(disk.log.notedCommitted());
+    LogPosition committed = end().reaches(known) ? known : end();
+    TermHistory theirs = further.disk.terms.lineage();
     return disk.terms.lineage().forksFrom(theirs, end())
         || Stream.of(
                 further.end(),
@@ -196,17 +207,17 @@ public final class StoppedReplica implements AutoCloseable {
   }
 
   /** The last entry that it can apply, or {@code NONE}. */
-  public Position end() {
+  public LogPosition end() {
     return disk.end().max(tablesAt);
   }
 
   /** Brings the machine to the {@link #end}, and returns it. */
-  public Machine replay() throws IOException {
-    Machine machine = tables == null ? disk.machine : tables;
+  public ReplicatedStateMachine replay() throws IOException {
+    ReplicatedStateMachine machine = tables == null ? disk.machine : tables;
     long index = 0;
-    if (tables == null && disk.snapshot() instanceof Snapshot snapshot) {
+    if (tables == null && disk.snapshot() instanceof SnapshotManifest snapshot) {
       index = snapshot.position().index();
-      machine.load(Snapshot.machineFiles(Snapshot.folder(disk.snapshots, index)));
+      machine.load(SnapshotManifest.machineFiles(SnapshotManifest.folder(disk.snapshots, index)));
     }
     for (index = Math.max(index, machine.appliedIndex()) + 1; index <= end().index(); index++) {
       if (!(disk.log.getEntry(index) instanceof LogEntry entry)) {
@@ -228,6 +239,6 @@ public final class StoppedReplica implements AutoCloseable {
     closeTables();
     disk.machine.hurry();
     disk.close();
-    Folders.delete(copy);
+    DurableFolders.delete(copy);
   }
 }

@@ -3,7 +3,7 @@ package dev.tern.store.raft.identity;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.log.DurableFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -24,7 +24,7 @@ final class IdentityFile {
   private final List<Path> copies;
 
   IdentityFile(Path folder) throws IOException {
-    this.folder = Folders.create(folder);
+    this.folder = DurableFolders.create(folder);
     copies = copiesIn(folder);
   }
 
@@ -72,9 +72,9 @@ final class IdentityFile {
     byte[] sealed = new Output().writeBytes(bytes).writeInt(checksum(bytes)).toBytes();
     Path staged = folder.resolve("identity.new");
     for (Path copy : copies) {
-      Folders.sync(Files.write(staged, sealed));
+      DurableFolders.sync(Files.write(staged, sealed));
       Files.move(staged, copy, StandardCopyOption.ATOMIC_MOVE);
-      Folders.sync(folder);
+      DurableFolders.sync(folder);
     }
   }
 

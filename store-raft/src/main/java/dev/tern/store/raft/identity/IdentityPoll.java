@@ -5,7 +5,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.store.raft.StoreSettings;
-import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.guard.LogPosition;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -87,7 +87,7 @@ final class IdentityPoll {
   }
 
   /** The suspects that have not just denied having a group, and its members in newer layouts. */
-  List<Address> possibleHolders(int group, Stream<Address> suspects, Position since) {
+  List<Address> possibleHolders(int group, Stream<Address> suspects, LogPosition since) {
     Map<Address, NodeIdentity> neighbours = neighbours();
     Stream<Address> undenied =
         suspects.filter(

@@ -3,7 +3,7 @@ package dev.tern.store.raft.identity;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
-import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.wire.GroupView;
 import java.util.List;
 
@@ -31,14 +31,14 @@ public record ReplicaSummary(
 
   /** The members that it knows the group to have, or none. */
   List<Address> membersOf(int group) {
-    return membersSince(group, Position.NONE);
+    return membersSince(group, LogPosition.NONE);
   }
 
   /** The same, unless it knows them from before the end of a log, which knows better. */
-  List<Address> membersSince(int group, Position log) {
+  List<Address> membersSince(int group, LogPosition log) {
     return layout.stream()
         .filter(view -> view.group() == group)
-        .filter(view -> new Position(view.term(), view.committedIndex()).reaches(log))
+        .filter(view -> new LogPosition(view.term(), view.committedIndex()).reaches(log))
         .flatMap(view -> view.members().stream())
         .toList();
   }

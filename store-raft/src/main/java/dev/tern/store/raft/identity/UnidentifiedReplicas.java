@@ -1,7 +1,7 @@
 package dev.tern.store.raft.identity;
 
-import dev.tern.store.raft.group.KeptData;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.SetAsideFiles;
+import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.wire.GroupView;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,7 +27,7 @@ final class UnidentifiedReplicas {
 
   UnidentifiedReplicas(Path store) {
     this.store = store;
-    kept = KeptData.folderFor(store.resolve("unidentified"));
+    kept = SetAsideFiles.folderFor(store.resolve("unidentified"));
     partial = kept.resolve("partial");
   }
 
@@ -38,19 +38,19 @@ final class UnidentifiedReplicas {
 
   /** Durably leaves the store's folder with nothing but kept data, and says where the rest went. */
   Path setAside() throws IOException {
-    Folders.create(partial);
+    DurableFolders.create(partial);
     for (Path path : inUse()) {
       // A crash in takeBack leaves a blank identity here, and the damaged one there.
       Files.move(path, partial.resolve(path.getFileName()), StandardCopyOption.ATOMIC_MOVE);
-      Folders.sync(partial);
-      Folders.sync(store);
+      DurableFolders.sync(partial);
+      DurableFolders.sync(store);
     }
     int number = 0;
     while (Files.exists(kept.resolve(Integer.toString(number)))) {
       number++;
     }
     Path whole = Files.move(partial, kept.resolve(Integer.toString(number)));
-    Folders.sync(kept);
+    DurableFolders.sync(kept);
     return whole;
   }
 
@@ -69,17 +69,17 @@ final class UnidentifiedReplicas {
       takeBackDirectory(identity);
       return;
     }
-    Folders.sync(kept);
-    for (Path part : Folders.list(partial)) {
+    DurableFolders.sync(kept);
+    for (Path part : DurableFolders.list(partial)) {
       if (Files.isDirectory(part) || part.endsWith(KnownRegions.FILE)) {
         Files.move(part, store.resolve(part.getFileName()));
-        Folders.sync(store);
-        Folders.sync(partial);
+        DurableFolders.sync(store);
+        DurableFolders.sync(partial);
       }
     }
     // The files that are left are the damaged identity, and hints that the node will learn again.
-    Folders.delete(partial);
-    Folders.sync(kept);
+    DurableFolders.delete(partial);
+    DurableFolders.sync(kept);
   }
 
   /** Takes the directory's replica alone from among others of which no mark names the store. */
@@ -89,20 +89,20 @@ final class UnidentifiedReplicas {
     for (Path whole : foldersIn(kept).reversed()) {
       Path directory = whole.resolve(name);
       if (!Files.exists(store.resolve(name))
-          && Files.exists(directory.resolve(ReplicaMark.nameFor(cluster)))
+          && Files.exists(directory.resolve(StoreIdFile.nameFor(cluster)))
           && !hasOtherMark(whole, cluster)) {
         LOG.info("Taking back the replica in {}, which belongs to this cluster", directory);
         Files.move(directory, store.resolve(name));
-        Folders.sync(store);
-        Folders.sync(whole);
+        DurableFolders.sync(store);
+        DurableFolders.sync(whole);
       }
     }
   }
 
   private static boolean hasOtherMark(Path whole, long id) throws IOException {
     for (Path replica : foldersIn(whole)) {
-      for (Path file : Folders.list(replica)) {
-        if (ReplicaMark.isForeign(file.getFileName().toString(), id)) {
+      for (Path file : DurableFolders.list(replica)) {
+        if (StoreIdFile.isForeign(file.getFileName().toString(), id)) {
           return true;
         }
       }
@@ -118,14 +118,16 @@ final class UnidentifiedReplicas {
     List<Path> replicas = foldersIn(whole);
     Path directory = whole.resolve(GroupView.nameOf(GroupView.DIRECTORY));
     long id = replicas.equals(List.of(directory)) ? identity.cluster().id() : identity.id();
-    return replicas.stream().anyMatch(it -> Files.exists(it.resolve(ReplicaMark.nameFor(id))));
+    return replicas.stream().anyMatch(it -> Files.exists(it.resolve(StoreIdFile.nameFor(id))));
   }
 
   private static List<Path> foldersIn(Path folder) throws IOException {
-    return Folders.list(folder).stream().filter(Files::isDirectory).toList();
+    return DurableFolders.list(folder).stream().filter(Files::isDirectory).toList();
   }
 
   private List<Path> inUse() throws IOException {
-    return Folders.list(store).stream().filter(path -> !KeptData.isFolder(path)).toList();
+    return DurableFolders.list(store).stream()
+        .filter(path -> !SetAsideFiles.isFolder(path))
+        .toList();
   }
 }

@@ -9,7 +9,7 @@ import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.store.Commit.Operation;
 import dev.tern.core.store.Store;
-import dev.tern.store.raft.group.guard.Guard;
+import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.machine.DirectoryRequests.Kind;
 import dev.tern.store.raft.machine.DirectoryRequests.Question;
 import dev.tern.store.raft.table.Tables;
@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  *
  * @param onInstalled is told each new topology, on the thread that applies it
  */
-public record DirectoryRules(Consumer<Topology> onInstalled) implements Rules {
+public record DirectoryRules(Consumer<Topology> onInstalled) implements GroupRules {
   private static final byte[] TOPOLOGY_KEY = {'t'};
   private static final byte[] SPREAD_KEY = {'s'};
 
@@ -95,7 +95,7 @@ public record DirectoryRules(Consumer<Topology> onInstalled) implements Rules {
    * new. Among several regions the term tells only that a member was declared gone.
    */
   private static Location grantable(Location asked, long term, Tables tables) throws IOException {
-    return Guard.lossesBefore(term) == 0 || isShared(tables)
+    return RejoinGuard.lossesBefore(term) == 0 || isShared(tables)
         ? asked
         : new Location(Topology.FIRST_REGION, 1);
   }
@@ -105,7 +105,9 @@ public record DirectoryRules(Consumer<Topology> onInstalled) implements Rules {
    */
   private static void noteShared(long term, Tables tables, Tables.Writer writer)
       throws IOException {
-    if (Guard.lossesBefore(term) == 0 && !isShared(tables) && hasSeveralRegions(topology(tables))) {
+    if (RejoinGuard.lossesBefore(term) == 0
+        && !isShared(tables)
+        && hasSeveralRegions(topology(tables))) {
       put(Store.SYSTEM_SHARD, SHARED_KEY, out -> out.writeBoolean(true), tables, writer);
     }
   }

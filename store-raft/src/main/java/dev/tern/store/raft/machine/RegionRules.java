@@ -9,7 +9,7 @@ import dev.tern.core.store.Commit.Operation;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.Store.Mark;
 import dev.tern.core.store.Store.Page;
-import dev.tern.store.raft.group.guard.Guard;
+import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.machine.RegionRequests.Kind;
 import dev.tern.store.raft.machine.RegionRequests.Question;
 import dev.tern.store.raft.table.ShardState;
@@ -22,7 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Fenced shards: the {@link Store} port, as one of a region's groups carries it out. */
-public record RegionRules(int group, int groups) implements Rules {
+public record RegionRules(int group, int groups) implements GroupRules {
   private static final int MAX_KEY_BYTES = 64 << 10;
 
   /** Leaves room in a message for the entry that overfills the page. */
@@ -55,7 +55,7 @@ public record RegionRules(int group, int groups) implements Rules {
 
   /** Every epoch from before an accepted loss has ended: its host may know more than the store. */
   private static long leastEpoch(long term) {
-    return Guard.lossesBefore(term) * Store.EPOCHS_BETWEEN_LOSSES;
+    return RejoinGuard.lossesBefore(term) * Store.EPOCHS_BETWEEN_LOSSES;
   }
 
   private static byte[] commit(Input commit, long leastEpoch, Tables tables, Tables.Writer writer)

@@ -4,11 +4,11 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
-import dev.tern.core.shard.Keys;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Store;
-import dev.tern.store.raft.group.Machine;
+import dev.tern.store.raft.group.ReplicatedStateMachine;
+import dev.tern.store.raft.table.AtomicFolders;
 import dev.tern.store.raft.table.Tables;
-import dev.tern.store.raft.table.WholeFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,10 +19,10 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A group's machine: its {@link Rules} applied to {@link Tables}, whose checkpoints are its
+ * A group's machine: its {@link GroupRules} applied to {@link Tables}, whose checkpoints are its
  * snapshots.
  */
-public final class TableMachine implements Machine {
+public final class TableMachine implements ReplicatedStateMachine {
   /** Opens the tables kept in a folder. */
   public interface Storage {
     Tables open(Path folder) throws IOException;
@@ -34,7 +34,7 @@ public final class TableMachine implements Machine {
   private static final int PAGE_BYTES = 1 << 20;
 
   private final Path live;
-  private final Rules rules;
+  private final GroupRules rules;
   private final Storage storage;
 
   /** Shared by readers and snapshots, and taken whole to close the tables under them. */
@@ -43,7 +43,7 @@ public final class TableMachine implements Machine {
   private volatile @Nullable Tables tables;
   private volatile boolean halfApplied;
 
-  public TableMachine(Path folder, Rules rules, Storage storage) throws IOException {
+  public TableMachine(Path folder, GroupRules rules, Storage storage) throws IOException {
     this.live = Files.createDirectories(folder).resolve("tables");
     this.rules = rules;
     this.storage = storage;
@@ -78,21 +78,21 @@ public final class TableMachine implements Machine {
     }
   }
 
-  /** As {@link Rules#check}, or null if the machine is closed or has failed. */
+  /** As {@link GroupRules#check}, or null if the machine is closed or has failed. */
   public byte @Nullable [] check(long term, Input question) {
     Tables open = tables;
     byte[] stale = open == null ? null : rules.check(term, question, open);
     return halfApplied ? null : stale;
   }
 
-  /** As {@link Rules#answer}. A machine that is closed, or has failed, is behind. */
-  public Rules.Standing answer(Input question, Output answer) throws IOException {
+  /** As {@link GroupRules#answer}. A machine that is closed, or has failed, is behind. */
+  public GroupRules.Standing answer(Input question, Output answer) throws IOException {
     inUse.readLock().lock();
     try {
       Tables open = tables;
-      Rules.Standing standing =
-          open == null ? Rules.Standing.BEHIND : rules.answer(question, open, answer);
-      return halfApplied ? Rules.Standing.BEHIND : standing;
+      GroupRules.Standing standing =
+          open == null ? GroupRules.Standing.BEHIND : rules.answer(question, open, answer);
+      return halfApplied ? GroupRules.Standing.BEHIND : standing;
     } finally {
       inUse.readLock().unlock();
     }
@@ -108,7 +108,7 @@ public final class TableMachine implements Machine {
       if (!page.more()) {
         return entries;
       }
-      from = Keys.after(entries.getLast().key());
+      from = StoreKeys.after(entries.getLast().key());
     }
   }
 
@@ -146,7 +146,7 @@ public final class TableMachine implements Machine {
   @Override
   public void load(Path folder) throws IOException {
     close();
-    WholeFolders.restore(folder, live);
+    AtomicFolders.restore(folder, live);
     tables = storage.open(live);
   }
 

@@ -1,9 +1,9 @@
 package dev.tern.store.raft.node;
 
 import dev.tern.core.port.Loop;
-import dev.tern.store.raft.group.Health;
-import dev.tern.store.raft.group.KeptData;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.ReplicaHealth;
+import dev.tern.store.raft.group.SetAsideFiles;
+import dev.tern.store.raft.group.log.DurableFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +24,7 @@ final class DiskMonitor {
 
   private final Path root;
   private final Loop loop;
-  private final Workers workers;
+  private final DiskWorkers workers;
   private final long restMs;
   private Probe last = new Probe("", List.of());
   private boolean probing;
@@ -36,7 +36,7 @@ final class DiskMonitor {
   /**
    * @param restMs how long the node takes no replica after one was moved off it for failing
    */
-  DiskMonitor(Path root, Loop loop, Workers workers, long restMs) {
+  DiskMonitor(Path root, Loop loop, DiskWorkers workers, long restMs) {
     this.root = root;
     this.loop = loop;
     this.workers = workers;
@@ -51,14 +51,14 @@ final class DiskMonitor {
   }
 
   /** A disk can take a small write and still not hold a replica. */
-  void retired(String group, Health health) {
+  void retired(String group, ReplicaHealth health) {
     if (health.disk().failing()) {
       restUntilMs = loop.millis() + restMs;
       restingFrom = group + " was moved away after " + health.disk().problem();
     }
   }
 
-  DiskStatus update(Map<String, Health> replicas) {
+  DiskStatus update(Map<String, ReplicaHealth> replicas) {
     if (!probing && loop.millis() >= nextProbeMs) {
       probing = workers.chore(this::probe);
     }
@@ -93,8 +93,8 @@ final class DiskMonitor {
   private Probe attemptProbe() {
     List<String> kept = List.of();
     try {
-      kept = KeptData.folders(root).stream().map(Path::toString).toList();
-      Folders.sync(Files.write(root.resolve("probe"), new byte[PROBE_BYTES]));
+      kept = SetAsideFiles.folders(root).stream().map(Path::toString).toList();
+      DurableFolders.sync(Files.write(root.resolve("probe"), new byte[PROBE_BYTES]));
       return new Probe("", kept);
     } catch (IOException e) {
       return new Probe(e.toString(), kept);

@@ -2,11 +2,11 @@ package dev.tern.store.raft.node;
 
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.machine.TableMachine;
-import dev.tern.store.raft.placement.Founding;
+import dev.tern.store.raft.placement.InitialMembers;
 import dev.tern.store.raft.table.BlockCache;
+import dev.tern.store.raft.table.BufferedTables;
 import dev.tern.store.raft.table.Compaction;
 import dev.tern.store.raft.table.DirectTables;
-import dev.tern.store.raft.table.FoldedTables;
 import dev.tern.store.raft.wire.GroupView;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,7 +23,8 @@ final class MemoryBudget implements StorePlatform.TableStorage {
 
   MemoryBudget(StoreSettings settings, Path folder) throws IOException {
     long eighth = settings.memoryBytes() / 8;
-    int evenShare = Math.ceilDiv(settings.groups() * Founding.REPLICAS, settings.founders().size());
+    int evenShare =
+        Math.ceilDiv(settings.groups() * InitialMembers.REPLICAS, settings.founders().size());
     writePath = settings.writePath();
     cache = new BlockCache(2 * eighth, folder);
     directoryBytes = eighth;
@@ -33,10 +34,10 @@ final class MemoryBudget implements StorePlatform.TableStorage {
   @Override
   public TableMachine.Storage storage(int group) {
     if (group == GroupView.DIRECTORY) {
-      return folder -> new FoldedTables(folder, cache, directoryBytes, Compaction.TIERED);
+      return folder -> new BufferedTables(folder, cache, directoryBytes, Compaction.TIERED);
     }
     return switch (writePath) {
-      case FOLDED -> folder -> new FoldedTables(folder, cache, groupBytes, Compaction.LEVELED);
+      case FOLDED -> folder -> new BufferedTables(folder, cache, groupBytes, Compaction.LEVELED);
       case DIRECT -> folder -> new DirectTables(folder, cache, groupBytes);
     };
   }

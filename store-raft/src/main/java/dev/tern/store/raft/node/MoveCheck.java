@@ -5,7 +5,7 @@ import static dev.tern.store.raft.wire.GroupView.DIRECTORY;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.store.raft.wire.GroupView;
-import dev.tern.store.raft.wire.Plan;
+import dev.tern.store.raft.wire.PlacementPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,7 @@ final class MoveCheck {
 
   /** Why this node must not carry a plan out, or null if it may. */
   static @Nullable String refusal(
-      Plan plan, Address self, IdentityAgent identity, boolean onlyRegion) {
+      PlacementPlan plan, Address self, IdentityAgent identity, boolean onlyRegion) {
     List<Address> members = plan.view().members();
     boolean lone = plan.group() != DIRECTORY && members.equals(List.of(self));
     List<Address> unnamed =

@@ -6,11 +6,11 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
-import dev.tern.store.raft.group.Outcome;
+import dev.tern.store.raft.group.ReplicaResult;
 import dev.tern.store.raft.machine.TableMachine;
 import dev.tern.store.raft.wire.GroupView;
-import dev.tern.store.raft.wire.Reply;
-import dev.tern.store.raft.wire.Reply.Verdict;
+import dev.tern.store.raft.wire.ReplicaReply;
+import dev.tern.store.raft.wire.ReplicaReply.Verdict;
 import dev.tern.store.raft.wire.StoreMessage.Questions;
 import dev.tern.store.raft.wire.StoreMessage.Request;
 import dev.tern.store.raft.wire.StoreMessage.Response;
@@ -30,11 +30,11 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaService {
   private final Loop loop;
   private final Address self;
-  private final Holdings holdings;
-  private final Workers workers;
+  private final LocalReplicas holdings;
+  private final DiskWorkers workers;
   private final Map<Peer, AtomicLong> unsentBytes = new WeakHashMap<>();
 
-  public ReplicaService(Loop loop, Address self, Holdings holdings, Workers workers) {
+  public ReplicaService(Loop loop, Address self, LocalReplicas holdings, DiskWorkers workers) {
     this.loop = loop;
     this.self = self;
     this.holdings = holdings;
@@ -42,7 +42,7 @@ public final class ReplicaService {
   }
 
   public void locate(Peer from, Where where) {
-    HeldGroup group = holdings.get(where.group());
+    LocalReplica group = holdings.get(where.group());
     boolean serves = group != null && group.servingMachine() != null;
     GroupView view = group != null && serves ? group.view() : lastKnown(where.group(), group);
     boolean staysHome = group != null && group.staysHome;
@@ -53,7 +53,7 @@ public final class ReplicaService {
   }
 
   /** A replica's log may be all that knows where its group went just before this node crashed. */
-  private GroupView lastKnown(int number, @Nullable HeldGroup group) {
+  private GroupView lastKnown(int number, @Nullable LocalReplica group) {
     GroupView hint = holdings.hint(number);
     if (group == null) {
       return hint;
@@ -67,16 +67,17 @@ public final class ReplicaService {
 
   public void answer(Peer from, Questions questions) {
     AtomicLong unsent = unsentBytes.computeIfAbsent(from, _ -> new AtomicLong());
-    new Reading(loop, workers, holdings.get(questions.group()), from, unsent, questions).start();
+    new ReadJob(loop, workers, holdings.get(questions.group()), from, unsent, questions).start();
   }
 
   public void serve(Peer from, Request request) {
-    Consumer<Reply> respond = reply -> from.send(new Response(request.group(), reply));
+    Consumer<ReplicaReply> respond = reply -> from.send(new Response(request.group(), reply));
     long id = request.id();
-    HeldGroup group = holdings.get(request.group());
+    LocalReplica group = holdings.get(request.group());
     TableMachine machine = group == null ? null : group.servingMachine();
     if (group == null || machine == null) {
-      respond.accept(Reply.refusal(id, Verdict.ELSEWHERE, self + " has no replica that serves"));
+      respond.accept(
+          ReplicaReply.refusal(id, Verdict.ELSEWHERE, self + " has no replica that serves"));
       return;
     }
     switch (request.action()) {
@@ -87,13 +88,13 @@ public final class ReplicaService {
           respond.accept(invalid(id, e));
           return;
         }
-        Function<byte[], Reply> done = result -> new Reply(id, Verdict.DONE, result);
+        Function<byte[], ReplicaReply> done = result -> new ReplicaReply(id, Verdict.DONE, result);
         group.replica().propose(request.body(), replying(group, id, done, respond));
       }
       // The machine is the one from before the barrier: one that was opened since may be behind it.
       case CHECK -> {
         long term = group.replica().servingTerm();
-        Function<byte[], Reply> done = none -> check(machine, term, request);
+        Function<byte[], ReplicaReply> done = none -> check(machine, term, request);
         group.replica().barrier(replying(group, id, done, respond));
       }
       case LIST_MEMBERS ->
@@ -101,44 +102,49 @@ public final class ReplicaService {
     }
   }
 
-  private static Consumer<Outcome> replying(
-      HeldGroup group, long id, Function<byte[], Reply> done, Consumer<Reply> respond) {
+  private static Consumer<ReplicaResult> replying(
+      LocalReplica group,
+      long id,
+      Function<byte[], ReplicaReply> done,
+      Consumer<ReplicaReply> respond) {
     return outcome ->
         respond.accept(
             switch (outcome) {
-              case Outcome.Done succeeded -> done.apply(succeeded.result());
-              case Outcome.Refused refused -> failed(group, id, refused.reason());
-              case Outcome.InDoubt doubted -> failed(group, id, doubted.reason());
+              case ReplicaResult.Done succeeded -> done.apply(succeeded.result());
+              case ReplicaResult.Refused refused -> failed(group, id, refused.reason());
+              case ReplicaResult.InDoubt doubted -> failed(group, id, doubted.reason());
             });
   }
 
-  private static Reply failed(HeldGroup group, long id, String reason) {
-    return Reply.refusal(id, group.replica().leads() ? Verdict.LATER : Verdict.ELSEWHERE, reason);
+  private static ReplicaReply failed(LocalReplica group, long id, String reason) {
+    return ReplicaReply.refusal(
+        id, group.replica().leads() ? Verdict.LATER : Verdict.ELSEWHERE, reason);
   }
 
-  private static Reply check(TableMachine machine, long term, Request request) {
+  private static ReplicaReply check(TableMachine machine, long term, Request request) {
     if (term == 0) {
-      return Reply.refusal(request.id(), Verdict.LATER, "this replica had only just been elected");
+      return ReplicaReply.refusal(
+          request.id(), Verdict.LATER, "this replica had only just been elected");
     }
     try {
       byte[] stale = machine.check(term, new Input(request.body()));
       return stale == null
-          ? Reply.refusal(request.id(), Verdict.ELSEWHERE, "the replica was closed")
-          : new Reply(request.id(), Verdict.DONE, stale);
+          ? ReplicaReply.refusal(request.id(), Verdict.ELSEWHERE, "the replica was closed")
+          : new ReplicaReply(request.id(), Verdict.DONE, stale);
     } catch (Malformed e) {
       return invalid(request.id(), e);
     }
   }
 
-  private static Reply members(HeldGroup group, long id) {
+  private static ReplicaReply members(LocalReplica group, long id) {
     if (group.changingMembers()) {
-      return Reply.refusal(id, Verdict.LATER, "the members are being changed");
+      return ReplicaReply.refusal(id, Verdict.LATER, "the members are being changed");
     }
     byte[] members = new Output().writeList(group.replica().members(), Address::write).toBytes();
-    return new Reply(id, Verdict.DONE, members);
+    return new ReplicaReply(id, Verdict.DONE, members);
   }
 
-  static Reply invalid(long id, Malformed problem) {
-    return Reply.refusal(id, Verdict.NEVER, Objects.toString(problem.getMessage()));
+  static ReplicaReply invalid(long id, Malformed problem) {
+    return ReplicaReply.refusal(id, Verdict.NEVER, Objects.toString(problem.getMessage()));
   }
 }

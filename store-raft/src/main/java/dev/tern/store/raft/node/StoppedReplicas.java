@@ -4,11 +4,11 @@ import dev.tern.core.port.Address;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
 import dev.tern.store.raft.StoreSettings;
-import dev.tern.store.raft.group.KeptData;
+import dev.tern.store.raft.group.SetAsideFiles;
 import dev.tern.store.raft.group.StoppedReplica;
-import dev.tern.store.raft.group.guard.Position;
-import dev.tern.store.raft.group.log.Background;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.guard.LogPosition;
+import dev.tern.store.raft.group.log.BackgroundJobs;
+import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.machine.RegionRules;
 import dev.tern.store.raft.machine.TableMachine;
@@ -93,7 +93,7 @@ public final class StoppedReplicas implements StoppedStore {
   }
 
   private static List<Path> replicasIn(Path place) throws IOException {
-    List<Path> folders = new ArrayList<>(KeptData.wholeReplicas(place));
+    List<Path> folders = new ArrayList<>(SetAsideFiles.wholeReplicas(place));
     if (Files.isDirectory(place)) {
       folders.addFirst(place);
     }
@@ -110,14 +110,14 @@ public final class StoppedReplicas implements StoppedStore {
             folder,
             copy,
             node.address().withEndpoint(StoreSettings.ENDPOINT),
-            Background.threads(),
+            BackgroundJobs.threads(),
             path -> new TableMachine(path, rules, memory.storage(group))));
     return open.getLast();
   }
 
   private static String describe(StoppedReplica replica) {
-    Position end = replica.end();
-    return (end.equals(Position.NONE) ? " holds nothing." : " reaches " + end + ".")
+    LogPosition end = replica.end();
+    return (end.equals(LogPosition.NONE) ? " holds nothing." : " reaches " + end + ".")
         + (replica.isCutShort() ? " It is damaged, and had gone further." : "");
   }
 
@@ -151,7 +151,7 @@ public final class StoppedReplicas implements StoppedStore {
         replica.close();
       }
       memory.close();
-      Folders.delete(scratch);
+      DurableFolders.delete(scratch);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -2,8 +2,8 @@ package dev.tern.store.raft.node;
 
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.group.jraft.RaftLibrary;
-import dev.tern.store.raft.group.log.Background;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.log.BackgroundJobs;
+import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.identity.ShardDatabase;
 import dev.tern.store.raft.machine.TableMachine;
 import java.io.IOException;
@@ -16,13 +16,13 @@ import java.util.function.LongConsumer;
  */
 public record StorePlatform(
     RaftLibrary raft,
-    Background background,
-    Workers workers,
+    BackgroundJobs background,
+    DiskWorkers workers,
     TableStorage tables,
     ShardDatabase database) {
   /** For a region that keeps its shards in its own replicas. */
   public StorePlatform(
-      RaftLibrary raft, Background background, Workers workers, TableStorage tables) {
+      RaftLibrary raft, BackgroundJobs background, DiskWorkers workers, TableStorage tables) {
     this(raft, background, workers, tables, ShardDatabase.NONE);
   }
 
@@ -40,9 +40,9 @@ public record StorePlatform(
       throws IOException {
     return new StorePlatform(
         RaftLibrary.JRAFT,
-        Background.threads(onSync),
-        new Workers(),
-        new MemoryBudget(settings, Folders.create(folder)),
+        BackgroundJobs.threads(onSync),
+        new DiskWorkers(),
+        new MemoryBudget(settings, DurableFolders.create(folder)),
         database);
   }
 }

@@ -4,7 +4,7 @@ import dev.tern.core.Check;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Address;
-import dev.tern.store.raft.wire.Plan;
+import dev.tern.store.raft.wire.PlacementPlan;
 import dev.tern.store.raft.wire.StoreMessage.Offer;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -58,10 +58,10 @@ public final class DirectoryPlanner {
                 .anyMatch(node -> !members.contains(node) && usable().anyMatch(node::equals));
     if (!underWay) {
       plannedFrom = members;
-      boolean settled = nowMs - startedAtMs >= Roster.FRESH_MS;
+      boolean settled = nowMs - startedAtMs >= StoreNodes.FRESH_MS;
       wanted = settled ? replace(members).or(() -> resize(members)).orElse(members) : members;
       Check.that(
-          wanted.equals(members) || Plan.isOneStep(members, wanted),
+          wanted.equals(members) || PlacementPlan.isOneStep(members, wanted),
           "a plan moves several members");
     }
     return wanted;
@@ -76,11 +76,12 @@ public final class DirectoryPlanner {
               .anyMatch(heard -> heard.offer().unwanted().contains(member))) {
         List<Address> rest = RegionPlanner.without(members, member);
         Optional<Address> newcomer =
-            best(rest).filter(node -> rest.size() < Founding.REPLICAS || inRegion(node, rest) == 0);
+            best(rest)
+                .filter(node -> rest.size() < InitialMembers.REPLICAS || inRegion(node, rest) == 0);
         if (newcomer.isPresent()) {
           return Optional.of(with(rest, newcomer.get()));
         }
-        if (rest.size() >= (departing ? 1 : Founding.REPLICAS)) {
+        if (rest.size() >= (departing ? 1 : InitialMembers.REPLICAS)) {
           return Optional.of(rest);
         }
       }
@@ -91,7 +92,9 @@ public final class DirectoryPlanner {
   private Optional<List<Address>> resize(List<Address> members) {
     Optional<Address> spare =
         members.stream()
-            .filter(member -> members.size() >= Founding.REPLICAS && inRegion(member, members) > 1)
+            .filter(
+                member ->
+                    members.size() >= InitialMembers.REPLICAS && inRegion(member, members) > 1)
             .max(
                 Comparator.<Address>comparingLong(member -> inRegion(member, members))
                     .thenComparing(Address::toString));
@@ -101,10 +104,10 @@ public final class DirectoryPlanner {
     if (newcomer.isPresent() && inRegion(newcomer.get(), members) == 0) {
       return Optional.of(with(needed, newcomer.get()));
     }
-    if (members.size() < Founding.REPLICAS && usable().count() >= Founding.REPLICAS) {
+    if (members.size() < InitialMembers.REPLICAS && usable().count() >= InitialMembers.REPLICAS) {
       return newcomer.map(node -> with(members, node));
     }
-    return members.size() > Founding.REPLICAS ? Optional.of(needed) : Optional.empty();
+    return members.size() > InitialMembers.REPLICAS ? Optional.of(needed) : Optional.empty();
   }
 
   /** A usable node that is no member, from the region with the fewest. */

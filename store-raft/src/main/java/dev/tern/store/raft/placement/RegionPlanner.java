@@ -3,7 +3,7 @@ package dev.tern.store.raft.placement;
 import dev.tern.core.Check;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.wire.GroupView;
-import dev.tern.store.raft.wire.Plan;
+import dev.tern.store.raft.wire.PlacementPlan;
 import dev.tern.store.raft.wire.StoreMessage.Offer;
 import dev.tern.store.raft.wire.StoreMessage.Report;
 import java.util.ArrayList;
@@ -26,11 +26,11 @@ import java.util.stream.Stream;
  */
 public final class RegionPlanner {
   private static final int OFFERED_NODES = 5;
-  private static final int SHORTLISTED_NODES = Founding.REPLICAS * Founding.REPLICAS;
+  private static final int SHORTLISTED_NODES = InitialMembers.REPLICAS * InitialMembers.REPLICAS;
 
-  private final Roster roster;
+  private final StoreNodes roster;
   private final Predicate<Address> allowed;
-  private final Plan[] plans;
+  private final PlacementPlan[] plans;
   private final long[] reportedAtMs;
 
   // Counted afresh for each round.
@@ -46,10 +46,10 @@ public final class RegionPlanner {
   public RegionPlanner(
       List<GroupView> known, Predicate<Address> allowed, long replaceAfterMs, long nowMs) {
     this.allowed = allowed;
-    roster = new Roster(nowMs, replaceAfterMs);
-    plans = known.stream().map(Plan::hint).toArray(Plan[]::new);
+    roster = new StoreNodes(nowMs, replaceAfterMs);
+    plans = known.stream().map(PlacementPlan::hint).toArray(PlacementPlan[]::new);
     reportedAtMs = new long[plans.length];
-    Arrays.fill(reportedAtMs, nowMs - Roster.FRESH_MS);
+    Arrays.fill(reportedAtMs, nowMs - StoreNodes.FRESH_MS);
   }
 
   public void heard(Report report, long nowMs) {
@@ -58,24 +58,24 @@ public final class RegionPlanner {
       int group = view.group();
       if (group < plans.length
           && (view.term() >= plans[group].view().term() || !fresh(group, nowMs))) {
-        Plan old = plans[group];
+        PlacementPlan old = plans[group];
         boolean same = Set.copyOf(view.members()).equals(Set.copyOf(old.view().members()));
-        plans[group] = new Plan(view, true, same ? old.wanted() : view.members(), null);
+        plans[group] = new PlacementPlan(view, true, same ? old.wanted() : view.members(), null);
         reportedAtMs[group] = nowMs;
       }
     }
   }
 
   /** One round of planning. Returns every group's plan, in order of number. */
-  public List<Plan> plan(long nowMs) {
+  public List<PlacementPlan> plan(long nowMs) {
     roster.advance(nowMs);
     replicas.clear();
     receiving.clear();
     for (int group = 0; group < plans.length; group++) {
-      Plan plan = plans[group];
+      PlacementPlan plan = plans[group];
       boolean feasible = newcomers(plan).allMatch(allowed.and(roster::usable));
       List<Address> wanted = feasible ? plan.wanted() : plan.view().members();
-      plans[group] = new Plan(plan.view(), fresh(group, nowMs), wanted, null);
+      plans[group] = new PlacementPlan(plan.view(), fresh(group, nowMs), wanted, null);
       count(plans[group], 1);
     }
     if (roster.settled()) {
@@ -111,7 +111,7 @@ public final class RegionPlanner {
         : Optional.empty();
   }
 
-  private Optional<List<Address>> repair(Plan plan, List<Address> usable) {
+  private Optional<List<Address>> repair(PlacementPlan plan, List<Address> usable) {
     List<Address> members = plan.view().members();
     Optional<Address> leaving =
         plan.view().leaderLast().stream().filter(roster::unwanted).findFirst();
@@ -119,7 +119,8 @@ public final class RegionPlanner {
       return topUp(without(members, leaving.get()), usable, node -> true);
     }
     // Two replicas fail more often than one, so a lone replica waits for two more nodes.
-    boolean canGrow = members.size() < Founding.REPLICAS && usable.size() >= Founding.REPLICAS;
+    boolean canGrow =
+        members.size() < InitialMembers.REPLICAS && usable.size() >= InitialMembers.REPLICAS;
     return canGrow ? topUp(members, usable, node -> true) : Optional.empty();
   }
 
@@ -131,7 +132,7 @@ public final class RegionPlanner {
     List<Address> shortlist = new ArrayList<>();
     for (Address node : usable.stream().sorted(Comparator.comparingInt(this::load)).toList()) {
       if (shortlist.size() < SHORTLISTED_NODES
-          && listed.merge(roster.zone(node), 1, Integer::sum) <= Founding.REPLICAS) {
+          && listed.merge(roster.zone(node), 1, Integer::sum) <= InitialMembers.REPLICAS) {
         shortlist.add(node);
       }
     }
@@ -139,7 +140,7 @@ public final class RegionPlanner {
   }
 
   private void tidy(List<Address> usable) {
-    for (Plan plan : healthyPlans()) {
+    for (PlacementPlan plan : healthyPlans()) {
       List<Address> members = plan.view().members();
       if (members.size() == 1) {
         continue; // If its new home crashed in mid-move, only an operator could restart the group.
@@ -166,7 +167,7 @@ public final class RegionPlanner {
     steadyPlans().forEach(plan -> led.merge(plan.view().leader(), 1, Integer::sum));
     Comparator<Address> fewestLed = Comparator.comparingInt(node -> led.getOrDefault(node, 0));
     // Group 0 comes last, because moving its leader moves the planner too.
-    for (Plan plan : healthyPlans().reversed()) {
+    for (PlacementPlan plan : healthyPlans().reversed()) {
       Address idlest =
           plan.view().members().stream()
               .filter(node -> !roster.cold(node))
@@ -174,7 +175,7 @@ public final class RegionPlanner {
               .orElse(null);
       if (idlest != null
           && led.getOrDefault(idlest, 0) + 1 < led.getOrDefault(plan.view().leader(), 0)) {
-        plans[plan.group()] = new Plan(plan.view(), true, plan.wanted(), idlest);
+        plans[plan.group()] = new PlacementPlan(plan.view(), true, plan.wanted(), idlest);
         return;
       }
     }
@@ -196,24 +197,25 @@ public final class RegionPlanner {
         .map(node -> Stream.concat(members.stream(), Stream.of(node)).toList());
   }
 
-  private void want(Plan plan, List<Address> wanted) {
-    Check.that(Plan.isOneStep(plan.view().members(), wanted), "a plan moves several members");
+  private void want(PlacementPlan plan, List<Address> wanted) {
+    Check.that(
+        PlacementPlan.isOneStep(plan.view().members(), wanted), "a plan moves several members");
     Check.that(wanted.size() >= plan.view().members().size(), "a plan shrinks a group");
     count(plan, -1);
-    plans[plan.group()] = new Plan(plan.view(), true, wanted, null);
+    plans[plan.group()] = new PlacementPlan(plan.view(), true, wanted, null);
     count(plans[plan.group()], 1);
   }
 
-  private void count(Plan plan, int sign) {
+  private void count(PlacementPlan plan, int sign) {
     plan.wanted().forEach(node -> replicas.merge(node, sign, Integer::sum));
     newcomers(plan).forEach(receiving::add);
   }
 
-  private List<Plan> steadyPlans() {
+  private List<PlacementPlan> steadyPlans() {
     return Arrays.stream(plans).filter(plan -> plan.fresh() && !plan.moving()).toList();
   }
 
-  private List<Plan> healthyPlans() {
+  private List<PlacementPlan> healthyPlans() {
     return steadyPlans().stream()
         .filter(plan -> plan.wanted().stream().allMatch(roster::usable))
         .toList();
@@ -228,10 +230,10 @@ public final class RegionPlanner {
   }
 
   private boolean fresh(int group, long nowMs) {
-    return nowMs - reportedAtMs[group] < Roster.FRESH_MS;
+    return nowMs - reportedAtMs[group] < StoreNodes.FRESH_MS;
   }
 
-  private static Stream<Address> newcomers(Plan plan) {
+  private static Stream<Address> newcomers(PlacementPlan plan) {
     return plan.wanted().stream().filter(node -> !plan.view().members().contains(node));
   }
 

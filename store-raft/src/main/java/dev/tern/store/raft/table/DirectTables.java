@@ -17,14 +17,14 @@ import org.rocksdb.WriteBatch;
 public final class DirectTables implements Tables {
   private record Advance(int shard, ShardState state) {}
 
-  private final Database database;
-  private final Progress progress;
+  private final RocksDatabase database;
+  private final AppliedState progress;
   private final WriteBatch rows = new WriteBatch();
 
   public DirectTables(Path folder, BlockCache cache, long memoryBytes) throws IOException {
-    database = new Database(folder, cache, memoryBytes / 2, Compaction.LEVELED, false);
+    database = new RocksDatabase(folder, cache, memoryBytes / 2, Compaction.LEVELED, false);
     try {
-      progress = new Progress(database);
+      progress = new AppliedState(database);
     } catch (IOException e) {
       close();
       throw e;
@@ -41,11 +41,11 @@ public final class DirectTables implements Tables {
     rows.clear();
     RowWriter writer = new RowWriter();
     T result = changes.make(writer);
-    writer.put(Progress.indexRow(index));
+    writer.put(AppliedState.indexRow(index));
     try {
       database.write(rows);
     } catch (RocksDBException e) {
-      throw Database.failure(e);
+      throw RocksDatabase.failure(e);
     }
     writer.advances.forEach(advance -> progress.publish(advance.shard(), advance.state()));
     progress.publishIndex(index);
@@ -59,13 +59,13 @@ public final class DirectTables implements Tables {
 
   @Override
   public byte @Nullable [] get(int shard, byte[] key) throws IOException {
-    return database.get(database.latest(), Database.rowKey(shard, key));
+    return database.get(database.latest(), RocksDatabase.rowKey(shard, key));
   }
 
   @Override
   public Page scan(int shard, byte[] from, byte[] to, int maxBytes) throws IOException {
     PageBuilder page = new PageBuilder(maxBytes);
-    try (Database.Cursor cursor = database.scan(database.latest(), shard, from, to)) {
+    try (RocksDatabase.Cursor cursor = database.scan(database.latest(), shard, from, to)) {
       for (byte[] key = cursor.key(); key != null && !page.full(); key = cursor.key()) {
         page.add(key, cursor.take());
       }
@@ -100,14 +100,14 @@ public final class DirectTables implements Tables {
 
     @Override
     public void fence(int fenced, ShardState state) {
-      put(Progress.stateRow(fenced, state));
+      put(AppliedState.stateRow(fenced, state));
       progress.publish(fenced, state);
     }
 
     @Override
     public void batch(int next, ShardState state) {
       shard = next;
-      put(Progress.stateRow(shard, state));
+      put(AppliedState.stateRow(shard, state));
       advances.add(new Advance(shard, state));
     }
 
@@ -115,7 +115,7 @@ public final class DirectTables implements Tables {
     public void write(
         Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
       byte[] value = Arrays.copyOfRange(bytes, valueAt, valueAt + valueLength);
-      add(operation, Database.rowKey(shard, bytes, keyAt, keyLength), value);
+      add(operation, RocksDatabase.rowKey(shard, bytes, keyAt, keyLength), value);
     }
 
     private void put(Entry row) {
@@ -131,7 +131,7 @@ public final class DirectTables implements Tables {
           case PUT_STAGED -> throw new IllegalArgumentException("tables take no staged values");
         }
       } catch (RocksDBException e) {
-        throw new UncheckedIOException(Database.failure(e));
+        throw new UncheckedIOException(RocksDatabase.failure(e));
       }
     }
   }

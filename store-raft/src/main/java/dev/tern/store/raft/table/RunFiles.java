@@ -13,11 +13,12 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
 /** Writes a sorted run beside a database, as one file or as one for each part that it touches. */
-final class RunFiles implements Database.Rows, AutoCloseable {
+final class RunFiles implements RocksDatabase.Rows, AutoCloseable {
   private final Path database;
   private final Options options;
   private final boolean byPart;
-  private final EnvOptions environment = new EnvOptions().setBytesPerSync(Database.BYTES_PER_SYNC);
+  private final EnvOptions environment =
+      new EnvOptions().setBytesPerSync(RocksDatabase.BYTES_PER_SYNC);
   private final List<String> paths = new ArrayList<>();
   private @Nullable SstFileWriter file;
   private byte part;
@@ -28,7 +29,7 @@ final class RunFiles implements Database.Rows, AutoCloseable {
     this.options = options;
     this.byPart = byPart;
     // After a crash these names may still be links to live files, which must not be overwritten.
-    for (int number = 0; number < Database.PARTS; number++) {
+    for (int number = 0; number < RocksDatabase.PARTS; number++) {
       Files.deleteIfExists(path(number));
     }
   }

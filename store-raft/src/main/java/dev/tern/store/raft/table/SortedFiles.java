@@ -22,7 +22,7 @@ final class SortedFiles {
       reader.open(file.toString());
       reader.verifyChecksum();
     } catch (RocksDBException e) {
-      throw Database.readFailure(e);
+      throw RocksDatabase.readFailure(e);
     }
   }
 }

@@ -4,9 +4,9 @@
  *
  * <p>Invariant: what survives a crash is the state after some whole entry, with that entry's index.
  *
- * <p>{@code FoldedTables} checks that it never folds half an entry or drops an overlay that is not
- * folded, and that each fold stored its index. {@code Progress} checks that no epoch or sequence
- * falls.
+ * <p>{@code BufferedTables} checks that it never folds half an entry or drops an overlay that is
+ * not folded, and that each fold stored its index. {@code AppliedState} checks that no epoch or
+ * sequence falls.
  */
 @NullMarked
 package dev.tern.store.raft.table;

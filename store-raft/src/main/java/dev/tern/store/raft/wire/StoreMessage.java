@@ -28,9 +28,9 @@ public sealed interface StoreMessage extends Message {
               in.readLong());
       case Request.TAG ->
           new Request(in.readVarInt(), in.readVarLong(), in.readEnum(Action.ALL), in.readBytes());
-      case Response.TAG -> new Response(in.readVarInt(), Reply.read(in));
+      case Response.TAG -> new Response(in.readVarInt(), ReplicaReply.read(in));
       case Questions.TAG -> new Questions(in.readVarInt(), in.readList(Question::read));
-      case Answers.TAG -> new Answers(in.readVarInt(), in.readList(Reply::read));
+      case Answers.TAG -> new Answers(in.readVarInt(), in.readList(ReplicaReply::read));
       case Report.TAG ->
           new Report(
               Address.read(in),
@@ -40,14 +40,14 @@ public sealed interface StoreMessage extends Message {
               in.readBoolean(),
               in.readList(GroupView::read),
               in.readLong());
-      case Layout.TAG -> new Layout(in.readLong(), in.readList(Plan::read));
+      case Layout.TAG -> new Layout(in.readLong(), in.readList(PlacementPlan::read));
       case Offer.TAG ->
           new Offer(
               in.readString(),
               in.readList(Address::read),
               in.readList(Address::read),
               in.readVarLong());
-      case DirectoryPlan.TAG -> new DirectoryPlan(Plan.read(in));
+      case DirectoryPlan.TAG -> new DirectoryPlan(PlacementPlan.read(in));
       default -> throw new Malformed("no store message is numbered " + tag);
     };
   }
@@ -111,7 +111,7 @@ public sealed interface StoreMessage extends Message {
   }
 
   /** Answers a {@link Request}. */
-  record Response(int group, Reply reply) implements ToCaller {
+  record Response(int group, ReplicaReply reply) implements ToCaller {
     static final int TAG = 3;
 
     @Override
@@ -142,12 +142,12 @@ public sealed interface StoreMessage extends Message {
   }
 
   /** Answers some {@link Questions}, in any order. */
-  record Answers(int group, List<Reply> replies) implements ToCaller {
+  record Answers(int group, List<ReplicaReply> replies) implements ToCaller {
     static final int TAG = 5;
 
     @Override
     public void write(Output out) {
-      out.writeByte(TAG).writeVarLong(group).writeList(replies, Reply::write);
+      out.writeByte(TAG).writeVarLong(group).writeList(replies, ReplicaReply::write);
     }
   }
 
@@ -177,12 +177,12 @@ public sealed interface StoreMessage extends Message {
   }
 
   /** Answers a {@link Report} with every group's plan, or with none if the version is the same. */
-  record Layout(long version, List<Plan> plans) implements StoreMessage {
+  record Layout(long version, List<PlacementPlan> plans) implements StoreMessage {
     static final int TAG = 7;
 
     @Override
     public void write(Output out) {
-      out.writeByte(TAG).writeLong(version).writeList(plans, Plan::write);
+      out.writeByte(TAG).writeLong(version).writeList(plans, PlacementPlan::write);
     }
   }
 
@@ -207,7 +207,7 @@ public sealed interface StoreMessage extends Message {
   }
 
   /** Answers an {@link Offer}. */
-  record DirectoryPlan(Plan plan) implements StoreMessage {
+  record DirectoryPlan(PlacementPlan plan) implements StoreMessage {
     static final int TAG = 9;
 
     @Override

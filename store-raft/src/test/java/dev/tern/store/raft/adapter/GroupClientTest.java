@@ -113,7 +113,7 @@ class GroupClientTest {
   }
 
   private void read() {
-    group.client.ask(new byte[1], ReplicaQuestions.READ_WEIGHT, false, Input::readByte, this::note);
+    group.client.ask(new byte[1], ReplicaReads.READ_WEIGHT, false, Input::readByte, this::note);
   }
 
   private void note(Result<Integer> result) {

@@ -6,8 +6,8 @@ import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
 import dev.tern.store.raft.wire.GroupView;
-import dev.tern.store.raft.wire.Reply;
-import dev.tern.store.raft.wire.Reply.Verdict;
+import dev.tern.store.raft.wire.ReplicaReply;
+import dev.tern.store.raft.wire.ReplicaReply.Verdict;
 import dev.tern.store.raft.wire.StoreMessage.Answers;
 import dev.tern.store.raft.wire.StoreMessage.Questions;
 import dev.tern.store.raft.wire.StoreMessage.Request;
@@ -86,15 +86,18 @@ final class ScriptedGroup implements Loop, Network {
         }
         case Request request -> {
           requests++;
-          Reply reply =
-              new Reply(request.id(), node == leader ? Verdict.DONE : Verdict.ELSEWHERE, number);
+          ReplicaReply reply =
+              new ReplicaReply(
+                  request.id(), node == leader ? Verdict.DONE : Verdict.ELSEWHERE, number);
           scheduleMs(syncMs, () -> client.receive(new Response(0, reply)));
         }
         case Questions asked -> {
           readMessages++;
           Verdict verdict = behind.contains(node) ? Verdict.LATER : Verdict.DONE;
-          List<Reply> replies =
-              asked.questions().stream().map(one -> new Reply(one.id(), verdict, number)).toList();
+          List<ReplicaReply> replies =
+              asked.questions().stream()
+                  .map(one -> new ReplicaReply(one.id(), verdict, number))
+                  .toList();
           scheduleMs(1, () -> client.receive(new Answers(0, replies)));
         }
         default -> throw new AssertionError(message);

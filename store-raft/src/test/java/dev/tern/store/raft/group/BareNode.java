@@ -27,12 +27,12 @@ import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
-import dev.tern.store.raft.group.guard.Position;
-import dev.tern.store.raft.group.jraft.CourierOptions;
-import dev.tern.store.raft.group.jraft.Names;
+import dev.tern.store.raft.group.guard.LogPosition;
+import dev.tern.store.raft.group.jraft.PeerIds;
 import dev.tern.store.raft.group.jraft.RaftLibrary;
 import dev.tern.store.raft.group.jraft.RaftNode;
-import dev.tern.store.raft.group.log.Background;
+import dev.tern.store.raft.group.jraft.TernNodeOptions;
+import dev.tern.store.raft.group.log.BackgroundJobs;
 import dev.tern.store.raft.group.log.SegmentLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -56,7 +56,7 @@ final class BareNode implements AutoCloseable {
   final AtomicInteger loopTasks = new AtomicInteger();
   final AtomicInteger loads = new AtomicInteger();
   final Path snapshots;
-  final Ballot ballot;
+  final HardState ballot;
   final SegmentLog log;
   final RaftNode node;
 
@@ -67,27 +67,27 @@ final class BareNode implements AutoCloseable {
   volatile int leaseMs = 60_000;
   volatile boolean applyThrows;
   volatile Status snapshotResult = Status.OK();
-  volatile Snapshot saved;
+  volatile SnapshotManifest saved;
 
   private final Path folder;
-  private final Background background = Background.threads();
+  private final BackgroundJobs background = BackgroundJobs.threads();
 
   BareNode(Path folder) throws IOException {
     this.folder = folder;
     snapshots = folder.resolve("snapshots");
-    ballot = new Ballot(folder, background, _ -> {});
-    Position after = Snapshot.furthest(snapshots);
+    ballot = new HardState(folder, background, _ -> {});
+    LogPosition after = SnapshotManifest.furthest(snapshots);
     log = new SegmentLog(folder.resolve("log"), after, 1, background, _ -> folder, _ -> {});
     RaftLibrary raft = RaftLibrary.JRAFT;
     node = raft.newNode(raft.register("bare", new CountingLoop(), background), peer(0));
   }
 
   static PeerId peer(int number) {
-    return Names.peer(new Address("a region", "::1", 7000 + number, 1000));
+    return PeerIds.peer(new Address("a region", "::1", 7000 + number, 1000));
   }
 
   BareNode start(int members) {
-    NodeOptions options = new CourierOptions(this::carry, () -> leaseMs);
+    NodeOptions options = new TernNodeOptions(this::carry, () -> leaseMs);
     options.setFsm(new Recorder());
     options.setElectionTimeoutMs(electionTimeoutMs);
     options.setSnapshotUri(snapshots.toString());
@@ -204,11 +204,11 @@ final class BareNode implements AutoCloseable {
     @Override
     public void onSnapshotSave(SnapshotWriter writer, Closure done) {
       try {
-        Machine machine =
+        ReplicatedStateMachine machine =
             new Ledger(Files.createDirectories(folder.resolve("machine")), () -> false);
         SnapshotRepair repair = new SnapshotRepair(folder, new DiskCounters());
         Path target = Path.of(writer.getPath());
-        saved = Snapshot.save(machine, () -> 0, writer, target, null, repair, background);
+        saved = SnapshotManifest.save(machine, () -> 0, writer, target, null, repair, background);
       } catch (IOException e) {
         throw new AssertionError(e);
       }

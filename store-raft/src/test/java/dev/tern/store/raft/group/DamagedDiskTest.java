@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.store.raft.group.LocalGroup.Node;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -98,7 +98,7 @@ class DamagedDiskTest {
 
     group.assertNothingLost(group.nodes);
     group.await(() -> group.nodes.stream().noneMatch(DamagedDiskTest::hasDamage));
-    assertThat(KeptData.folders(root)).isEmpty();
+    assertThat(SetAsideFiles.folders(root)).isEmpty();
   }
 
   @ParameterizedTest
@@ -120,10 +120,10 @@ class DamagedDiskTest {
     group.cutPower();
     Files.write(survivor.folder.snapshot().resolve(LEDGER), new byte[20_000]);
     if (machineIsBehindIt) {
-      Folders.delete(survivor.folder.path().resolve("machine"));
+      DurableFolders.delete(survivor.folder.path().resolve("machine"));
     }
     survivor.start();
-    group.await(() -> survivor.replica.health().phase() == Health.Phase.ASKING);
+    group.await(() -> survivor.replica.health().phase() == ReplicaHealth.Phase.ASKING);
     survivor.tell(replica -> replica.reportCorrupt("its snapshot could not be sent"));
     group.await(() -> disk(survivor).rebuilds() == 1);
     for (Node other : group.others(survivor)) {
@@ -139,7 +139,7 @@ class DamagedDiskTest {
 
     group.assertNothingLost(group.nodes);
     survivor.ledger.verify(survivor.folder.snapshot().resolve(LEDGER));
-    assertThat(KeptData.folders(root)).isEmpty();
+    assertThat(SetAsideFiles.folders(root)).isEmpty();
   }
 
   @Test
@@ -152,8 +152,8 @@ class DamagedDiskTest {
     node(0).folder.flipBitIn(Ledger.entry(written.getLast(), 100));
     node(1).folder.flipBitIn(Ledger.entry(written.get(written.size() - 2), 100));
     node(2).folder.wipe();
-    Folders.delete(node(0).folder.path().resolve("machine"));
-    Folders.delete(node(1).folder.path().resolve("machine"));
+    DurableFolders.delete(node(0).folder.path().resolve("machine"));
+    DurableFolders.delete(node(1).folder.path().resolve("machine"));
 
     group.start();
 
@@ -167,7 +167,7 @@ class DamagedDiskTest {
     group.cutPower();
     for (Node node : group.nodes) {
       node.folder.flipBitIn(Ledger.entry(group.confirmed.getLast(), 100));
-      Folders.delete(node.folder.path().resolve("machine"));
+      DurableFolders.delete(node.folder.path().resolve("machine"));
       node.start();
     }
 
@@ -205,8 +205,8 @@ class DamagedDiskTest {
     resume.complete(null);
     group.await(() -> hasSnapshot(keeper));
     group.cutPower();
-    Folders.delete(keeper.folder.path().resolve("machine"));
-    for (Path file : Folders.list(keeper.folder.path().resolve("log"))) {
+    DurableFolders.delete(keeper.folder.path().resolve("machine"));
+    for (Path file : DurableFolders.list(keeper.folder.path().resolve("log"))) {
       if (file.toString().endsWith(".log")) {
         Files.write(file, new byte[7]);
       }
@@ -270,7 +270,7 @@ class DamagedDiskTest {
           return snapshotIndex(follower) > heardIndex + 1;
         });
     follower.stop();
-    Folders.delete(follower.folder.path().resolve("log"));
+    DurableFolders.delete(follower.folder.path().resolve("log"));
     group.heal();
 
     follower.start();
@@ -300,7 +300,8 @@ class DamagedDiskTest {
     assertThat(disk(victim).repairs()).isEqualTo(4);
     assertThat(disk(victim).scrubbedBytes()).isGreaterThan(Files.size(snapshot.resolve(LEDGER)));
     assertThat(victim.ledger).isSameAs(serving);
-    assertThat(Ballot.storedTerm(victim.folder.path())).isEqualTo(victim.replica.health().term());
+    assertThat(HardState.storedTerm(victim.folder.path()))
+        .isEqualTo(victim.replica.health().term());
   }
 
   @Test
@@ -387,11 +388,12 @@ class DamagedDiskTest {
     fillSnapshots(false);
     group.cutPower();
     Path replaced = node(0).folder.snapshot();
-    Files.createDirectory(replaced.resolveSibling("snapshot_" + (Snapshot.indexOf(replaced) + 1)));
+    Files.createDirectory(
+        replaced.resolveSibling("snapshot_" + (SnapshotManifest.indexOf(replaced) + 1)));
     Files.delete(replaced.resolve("__raft_snapshot_meta"));
     SnapshotRepair repair = new SnapshotRepair(node(0).folder.path(), new DiskCounters());
 
-    assertThatThrownBy(() -> repair.read(replaced)).isInstanceOf(Corrupt.class);
+    assertThatThrownBy(() -> repair.read(replaced)).isInstanceOf(CorruptData.class);
 
     assertThat(replaced.resolve("__raft_snapshot_meta")).doesNotExist();
   }
@@ -434,7 +436,7 @@ class DamagedDiskTest {
 
   private static long snapshotIndex(Node node) {
     try {
-      return Snapshot.newestIndex(node.folder.path().resolve("snapshots"));
+      return SnapshotManifest.newestIndex(node.folder.path().resolve("snapshots"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -457,13 +459,13 @@ class DamagedDiskTest {
   private void awaitLastSnapshot(Node node) throws IOException {
     Path all = node.folder.path().resolve("snapshots");
     for (int tries = 0; tries < 30; tries++) {
-      List<Path> before = Folders.list(all);
+      List<Path> before = DurableFolders.list(all);
       awaitWholePass(node);
-      if (before.size() == 1 && before.equals(Folders.list(all))) {
+      if (before.size() == 1 && before.equals(DurableFolders.list(all))) {
         return;
       }
     }
-    throw new AssertionError("the snapshots keep changing: " + Folders.list(all));
+    throw new AssertionError("the snapshots keep changing: " + DurableFolders.list(all));
   }
 
   private static boolean hasDamage(Node node) {

@@ -3,7 +3,7 @@ package dev.tern.store.raft.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.store.raft.group.LocalGroup.Node;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.log.DurableFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,7 +43,8 @@ class EmptiedMajorityGapsTest {
       Node survivor = damageOneAndEmptyTwo(group);
       AtomicInteger finds = new AtomicInteger();
       group.arrives =
-          (_, message) -> message.kind() != Envelope.Kind.SALVAGED || finds.incrementAndGet() > 200;
+          (_, message) ->
+              message.kind() != RaftEnvelope.Kind.SALVAGED || finds.incrementAndGet() > 200;
 
       group.nodes.forEach(Node::start);
       survivor.tell(replica -> replica.acceptLoss(60_000));
@@ -71,7 +72,7 @@ class EmptiedMajorityGapsTest {
       group.nodes.forEach(Node::start);
       survivor.tell(replica -> replica.acceptLoss(30_000));
       group.nodes.forEach(Node::awaitCaughtUp);
-      group.await(() -> group.nodes.stream().noneMatch(it -> EmptiedMark.isIn(it.folder.path())));
+      group.await(() -> group.nodes.stream().noneMatch(it -> CatchUpMarker.isIn(it.folder.path())));
 
       group.cutPower();
       Files.write(note, lagging);
@@ -93,7 +94,7 @@ class EmptiedMajorityGapsTest {
 
       two.forEach(group::isolate);
       for (Node node : two) {
-        Folders.delete(node.folder.path());
+        DurableFolders.delete(node.folder.path());
         node.tell(replica -> replica.reportCorrupt("its files are gone"));
       }
       Await.ms(3_000);
@@ -110,14 +111,14 @@ class EmptiedMajorityGapsTest {
     group.tuning = settings -> settings.withSnapshotLogBytes(128 << 10);
     Node survivor = group.start();
     Path snapshots = survivor.folder.path().resolve("snapshots");
-    while (Snapshot.newestIndex(snapshots) == 0) {
+    while (SnapshotManifest.newestIndex(snapshots) == 0) {
       group.write(1);
     }
     group.write(100);
     group.assertNothingLost(group.nodes);
     group.cutPower();
     // Entry 1 names the members, and the numbers count from 0.
-    survivor.folder.flipBitIn(Ledger.entry(Snapshot.newestIndex(snapshots) - 2, 100));
+    survivor.folder.flipBitIn(Ledger.entry(SnapshotManifest.newestIndex(snapshots) - 2, 100));
     for (Node other : group.others(survivor)) {
       other.folder.wipe();
     }

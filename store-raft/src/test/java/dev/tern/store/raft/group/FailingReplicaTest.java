@@ -3,8 +3,8 @@ package dev.tern.store.raft.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.Check;
-import dev.tern.store.raft.group.Health.Phase;
 import dev.tern.store.raft.group.LocalGroup.Node;
+import dev.tern.store.raft.group.ReplicaHealth.Phase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,7 +110,8 @@ class FailingReplicaTest {
   void aCheckThatFailsWhileApplyingStopsTheReplicaAndConfirmsNothing() {
     leader.buggy = true;
 
-    assertThat(leader.propose(group.freshNumber(), 100).join()).isInstanceOf(Outcome.InDoubt.class);
+    assertThat(leader.propose(group.freshNumber(), 100).join())
+        .isInstanceOf(ReplicaResult.InDoubt.class);
 
     leader.buggy = false;
     assertStaysStopped(leader, "the ledger is wrong");
@@ -131,7 +132,7 @@ class FailingReplicaTest {
 
   @Test
   void aCheckThatFailsOnTheLoopStopsTheReplicaAndItsCallersAreRefused() {
-    CompletableFuture<Outcome> later = new CompletableFuture<>();
+    CompletableFuture<ReplicaResult> later = new CompletableFuture<>();
     leader.tell(
         replica ->
             replica.barrier(
@@ -140,7 +141,7 @@ class FailingReplicaTest {
                   Check.that(false, "a turn is wrong");
                 }));
 
-    assertThat(later.join()).isInstanceOf(Outcome.Refused.class);
+    assertThat(later.join()).isInstanceOf(ReplicaResult.Refused.class);
 
     assertStaysStopped(leader, "a turn is wrong");
   }
@@ -152,13 +153,13 @@ class FailingReplicaTest {
     others.getFirst().start();
     group.write(20, others);
     Await.ms(2500);
-    Health health = stopped.replica.health();
+    ReplicaHealth health = stopped.replica.health();
     assertThat(health.phase()).isEqualTo(Phase.STOPPED);
     assertThat(health.disk().problem()).contains(reason);
     assertThat(health.disk().failedChecks()).isEqualTo(1);
     assertThat(health.disk().failing()).isTrue();
     assertThat(stopped.replica.caughtUp()).isFalse();
-    assertThat(stopped.ask(Replica::barrier).join()).isInstanceOf(Outcome.Refused.class);
+    assertThat(stopped.ask(Replica::barrier).join()).isInstanceOf(ReplicaResult.Refused.class);
 
     stopped.stop();
     stopped.start();

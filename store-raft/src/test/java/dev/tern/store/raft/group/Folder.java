@@ -2,7 +2,7 @@ package dev.tern.store.raft.group;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.log.DurableFolders;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -26,11 +26,11 @@ record Folder(Path path) {
   }
 
   void wipe() throws IOException {
-    Folders.delete(path);
+    DurableFolders.delete(path);
   }
 
   Path firstSegment() throws IOException {
-    return Folders.list(path.resolve("log")).stream()
+    return DurableFolders.list(path.resolve("log")).stream()
         .filter(file -> file.toString().endsWith(".log"))
         .findFirst()
         .orElseThrow();
@@ -47,7 +47,7 @@ record Folder(Path path) {
   }
 
   private void flipBitNear(byte[] entry, int offset) throws IOException {
-    for (Path file : Folders.list(path.resolve("log"))) {
+    for (Path file : DurableFolders.list(path.resolve("log"))) {
       int at = Files.readString(file, ISO_8859_1).indexOf(new String(entry, ISO_8859_1));
       if (at >= 0) {
         flipBit(file, at + offset);
@@ -72,7 +72,7 @@ record Folder(Path path) {
   }
 
   void cutLogShort(Random random) throws IOException {
-    for (Path file : Folders.list(path.resolve("log"))) {
+    for (Path file : DurableFolders.list(path.resolve("log"))) {
       if (random.nextInt(4) == 0) {
         byte[] bytes = Files.readAllBytes(file);
         Files.write(file, Arrays.copyOf(bytes, random.nextInt(bytes.length + 1)));
@@ -81,7 +81,7 @@ record Folder(Path path) {
   }
 
   Path snapshot() throws IOException {
-    return Folders.list(path.resolve("snapshots")).stream()
+    return DurableFolders.list(path.resolve("snapshots")).stream()
         .filter(file -> file.getFileName().toString().startsWith("snapshot_"))
         .findFirst()
         .orElseThrow();
@@ -98,7 +98,7 @@ record Folder(Path path) {
 
   private static void copy(Path from, Path to) throws IOException {
     Files.copy(from, to);
-    for (Path child : Folders.list(from)) {
+    for (Path child : DurableFolders.list(from)) {
       copy(child, to.resolve(child.getFileName()));
     }
   }

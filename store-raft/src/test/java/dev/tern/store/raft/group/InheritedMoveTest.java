@@ -56,7 +56,7 @@ class InheritedMoveTest {
       group.arrives =
           (to, message) ->
               to == leaving
-                  ? message.kind() != Envelope.Kind.QUESTION
+                  ? message.kind() != RaftEnvelope.Kind.QUESTION
                   : to != newcomer || !carriesEntriesAfter(end, message);
       group.write(1, List.of(leaving, emptied));
       long confirmed = group.confirmed.getLast();
@@ -72,8 +72,8 @@ class InheritedMoveTest {
       Await.ms(5_000);
 
       for (Node node : List.of(mover, emptied, newcomer)) {
-        CompletableFuture<Outcome> outcome = node.propose(group.freshNumber(), 100);
-        if (outcome.join() instanceof Outcome.Done) {
+        CompletableFuture<ReplicaResult> outcome = node.propose(group.freshNumber(), 100);
+        if (outcome.join() instanceof ReplicaResult.Done) {
           assertThat(node.ledger.numbers()).as("the history of %s", node).contains(confirmed);
         }
       }

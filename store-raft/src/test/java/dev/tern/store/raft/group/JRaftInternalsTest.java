@@ -23,8 +23,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tern.core.port.Address;
-import dev.tern.store.raft.group.jraft.Names;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.jraft.PeerIds;
+import dev.tern.store.raft.group.log.DurableFolders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -255,9 +255,10 @@ class JRaftInternalsTest {
     assertThat(bare.snapshot().isOk()).isTrue();
     long second = bare.saved.position().index();
 
-    assertThat(Folders.list(bare.snapshots))
-        .containsExactly(Snapshot.folder(bare.snapshots, second));
-    assertThat(Snapshot.read(Snapshot.folder(bare.snapshots, second))).isEqualTo(bare.saved);
+    assertThat(DurableFolders.list(bare.snapshots))
+        .containsExactly(SnapshotManifest.folder(bare.snapshots, second));
+    assertThat(SnapshotManifest.read(SnapshotManifest.folder(bare.snapshots, second)))
+        .isEqualTo(bare.saved);
     // The log drops its segments one by one, so its start passes through the earlier entries.
     bare.await(
         () -> {
@@ -271,13 +272,13 @@ class JRaftInternalsTest {
   void aSnapshotThatFailsWithEagainLeavesTheNodeAndTheLastSnapshot() throws IOException {
     bare.start(3).lead();
     assertThat(bare.snapshot().isOk()).isTrue();
-    List<Path> before = Folders.list(bare.snapshots);
+    List<Path> before = DurableFolders.list(bare.snapshots);
     bare.commit();
     bare.snapshotResult = new Status(RaftError.EAGAIN, "no room");
 
     assertThat(bare.snapshot().getRaftError()).isEqualTo(RaftError.EAGAIN);
 
-    assertThat(Folders.list(bare.snapshots)).isEqualTo(before);
+    assertThat(DurableFolders.list(bare.snapshots)).isEqualTo(before);
     bare.commit();
     bare.snapshotResult = Status.OK();
     assertThat(bare.snapshot().isOk()).isTrue();
@@ -288,7 +289,7 @@ class JRaftInternalsTest {
     bare.start(3).lead();
     assertThat(bare.snapshot().isOk()).isTrue();
     bare.close();
-    Path snapshot = Folders.list(bare.snapshots).getFirst();
+    Path snapshot = DurableFolders.list(bare.snapshots).getFirst();
     Files.delete(snapshot.resolve("__raft_snapshot_meta"));
     bare.saved.writeListing(snapshot);
 
@@ -314,8 +315,8 @@ class JRaftInternalsTest {
   @Test
   void aPeersIpMayBeAnyTextWithoutAColon() {
     Address address = new Address("a region", "::1", 7100, 1000);
-    PeerId parsed = PeerId.parsePeer(Names.peer(address).toString());
-    assertThat(Names.address(parsed.getEndpoint())).isEqualTo(address);
+    PeerId parsed = PeerId.parsePeer(PeerIds.peer(address).toString());
+    assertThat(PeerIds.address(parsed.getEndpoint())).isEqualTo(address);
   }
 
   @Test

@@ -25,7 +25,7 @@ class LargeEntriesTest {
       group.assertNothingLost(group.nodes);
       group.arrives =
           (to, message) -> {
-            if (to != follower || message.kind() != Envelope.Kind.APPEND) {
+            if (to != follower || message.kind() != RaftEnvelope.Kind.APPEND) {
               return true;
             }
             var append = Protobufs.parse(AppendEntriesRequest.parser(), message.body());

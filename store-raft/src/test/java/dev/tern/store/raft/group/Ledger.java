@@ -13,7 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 
 /** A machine that lists the number at the start of each entry. It reaches its disk when closed. */
-final class Ledger implements Machine {
+final class Ledger implements ReplicatedStateMachine {
   private static final String FILE = "ledger";
 
   private final Path folder;
@@ -109,15 +109,15 @@ final class Ledger implements Machine {
   @Override
   public void verify(Path file) throws IOException {
     try {
-      Sealed.open(new Input(Files.readAllBytes(file)));
+      ChecksummedBytes.open(new Input(Files.readAllBytes(file)));
     } catch (Malformed e) {
-      throw new Corrupt("a file of the ledger is damaged", e);
+      throw new CorruptData("a file of the ledger is damaged", e);
     }
   }
 
   private synchronized void write(Path target) throws IOException {
     Output out =
-        Sealed.write(
+        ChecksummedBytes.write(
             new Output(),
             body -> body.writeVarLong(appliedIndex).writeList(numbers, (n, to) -> to.writeLong(n)));
     Files.write(Files.createDirectories(target).resolve(FILE), out.toBytes());
@@ -131,11 +131,11 @@ final class Ledger implements Machine {
 
   private void read(Path source) throws IOException {
     try {
-      Input in = Sealed.open(new Input(Files.readAllBytes(source.resolve(FILE))));
+      Input in = ChecksummedBytes.open(new Input(Files.readAllBytes(source.resolve(FILE))));
       appliedIndex = in.readVarLong();
       numbers = in.readList(Input::readLong);
     } catch (Malformed e) {
-      throw new Corrupt("the ledger is damaged", e);
+      throw new CorruptData("the ledger is damaged", e);
     }
   }
 

@@ -43,7 +43,7 @@ final class LocalGroup implements AutoCloseable {
   UnaryOperator<GroupSettings> tuning = settings -> settings;
 
   /** Sees each message, with the node that it is for, and says whether it arrives. */
-  volatile BiPredicate<Node, Envelope> arrives = (_, _) -> true;
+  volatile BiPredicate<Node, RaftEnvelope> arrives = (_, _) -> true;
 
   private final Path root;
   private final String cluster = UUID.randomUUID().toString();
@@ -64,15 +64,15 @@ final class LocalGroup implements AutoCloseable {
     return nodes.stream().map(node -> node.address).toList();
   }
 
-  static boolean carriesEntriesAfter(long index, Envelope message) {
-    return message.kind() == Envelope.Kind.APPEND
+  static boolean carriesEntriesAfter(long index, RaftEnvelope message) {
+    return message.kind() == RaftEnvelope.Kind.APPEND
         && appendIn(message) instanceof AppendEntriesRequest append
         && append.getEntriesCount() > 0
         && append.getPrevLogIndex() + append.getEntriesCount() > index;
   }
 
-  static AppendEntriesRequest appendIn(Envelope message) {
-    var _ = Lineage.read(message.body());
+  static AppendEntriesRequest appendIn(RaftEnvelope message) {
+    var _ = TermHistory.read(message.body());
     return Protobufs.parse(AppendEntriesRequest.parser(), message.body());
   }
 
@@ -108,13 +108,13 @@ final class LocalGroup implements AutoCloseable {
     await(
         () -> {
           Node leader = awaitLeader(among);
-          List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+          List<CompletableFuture<ReplicaResult>> outcomes = new ArrayList<>();
           long first = nextNumber;
           while (outcomes.size() < Math.min(200, goal - confirmed.size())) {
             outcomes.add(leader.propose(nextNumber++, 100));
           }
           for (int i = 0; i < outcomes.size(); i++) {
-            if (outcomes.get(i).join() instanceof Outcome.Done) {
+            if (outcomes.get(i).join() instanceof ReplicaResult.Done) {
               confirmed.add(first + i);
             }
           }
@@ -131,7 +131,7 @@ final class LocalGroup implements AutoCloseable {
             .propose(number, 100)
             .thenAccept(
                 outcome -> {
-                  if (outcome instanceof Outcome.Done) {
+                  if (outcome instanceof ReplicaResult.Done) {
                     confirmedLater.add(number);
                   }
                 });
@@ -238,7 +238,7 @@ final class LocalGroup implements AutoCloseable {
                   ? GroupSettings.founding("test", folder.path(), founders)
                   : GroupSettings.joining("test", folder.path(), founders));
       startedBefore = true;
-      Machine.Opener opener = this::openLedger;
+      ReplicatedStateMachine.Opener opener = this::openLedger;
       replica =
           endpoint
               .submit(
@@ -289,23 +289,25 @@ final class LocalGroup implements AutoCloseable {
       await(replica::caughtUp);
     }
 
-    CompletableFuture<Outcome> propose(long number, int bytes) {
+    CompletableFuture<ReplicaResult> propose(long number, int bytes) {
       return ask((it, callback) -> it.propose(Ledger.entry(number, bytes), callback));
     }
 
-    CompletableFuture<Outcome> ask(BiConsumer<Replica, Consumer<Outcome>> request) {
-      CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    CompletableFuture<ReplicaResult> ask(BiConsumer<Replica, Consumer<ReplicaResult>> request) {
+      CompletableFuture<ReplicaResult> outcome = new CompletableFuture<>();
       tell(it -> request.accept(it, outcome::complete));
       return outcome.orTimeout(60, TimeUnit.SECONDS);
     }
 
     /** Sends a message in this node's name, of which its replica knows nothing. */
-    void forge(Node to, Envelope.Kind kind, long id, Consumer<Output> body) {
+    void forge(Node to, RaftEnvelope.Kind kind, long id, Consumer<Output> body) {
       endpoint.execute(
           () ->
               endpoint
                   .peer(to.address)
-                  .send(new Wire.Letter("test", address, kind, id, body, Occupants.Stamp.NONE)));
+                  .send(
+                      new ReplicaContext.Letter(
+                          "test", address, kind, id, body, ReplicaIncarnations.Stamp.NONE)));
     }
 
     void tell(Consumer<Replica> action) {
@@ -329,7 +331,7 @@ final class LocalGroup implements AutoCloseable {
             protocol,
             (from, message) -> {
               Input copy = new Input(message.array(), message.position(), message.remaining());
-              Envelope envelope = Envelope.read(from, copy);
+              RaftEnvelope envelope = RaftEnvelope.read(from, copy);
               if (!cuts.contains(new Link(envelope.sender(), address))
                   && arrives.test(Node.this, envelope)) {
                 receiver.receive(from, message);

@@ -3,7 +3,7 @@ package dev.tern.store.raft.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.store.raft.Ports;
-import dev.tern.store.raft.group.Health.Phase;
+import dev.tern.store.raft.group.ReplicaHealth.Phase;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;

@@ -3,8 +3,8 @@ package dev.tern.store.raft.group;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tern.store.raft.group.Health.Phase;
 import dev.tern.store.raft.group.ProcessGroup.Node;
+import dev.tern.store.raft.group.ReplicaHealth.Phase;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -71,13 +71,13 @@ final class ReplicaProcess {
         Ledger.entry(number, 2000),
         outcome -> {
           inFlight--;
-          if (outcome instanceof Outcome.Done done) {
+          if (outcome instanceof ReplicaResult.Done done) {
             print("wrote", System.nanoTime(), new Input(done.result()).readLong(), number);
           }
         });
     replica.barrier(
         outcome -> {
-          if (outcome instanceof Outcome.Done) {
+          if (outcome instanceof ReplicaResult.Done) {
             print("read", beganNanos, ledger.size());
           }
         });

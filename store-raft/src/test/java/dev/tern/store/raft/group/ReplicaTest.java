@@ -8,7 +8,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import dev.tern.api.spi.Input;
 import dev.tern.store.raft.group.LocalGroup.Node;
-import dev.tern.store.raft.group.jraft.Names;
+import dev.tern.store.raft.group.jraft.PeerIds;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,9 +34,11 @@ class ReplicaTest {
       Node follower = group.others(leader).getFirst();
       assertThat(leader.propose(-1, 8).join())
           .isInstanceOfSatisfying(
-              Outcome.Done.class, done -> assertThat(new Input(done.result()).readLong()).isOne());
-      assertThat(leader.ask(Replica::barrier).join()).isInstanceOf(Outcome.Done.class);
-      Outcome refusal = new Outcome.Refused("this replica does not lead", leader.address);
+              ReplicaResult.Done.class,
+              done -> assertThat(new Input(done.result()).readLong()).isOne());
+      assertThat(leader.ask(Replica::barrier).join()).isInstanceOf(ReplicaResult.Done.class);
+      ReplicaResult refusal =
+          new ReplicaResult.Refused("this replica does not lead", leader.address);
       assertThat(follower.propose(-2, 8).join()).isEqualTo(refusal);
       assertThat(follower.ask(Replica::barrier).join()).isEqualTo(refusal);
       group.write(2000);
@@ -52,9 +54,9 @@ class ReplicaTest {
       // On busy cores so large an entry can cost a leader its office.
       for (int attempt = 1; group.confirmed.isEmpty(); attempt++) {
         long number = group.freshNumber();
-        Outcome outcome =
+        ReplicaResult outcome =
             group.awaitLeader(group.nodes).propose(number, Replica.MAX_ENTRY_BYTES).join();
-        if (outcome instanceof Outcome.Done) {
+        if (outcome instanceof ReplicaResult.Done) {
           group.confirmed.add(number);
         } else {
           assertThat(attempt).as("attempts, of which the last was %s", outcome).isLessThan(5);
@@ -62,7 +64,7 @@ class ReplicaTest {
       }
       assertThat(group.awaitLeader(group.nodes).propose(-1, Replica.MAX_ENTRY_BYTES + 1).join())
           .isInstanceOfSatisfying(
-              Outcome.Refused.class, it -> assertThat(it.reason()).contains("too large"));
+              ReplicaResult.Refused.class, it -> assertThat(it.reason()).contains("too large"));
       group.assertNothingLost(group.nodes);
     }
   }
@@ -73,11 +75,11 @@ class ReplicaTest {
       Node old = group.start();
       group.write(10);
       group.isolate(old);
-      CompletableFuture<Outcome> barrier = old.ask(Replica::barrier);
-      CompletableFuture<Outcome> proposal = old.propose(-1, 8);
+      CompletableFuture<ReplicaResult> barrier = old.ask(Replica::barrier);
+      CompletableFuture<ReplicaResult> proposal = old.propose(-1, 8);
       group.write(10, group.others(old));
-      assertThat(barrier.join()).isInstanceOf(Outcome.Refused.class);
-      assertThat(proposal.join()).isNotInstanceOf(Outcome.Done.class);
+      assertThat(barrier.join()).isInstanceOf(ReplicaResult.Refused.class);
+      assertThat(proposal.join()).isNotInstanceOf(ReplicaResult.Done.class);
       group.heal();
       group.assertNothingLost(group.nodes);
     }
@@ -113,8 +115,8 @@ class ReplicaTest {
       AtomicInteger heartbeatsSince = new AtomicInteger();
       group.arrives =
           (to, message) -> {
-            if (to != follower || message.kind() != Envelope.Kind.APPEND) {
-              return message.kind() != Envelope.Kind.RESPONSE || message.id() != lostId.get();
+            if (to != follower || message.kind() != RaftEnvelope.Kind.APPEND) {
+              return message.kind() != RaftEnvelope.Kind.RESPONSE || message.id() != lostId.get();
             }
             if (LocalGroup.appendIn(message).getEntriesCount() > 0) {
               return !lostId.compareAndSet(0, message.id()) || answer;
@@ -124,10 +126,10 @@ class ReplicaTest {
             }
             return true;
           };
-      CompletableFuture<Outcome> outcome = leader.propose(group.freshNumber(), 8);
+      CompletableFuture<ReplicaResult> outcome = leader.propose(group.freshNumber(), 8);
       group.await(() -> outcome.isDone() || heartbeatsSince.get() >= 30);
       assertThat(lostId).doesNotHaveValue(0);
-      assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Done.class);
+      assertThat(outcome.getNow(null)).isInstanceOf(ReplicaResult.Done.class);
     }
   }
 
@@ -231,25 +233,28 @@ class ReplicaTest {
       InstallSnapshotRequest offer =
           InstallSnapshotRequest.newBuilder()
               .setGroupId("test")
-              .setServerId(Names.peer(leader.address).toString())
-              .setPeerId(Names.peer(follower.address).toString())
+              .setServerId(PeerIds.peer(leader.address).toString())
+              .setPeerId(PeerIds.peer(follower.address).toString())
               .setTerm(term)
               .setMeta(SnapshotMeta.newBuilder().setLastIncludedIndex(20).setLastIncludedTerm(term))
-              .setUri("remote://" + Names.peer(leader.address).getEndpoint() + "/1")
+              .setUri("remote://" + PeerIds.peer(leader.address).getEndpoint() + "/1")
               .build();
       CompletableFuture<Boolean> taken = new CompletableFuture<>();
       group.arrives =
           (to, reply) -> {
             if (to == leader && reply.id() == 77) {
               taken.complete(
-                  reply.kind() == Envelope.Kind.RESPONSE
+                  reply.kind() == RaftEnvelope.Kind.RESPONSE
                       && Protobufs.parse(InstallSnapshotResponse.parser(), reply.body())
                           .getSuccess());
             }
             return true;
           };
       leader.forge(
-          follower, Envelope.Kind.INSTALL_SNAPSHOT, 77, LineageNote.bodyOf(Lineage.UNKNOWN, offer));
+          follower,
+          RaftEnvelope.Kind.INSTALL_SNAPSHOT,
+          77,
+          TermHistoryFile.bodyOf(TermHistory.UNKNOWN, offer));
       group.await(taken::isDone);
       assertThat(taken).isCompletedWithValue(true);
       group.assertNothingLost(group.nodes);
@@ -287,7 +292,7 @@ class ReplicaTest {
       group.write(10);
       founder.stop();
       group.start();
-      assertThat(founder.ask(Replica::barrier).join()).isInstanceOf(Outcome.Done.class);
+      assertThat(founder.ask(Replica::barrier).join()).isInstanceOf(ReplicaResult.Done.class);
       group.assertNothingLost(group.nodes);
       while (group.nodes.size() < 4) {
         group.addNode().start();
@@ -304,7 +309,7 @@ class ReplicaTest {
     try (LocalGroup group = new LocalGroup(root, 3)) {
       Node leader = group.start();
       leader.diskFull = true;
-      assertThat(leader.propose(-1, 8).join()).isInstanceOf(Outcome.InDoubt.class);
+      assertThat(leader.propose(-1, 8).join()).isInstanceOf(ReplicaResult.InDoubt.class);
       group.write(100, group.others(leader));
       leader.diskFull = false;
       group.assertNothingLost(group.nodes);
@@ -336,7 +341,7 @@ class ReplicaTest {
       group.await(
           () ->
               leaver.ask((it, done) -> it.changeMembers(List.of(heir.address), done)).join()
-                  instanceof Outcome.InDoubt);
+                  instanceof ReplicaResult.InDoubt);
       assertThat(withheld).isTrue();
       if (restart) {
         group.cutPower();
@@ -348,14 +353,14 @@ class ReplicaTest {
     }
   }
 
-  private static boolean endsAChange(Envelope envelope) {
-    return envelope.kind() == Envelope.Kind.APPEND
+  private static boolean endsAChange(RaftEnvelope envelope) {
+    return envelope.kind() == RaftEnvelope.Kind.APPEND
         && LocalGroup.appendIn(envelope).getEntriesList().stream()
             .anyMatch(
                 it ->
                     it.getPeersCount() > 0
                         && it.getOldPeersCount() == 0
-                        && !it.getPeers(0).equals(Names.peer(envelope.sender()).toString()));
+                        && !it.getPeers(0).equals(PeerIds.peer(envelope.sender()).toString()));
   }
 
   static void change(LocalGroup group, List<Node> members) {
@@ -367,6 +372,6 @@ class ReplicaTest {
                         (replica, done) ->
                             replica.changeMembers(LocalGroup.addresses(members), done))
                     .join()
-                instanceof Outcome.Done);
+                instanceof ReplicaResult.Done);
   }
 }

@@ -3,10 +3,10 @@ package dev.tern.store.raft.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import dev.tern.store.raft.group.Envelope.Kind;
 import dev.tern.store.raft.group.LocalGroup.Node;
-import dev.tern.store.raft.group.jraft.Names;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.RaftEnvelope.Kind;
+import dev.tern.store.raft.group.jraft.PeerIds;
+import dev.tern.store.raft.group.log.DurableFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,20 +116,20 @@ class ReturningReplicaTest {
             return to != emptied || envelope.kind() != Kind.APPEND;
           };
       emptied.start();
-      group.await(() -> emptied.replica.health().phase() == Health.Phase.CATCHING_UP);
+      group.await(() -> emptied.replica.health().phase() == ReplicaHealth.Phase.CATCHING_UP);
       long term = emptied.replica.health().term();
       RequestVoteRequest request =
           RequestVoteRequest.newBuilder()
               .setGroupId("test")
-              .setServerId(Names.peer(candidate.address).toString())
-              .setPeerId(Names.peer(emptied.address).toString())
+              .setServerId(PeerIds.peer(candidate.address).toString())
+              .setPeerId(PeerIds.peer(emptied.address).toString())
               .setTerm(term + 1)
               .setLastLogTerm(1)
               .setLastLogIndex(1)
               .setPreVote(false)
               .build();
 
-      candidate.forge(emptied, Kind.VOTE, id, LineageNote.bodyOf(Lineage.UNKNOWN, request));
+      candidate.forge(emptied, Kind.VOTE, id, TermHistoryFile.bodyOf(TermHistory.UNKNOWN, request));
 
       group.await(reply::isDone);
       assertThat(reply).isCompletedWithValue(Kind.ERROR);
@@ -231,7 +231,7 @@ class ReturningReplicaTest {
             group,
             victim,
             () -> {
-              Folders.delete(folder.resolve("parity"));
+              DurableFolders.delete(folder.resolve("parity"));
               Folder.flipBit(victim.folder.snapshot().resolve(file), 20);
               Folder.flipBit(folder.resolve("machine/ledger"), 20);
             });

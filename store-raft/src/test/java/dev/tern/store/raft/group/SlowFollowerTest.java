@@ -42,8 +42,8 @@ class SlowFollowerTest {
     }
   }
 
-  private static boolean carriesEntries(Envelope message) {
-    return message.kind() == Envelope.Kind.APPEND
+  private static boolean carriesEntries(RaftEnvelope message) {
+    return message.kind() == RaftEnvelope.Kind.APPEND
         && LocalGroup.appendIn(message).getEntriesCount() > 0;
   }
 }

@@ -7,8 +7,8 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.LocalGroup.Node;
-import dev.tern.store.raft.group.log.Background;
-import dev.tern.store.raft.group.log.Folders;
+import dev.tern.store.raft.group.log.BackgroundJobs;
+import dev.tern.store.raft.group.log.DurableFolders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -28,7 +28,7 @@ class StoppedReplicaTest {
       group.tuning = settings -> settings.withSnapshotLogBytes(128 << 10);
       Node survivor = group.start();
       Path snapshots = survivor.folder.path().resolve("snapshots");
-      while (Snapshot.newestIndex(snapshots) == 0) {
+      while (SnapshotManifest.newestIndex(snapshots) == 0) {
         group.write(10);
       }
       group.write(100);
@@ -36,10 +36,10 @@ class StoppedReplicaTest {
       List<Long> history = survivor.ledger.numbers();
       group.cutPower();
       Folder.flipBit(survivor.folder.path().resolve("machine/ledger"), 20);
-      List<Path> before = Folders.list(survivor.folder.path());
+      List<Path> before = DurableFolders.list(survivor.folder.path());
 
       assertThat(read(survivor)).isEqualTo(history);
-      assertThat(Folders.list(survivor.folder.path())).isEqualTo(before);
+      assertThat(DurableFolders.list(survivor.folder.path())).isEqualTo(before);
       assertThat(root.resolve("copy-0")).doesNotExist();
     }
   }
@@ -104,16 +104,16 @@ class StoppedReplicaTest {
   void anEntryThatNoTableHasYetDoesNotCostThoseAfterIt() throws IOException {
     Address self = new Address("eu", "eu-1", 7000, 0);
     Path folder = root.resolve("replica");
-    Machine.Opener opener = it -> new Ledger(it, () -> false);
+    ReplicatedStateMachine.Opener opener = it -> new Ledger(it, () -> false);
     GroupSettings settings = GroupSettings.joining("stopped", folder, List.of(self));
-    Disk disk =
-        new Disk(
+    ReplicaStorage disk =
+        new ReplicaStorage(
             settings,
             self,
-            Background.threads(),
+            BackgroundJobs.threads(),
             new DiskCounters(),
             opener,
-            Disk.Doubt.NONE,
+            ReplicaStorage.Doubt.NONE,
             _ -> {});
     for (long number = 1; number <= 20; number++) {
       LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
@@ -123,14 +123,14 @@ class StoppedReplicaTest {
     }
     disk.close();
     try (StoppedReplica sound =
-        new StoppedReplica(folder, root.resolve("copy"), self, Background.threads(), opener)) {
+        new StoppedReplica(folder, root.resolve("copy"), self, BackgroundJobs.threads(), opener)) {
       assertThat(((Ledger) sound.replay()).numbers()).hasSize(20);
     }
 
     new Folder(folder).flipBitIn(Ledger.entry(6, 100));
 
     try (StoppedReplica damaged =
-        new StoppedReplica(folder, root.resolve("copy"), self, Background.threads(), opener)) {
+        new StoppedReplica(folder, root.resolve("copy"), self, BackgroundJobs.threads(), opener)) {
       StoppedReplica mended = StoppedReplica.histories(List.of(damaged)).getFirst();
       assertThat(((Ledger) mended.replay()).numbers()).contains(20L);
     }
@@ -196,7 +196,7 @@ class StoppedReplicaTest {
                 folder,
                 copy,
                 reader.address,
-                Background.threads(),
+                BackgroundJobs.threads(),
                 it -> new Ledger(it, () -> false)));
       }
       List<List<Long>> histories = new ArrayList<>();

@@ -83,17 +83,17 @@ class TwoNodesOneAddressTest {
     sides = List.of(Set.of("a", "b"), Set.of("new a", "b", "c"));
     assertThat(confirmsWithin(30, 2, b, c)).isTrue();
     Await.until(() -> !a.withheld.isEmpty(), () -> "the partner to turn the old node away");
-    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    CompletableFuture<ReplicaResult> outcome = new CompletableFuture<>();
     loop.execute(
         () -> {
           sides = List.of(Set.of("a", "b"), Set.of("new a", "c"));
           b.replica.propose(Ledger.entry(3, LARGE_BYTES), outcome::complete);
         });
-    Outcome withTheOldNodeAlone = outcome.orTimeout(30, TimeUnit.SECONDS).join();
+    ReplicaResult withTheOldNodeAlone = outcome.orTimeout(30, TimeUnit.SECONDS).join();
 
     nodes.forEach(Node::stop);
     loop.close();
-    assertThat(withTheOldNodeAlone).isNotInstanceOf(Outcome.Done.class);
+    assertThat(withTheOldNodeAlone).isNotInstanceOf(ReplicaResult.Done.class);
   }
 
   @Test
@@ -172,9 +172,9 @@ class TwoNodesOneAddressTest {
   private boolean confirmsWithin(int seconds, long number, Node... among) {
     for (int tries = 0; tries < 10 * seconds; tries++, Await.ms(100)) {
       for (Node node : among) {
-        CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+        CompletableFuture<ReplicaResult> outcome = new CompletableFuture<>();
         loop.execute(() -> node.replica.propose(Ledger.entry(number, 8), outcome::complete));
-        if (outcome.orTimeout(30, TimeUnit.SECONDS).join() instanceof Outcome.Done) {
+        if (outcome.orTimeout(30, TimeUnit.SECONDS).join() instanceof ReplicaResult.Done) {
           Await.ms(500); // For the follower to apply it.
           return true;
         }
@@ -199,7 +199,7 @@ class TwoNodesOneAddressTest {
           founding
               ? GroupSettings.founding("test", root.resolve(name), MEMBERS)
               : GroupSettings.joining("test", root.resolve(name), MEMBERS);
-      Machine.Opener opener = folder -> ledger = new Ledger(folder, () -> false);
+      ReplicatedStateMachine.Opener opener = folder -> ledger = new Ledger(folder, () -> false);
       replica =
           CompletableFuture.supplyAsync(
                   () -> new Replicas(loop, this, address).open(settings, opener), loop::execute)
@@ -220,17 +220,18 @@ class TwoNodesOneAddressTest {
         for (Node to : nodes) {
           if (to.address.equals(other)
               && sides.stream().anyMatch(it -> it.contains(name) && it.contains(to.name))) {
-            loop.execute(() -> to.take(address, ((Wire.Letter) message).kind(), out.toBytes()));
+            loop.execute(
+                () -> to.take(address, ((ReplicaContext.Letter) message).kind(), out.toBytes()));
           }
         }
         return true;
       };
     }
 
-    private void take(Address sender, Envelope.Kind kind, byte[] message) {
+    private void take(Address sender, RaftEnvelope.Kind kind, byte[] message) {
       Runnable receive = () -> receiver.receive(peer(sender), new Input(message));
       if (hearsOfItsReplacementAfterALargeEntry
-          && (kind == Envelope.Kind.REPLACED || kind == Envelope.Kind.ANSWER)) {
+          && (kind == RaftEnvelope.Kind.REPLACED || kind == RaftEnvelope.Kind.ANSWER)) {
         withheld.add(receive);
         return;
       }

@@ -8,8 +8,8 @@ import dev.tern.core.ActorId;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.store.raft.table.BlockCache;
+import dev.tern.store.raft.table.BufferedTables;
 import dev.tern.store.raft.table.Compaction;
-import dev.tern.store.raft.table.FoldedTables;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,7 +32,7 @@ class DirectoryRulesTest {
         new TableMachine(
             folder,
             new DirectoryRules(_ -> {}),
-            it -> new FoldedTables(it, cache, 1 << 20, Compaction.LEVELED));
+            it -> new BufferedTables(it, cache, 1 << 20, Compaction.LEVELED));
   }
 
   @AfterEach

@@ -9,8 +9,8 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.store.Commit;
 import dev.tern.store.raft.table.BlockCache;
+import dev.tern.store.raft.table.BufferedTables;
 import dev.tern.store.raft.table.Compaction;
-import dev.tern.store.raft.table.FoldedTables;
 import dev.tern.store.raft.table.Tables;
 import dev.tern.testkit.contract.Batch;
 import java.io.IOException;
@@ -65,7 +65,7 @@ class StagedValuesTest {
 
   /** Opens the tables as the last fold left them, and applies the rest of the log. */
   private Tables replay(List<byte[]> log, BlockCache cache) throws IOException {
-    Tables tables = new FoldedTables(folder.resolve("live"), cache, 1 << 20, Compaction.LEVELED);
+    Tables tables = new BufferedTables(folder.resolve("live"), cache, 1 << 20, Compaction.LEVELED);
     RegionRules rules = new RegionRules(0, 1);
     for (int index = (int) tables.appliedIndex() + 1; index <= log.size(); index++) {
       Input entry = new Input(log.get(index - 1));

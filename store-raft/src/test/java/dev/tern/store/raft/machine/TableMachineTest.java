@@ -8,8 +8,8 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
 import dev.tern.core.store.Store.Mark;
 import dev.tern.store.raft.table.BlockCache;
+import dev.tern.store.raft.table.BufferedTables;
 import dev.tern.store.raft.table.Compaction;
-import dev.tern.store.raft.table.FoldedTables;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -30,9 +30,9 @@ class TableMachineTest {
         new TableMachine(
             folder,
             new RegionRules(0, 1),
-            it -> new FoldedTables(it, cache, 1 << 20, Compaction.LEVELED));
+            it -> new BufferedTables(it, cache, 1 << 20, Compaction.LEVELED));
     machine.apply(1, 1, fences(1, 1));
-    assertThat(read(1)).isEqualTo(Rules.Standing.ANSWERED);
+    assertThat(read(1)).isEqualTo(GroupRules.Standing.ANSWERED);
   }
 
   @AfterEach
@@ -45,8 +45,8 @@ class TableMachineTest {
   void anEntryThatFailsHalfWayEndsAllAnswersAndSnapshots() throws IOException {
     assertThatThrownBy(() -> machine.apply(2, 1, fences(1, 2, 9))).isInstanceOf(Check.Failed.class);
 
-    assertThat(read(1)).isEqualTo(Rules.Standing.BEHIND);
-    assertThat(read(2)).isEqualTo(Rules.Standing.BEHIND);
+    assertThat(read(1)).isEqualTo(GroupRules.Standing.BEHIND);
+    assertThat(read(2)).isEqualTo(GroupRules.Standing.BEHIND);
     assertThat(machine.check(1, new Input(new byte[0]))).isNull();
     assertThatThrownBy(() -> machine.save(folder.resolve("saved"))).isInstanceOf(IOException.class);
   }
@@ -55,10 +55,10 @@ class TableMachineTest {
   void anEntryThatComesTwiceIsNotAppliedAgain() throws IOException {
     assertThatThrownBy(() -> machine.apply(1, 1, fences(1, 1))).isInstanceOf(Check.Failed.class);
 
-    assertThat(read(1)).isEqualTo(Rules.Standing.ANSWERED);
+    assertThat(read(1)).isEqualTo(GroupRules.Standing.ANSWERED);
   }
 
-  private Rules.Standing read(long epoch) throws IOException {
+  private GroupRules.Standing read(long epoch) throws IOException {
     byte[] question = RegionRequests.read(new Mark(1, epoch, 0), new byte[1]);
     return machine.answer(new Input(question), new Output());
   }

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.StoreSettings.Node;
 import dev.tern.store.raft.wire.GroupView;
-import dev.tern.store.raft.wire.Plan;
+import dev.tern.store.raft.wire.PlacementPlan;
 import dev.tern.store.raft.wire.StoreMessage.Report;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -163,7 +163,7 @@ class RegionPlannerTest {
 
   private void found(int nodes, int count) {
     IntStream.range(0, nodes).mapToObj(RegionPlannerTest::node).forEach(live::add);
-    Founding.members(live, count)
+    InitialMembers.members(live, count)
         .forEach(
             members -> groups.add(new GroupView(groups.size(), 1, members.getFirst(), members)));
     planner = new RegionPlanner(groups, _ -> true, REPLACE_AFTER_MS, nowMs);
@@ -190,7 +190,7 @@ class RegionPlannerTest {
     }
   }
 
-  private void obey(Plan plan) {
+  private void obey(PlacementPlan plan) {
     moves += plan.moving() ? 1 : 0;
     GroupView old = groups.get(plan.group());
     Address leader =

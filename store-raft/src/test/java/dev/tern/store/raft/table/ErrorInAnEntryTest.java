@@ -34,7 +34,7 @@ class ErrorInAnEntryTest {
   }
 
   private Tables open(BlockCache cache) throws IOException {
-    return new FoldedTables(folder.resolve("tables"), cache, 1 << 20, Compaction.LEVELED);
+    return new BufferedTables(folder.resolve("tables"), cache, 1 << 20, Compaction.LEVELED);
   }
 
   private static boolean fence(Tables.Writer writer) {

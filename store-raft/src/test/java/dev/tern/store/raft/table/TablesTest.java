@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tern.core.store.Commit.Operation;
 import dev.tern.core.store.Store.Page;
 import dev.tern.store.raft.StoreSettings.WritePath;
-import dev.tern.store.raft.group.Corrupt;
+import dev.tern.store.raft.group.CorruptData;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -91,7 +91,7 @@ class TablesTest {
           }
           long applied = tables.appliedIndex();
           tables.checkpoint(folder.resolve("saved" + round));
-          WholeFolders.restore(folder.resolve("saved" + round), folder.resolve("restored"));
+          AtomicFolders.restore(folder.resolve("saved" + round), folder.resolve("restored"));
           try (Tables restored = open(path, "restored")) {
             assertThat(restored.appliedIndex()).isGreaterThanOrEqualTo(applied);
             assertThat(restored.state(SHARD).sequence()).isEqualTo(restored.appliedIndex());
@@ -217,8 +217,8 @@ class TablesTest {
     closeCache();
     openCache();
     try (Tables tables = open(path, "live")) {
-      assertThatThrownBy(() -> get(tables, "k")).isInstanceOf(Corrupt.class);
-      assertThatThrownBy(() -> scanAll(tables, "", "z", 1)).isInstanceOf(Corrupt.class);
+      assertThatThrownBy(() -> get(tables, "k")).isInstanceOf(CorruptData.class);
+      assertThatThrownBy(() -> scanAll(tables, "", "z", 1)).isInstanceOf(CorruptData.class);
     }
   }
 
@@ -234,7 +234,7 @@ class TablesTest {
         byte[] content = Files.readAllBytes(sorted);
         content[20] ^= 1;
         Files.write(sorted, content);
-        assertThatThrownBy(() -> SortedFiles.verify(sorted)).isInstanceOf(Corrupt.class);
+        assertThatThrownBy(() -> SortedFiles.verify(sorted)).isInstanceOf(CorruptData.class);
       }
     }
   }
@@ -269,7 +269,7 @@ class TablesTest {
   private Tables open(WritePath path, String name) throws IOException {
     return switch (path) {
       case FOLDED ->
-          new FoldedTables(folder.resolve(name), cache, MEMORY_BYTES, Compaction.LEVELED);
+          new BufferedTables(folder.resolve(name), cache, MEMORY_BYTES, Compaction.LEVELED);
       case DIRECT -> new DirectTables(folder.resolve(name), cache, MEMORY_BYTES);
     };
   }

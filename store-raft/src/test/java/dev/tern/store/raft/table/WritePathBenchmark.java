@@ -71,14 +71,14 @@ final class WritePathBenchmark {
                 new RegionRules(0, 1),
                 live ->
                     path == WritePath.FOLDED
-                        ? new FoldedTables(live, cache, 5 * eighth, Compaction.LEVELED)
+                        ? new BufferedTables(live, cache, 5 * eighth, Compaction.LEVELED)
                         : new DirectTables(live, cache, 5 * eighth))) {
       String figures =
           new WritePathBenchmark(machine, folder)
               .run(Traffic.valueOf(args[1]), Integer.parseInt(args[2]));
       System.out.println(args[0] + " " + args[1] + ": " + figures);
     } finally {
-      WholeFolders.delete(folder);
+      AtomicFolders.delete(folder);
     }
   }
 
@@ -189,7 +189,7 @@ final class WritePathBenchmark {
 
   private void save() {
     try {
-      WholeFolders.delete(folder.resolve("snapshot"));
+      AtomicFolders.delete(folder.resolve("snapshot"));
       machine.save(folder.resolve("snapshot"));
     } catch (IOException e) {
       throw new AssertionError(e);

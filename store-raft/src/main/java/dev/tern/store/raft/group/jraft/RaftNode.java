@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * returns its response, or null if it will give it to the closure.
  */
 public interface RaftNode {
-  /** Blocks. The options are {@link CourierOptions}. */
+  /** Blocks. The options are {@link TernNodeOptions}. */
   boolean init(NodeOptions options);
 
   String getGroupId();

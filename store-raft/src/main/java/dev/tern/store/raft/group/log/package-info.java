@@ -4,8 +4,8 @@
  *
  * <p>{@code Segment} checks that what it counts as written is what it synced, and {@code
  * SegmentLog} that indexes follow on and terms never fall. Whether the disk honours the sync cannot
- * be checked from here. A checksum that fails is damage and not a bug: {@code Frame.read}, the only
- * way to an entry on the disk, then finds none.
+ * be checked from here. A checksum that fails is damage and not a bug: {@code LogFrame.read}, the
+ * only way to an entry on the disk, then finds none.
  */
 @NullMarked
 package dev.tern.store.raft.group.log;

@@ -8,7 +8,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import com.sun.management.OperatingSystemMXBean;
-import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.guard.LogPosition;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -35,7 +35,7 @@ final class LogBenchmark {
                 ? new RocksDBLogStorage(folder.toString(), new RaftOptions())
                 : new SegmentLog(
                     folder,
-                    Position.NONE,
+                    LogPosition.NONE,
                     8 << 20,
                     ForkJoinPool.commonPool()::execute,
                     _ -> folder,
@@ -45,7 +45,7 @@ final class LogBenchmark {
         if (log instanceof SegmentLog segments) {
           segments.close();
         }
-        Folders.delete(folder);
+        DurableFolders.delete(folder);
       }
     }
   }

@@ -6,7 +6,7 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import dev.tern.core.Check;
-import dev.tern.store.raft.group.guard.Position;
+import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.group.scrub.ReadPacer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,10 +22,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SegmentLogTest {
   private static final int BODY_BYTES = 59;
-  private static final int FRAME_BYTES = Frame.BATCH_HEADER_BYTES + BODY_BYTES;
+  private static final int FRAME_BYTES = LogFrame.BATCH_HEADER_BYTES + BODY_BYTES;
 
   @TempDir Path root;
-  private final List<Position> losses = new ArrayList<>();
+  private final List<LogPosition> losses = new ArrayList<>();
   private final List<IOException> failures = new ArrayList<>();
 
   @Test
@@ -34,7 +34,7 @@ class SegmentLogTest {
     List<Long> terms = new ArrayList<>(List.of(0L));
     long term = 1;
     int snapshot = 0;
-    SegmentLog log = open(Position.NONE);
+    SegmentLog log = open(LogPosition.NONE);
     for (int step = 0; step < 600; step++) {
       int last = terms.size() - 1;
       switch (random.nextInt(12)) {
@@ -50,7 +50,7 @@ class SegmentLogTest {
         }
         case 2 -> {
           log.close();
-          log = open(new Position(terms.get(snapshot), snapshot));
+          log = open(new LogPosition(terms.get(snapshot), snapshot));
         }
         case 3 -> {
           terms.addAll(List.of(term, term, term));
@@ -75,32 +75,32 @@ class SegmentLogTest {
 
   @Test
   void aRecycledFileDoesNotBringItsOldEntriesBack() throws IOException {
-    try (SegmentLog log = open(Position.NONE)) {
+    try (SegmentLog log = open(LogPosition.NONE)) {
       for (long index = 1; index <= 95; index++) {
         append(log, 1, index, index);
         log.truncatePrefix(index - 20);
       }
-      assertThat(Folders.list(root.resolve("log"))).hasSizeLessThan(7);
+      assertThat(DurableFolders.list(root.resolve("log"))).hasSizeLessThan(7);
     }
-    try (SegmentLog log = open(new Position(1, 80))) {
-      assertThat(log.last()).isEqualTo(new Position(1, 95));
+    try (SegmentLog log = open(new LogPosition(1, 80))) {
+      assertThat(log.last()).isEqualTo(new LogPosition(1, 95));
     }
     assertThat(losses).isEmpty();
   }
 
   @Test
   void aTornLastBatchIsDroppedQuietlyAndItsRemainsNeverReturn() throws IOException {
-    try (SegmentLog log = open(Position.NONE)) {
+    try (SegmentLog log = open(LogPosition.NONE)) {
       append(log, 1, 1, 2);
       append(log, 1, 3, 6);
     }
     flip(0, 2 * FRAME_BYTES + 40);
-    try (SegmentLog log = open(Position.NONE)) {
-      assertThat(log.last()).isEqualTo(new Position(1, 2));
+    try (SegmentLog log = open(LogPosition.NONE)) {
+      assertThat(log.last()).isEqualTo(new LogPosition(1, 2));
       append(log, 2, 3, 3);
     }
-    try (SegmentLog log = open(Position.NONE)) {
-      assertThat(log.last()).isEqualTo(new Position(2, 3));
+    try (SegmentLog log = open(LogPosition.NONE)) {
+      assertThat(log.last()).isEqualTo(new LogPosition(2, 3));
     }
     assertThat(losses).isEmpty();
   }
@@ -108,13 +108,13 @@ class SegmentLogTest {
   @Test
   void aFlipAnywhereInAFrameCutsTheLogThereAndReportsHowFarItWent() throws IOException {
     for (int offset = 0; offset < FRAME_BYTES; offset += 3) {
-      Folders.delete(root.resolve("log"));
+      DurableFolders.delete(root.resolve("log"));
       fill(offset % 2 == 0 ? 8 : 25);
       flip(0, 4 * FRAME_BYTES + offset);
-      try (SegmentLog log = open(Position.NONE)) {
-        assertThat(log.last()).isEqualTo(new Position(1, 4));
+      try (SegmentLog log = open(LogPosition.NONE)) {
+        assertThat(log.last()).isEqualTo(new LogPosition(1, 4));
       }
-      assertThat(losses.removeLast()).isEqualTo(new Position(1, offset % 2 == 0 ? 8 : 25));
+      assertThat(losses.removeLast()).isEqualTo(new LogPosition(1, offset % 2 == 0 ? 8 : 25));
     }
   }
 
@@ -122,9 +122,9 @@ class SegmentLogTest {
   void damageThatTheSnapshotCoversCostsNothing() throws IOException {
     fill(25);
     flip(0, 150);
-    try (SegmentLog log = open(new Position(1, 12))) {
+    try (SegmentLog log = open(new LogPosition(1, 12))) {
       assertThat(log.getFirstLogIndex()).isEqualTo(11);
-      assertThat(log.last()).isEqualTo(new Position(1, 25));
+      assertThat(log.last()).isEqualTo(new LogPosition(1, 25));
     }
     assertThat(losses).isEmpty();
   }
@@ -132,7 +132,7 @@ class SegmentLogTest {
   @Test
   void aLogThatDisagreesWithTheSnapshotIsDropped() throws IOException {
     fill(25);
-    try (SegmentLog log = open(new Position(2, 12))) {
+    try (SegmentLog log = open(new LogPosition(2, 12))) {
       assertThat(log.getFirstLogIndex()).isEqualTo(13);
       assertThat(log.getLastLogIndex()).isEqualTo(12);
     }
@@ -142,7 +142,7 @@ class SegmentLogTest {
   @Test
   void anEntryDamagedWhileTheLogIsOpenIsNotServed() throws IOException {
     fill(5);
-    try (SegmentLog log = open(Position.NONE)) {
+    try (SegmentLog log = open(LogPosition.NONE)) {
       flip(0, FRAME_BYTES + 50);
       assertThat(log.getEntry(2)).isNull();
       assertThat(failures).hasSize(1);
@@ -151,29 +151,29 @@ class SegmentLogTest {
 
   @Test
   void onceItIsMarkedAsSyncedALastBatchThatIsDamagedIsKeptAndReported() throws IOException {
-    try (SegmentLog log = open(Position.NONE)) {
+    try (SegmentLog log = open(LogPosition.NONE)) {
       append(log, 1, 1, 2);
       append(log, 1, 3, 6);
       log.markSynced();
     }
     flip(0, 2 * FRAME_BYTES + 40);
     for (int start = 0; start < 2; start++) {
-      try (SegmentLog log = open(Position.NONE)) {
-        assertThat(log.last()).isEqualTo(new Position(1, 2));
+      try (SegmentLog log = open(LogPosition.NONE)) {
+        assertThat(log.last()).isEqualTo(new LogPosition(1, 2));
       }
     }
-    assertThat(losses).containsExactly(new Position(1, 6));
-    Path remains = Folders.list(root).getFirst();
-    Position damaged = new Position(1, 3);
-    assertThat(Salvage.entries(damaged, Salvage.after(damaged, remains)))
+    assertThat(losses).containsExactly(new LogPosition(1, 6));
+    Path remains = DurableFolders.list(root).getFirst();
+    LogPosition damaged = new LogPosition(1, 3);
+    assertThat(LogSalvage.entries(damaged, LogSalvage.after(damaged, remains)))
         .as("what follows the damaged entry, for a log that has it from elsewhere")
         .containsExactly(entry(1, 4), entry(1, 5), entry(1, 6));
-    assertThat(Salvage.after(new Position(2, 3), remains)).isEmpty();
+    assertThat(LogSalvage.after(new LogPosition(2, 3), remains)).isEmpty();
   }
 
   @Test
   void aDamagedLastBatchIsKeptAndReportedIfTheSyncMarkIsDamagedToo() throws IOException {
-    try (SegmentLog log = open(Position.NONE)) {
+    try (SegmentLog log = open(LogPosition.NONE)) {
       append(log, 1, 1, 2);
       append(log, 1, 3, 6);
       log.markSynced();
@@ -184,19 +184,21 @@ class SegmentLogTest {
     bytes[3] ^= 16;
     Files.write(mark, bytes);
     for (int start = 0; start < 2; start++) {
-      try (SegmentLog log = open(Position.NONE)) {
-        assertThat(log.last()).isEqualTo(new Position(1, 2));
+      try (SegmentLog log = open(LogPosition.NONE)) {
+        assertThat(log.last()).isEqualTo(new LogPosition(1, 2));
       }
     }
-    assertThat(losses).containsExactly(new Position(1, 3));
-    Position damaged = new Position(1, 3);
-    assertThat(Salvage.entries(damaged, Salvage.after(damaged, Folders.list(root).getFirst())))
+    assertThat(losses).containsExactly(new LogPosition(1, 3));
+    LogPosition damaged = new LogPosition(1, 3);
+    assertThat(
+            LogSalvage.entries(
+                damaged, LogSalvage.after(damaged, DurableFolders.list(root).getFirst())))
         .containsExactly(entry(1, 4), entry(1, 5), entry(1, 6));
   }
 
   @Test
   void aSyncMarkThatWasDamagedBeforeTheLastStartDoesNotMakeATornBatchDamage() throws IOException {
-    try (SegmentLog log = open(Position.NONE)) {
+    try (SegmentLog log = open(LogPosition.NONE)) {
       append(log, 1, 1, 2);
       log.markSynced();
     }
@@ -204,13 +206,13 @@ class SegmentLogTest {
     byte[] bytes = Files.readAllBytes(mark);
     bytes[3] ^= 16;
     Files.write(mark, bytes);
-    try (SegmentLog log = open(Position.NONE)) {
+    try (SegmentLog log = open(LogPosition.NONE)) {
       append(log, 1, 3, 3); // No newer mark reaches the disk before the power fails.
     }
     assertThat(losses).isEmpty();
     flip(1, 40);
-    try (SegmentLog log = open(Position.NONE)) {
-      assertThat(log.last()).isEqualTo(new Position(1, 2));
+    try (SegmentLog log = open(LogPosition.NONE)) {
+      assertThat(log.last()).isEqualTo(new LogPosition(1, 2));
     }
     assertThat(losses).isEmpty();
   }
@@ -220,8 +222,8 @@ class SegmentLogTest {
     fill(3);
     flip(0, 2 * FRAME_BYTES + 40);
     Files.write(root.resolve("log/synced"), new byte[20]);
-    try (SegmentLog log = open(Position.NONE)) {
-      assertThat(log.last()).isEqualTo(new Position(1, 2));
+    try (SegmentLog log = open(LogPosition.NONE)) {
+      assertThat(log.last()).isEqualTo(new LogPosition(1, 2));
     }
     assertThat(losses).isEmpty();
   }
@@ -229,7 +231,7 @@ class SegmentLogTest {
   @Test
   void aScrubFindsAnEntryThatNothingReads() throws IOException {
     fill(25);
-    try (SegmentLog log = open(Position.NONE)) {
+    try (SegmentLog log = open(LogPosition.NONE)) {
       flip(1, 3 * FRAME_BYTES + 50);
       List<Long> damaged = new ArrayList<>();
       for (long segment : log.segments()) {
@@ -242,11 +244,11 @@ class SegmentLogTest {
   @Test
   void anEntryThatWasAppliedIsNeverCutOff() throws IOException {
     fill(5);
-    try (SegmentLog log = open(Position.NONE)) {
-      log.noteApplied(new Position(1, 4));
+    try (SegmentLog log = open(LogPosition.NONE)) {
+      log.noteApplied(new LogPosition(1, 4));
       assertThat(log.truncateSuffix(4)).isTrue();
       assertThat(log.truncateSuffix(3)).isFalse();
-      assertThat(log.last()).isEqualTo(new Position(1, 4));
+      assertThat(log.last()).isEqualTo(new LogPosition(1, 4));
       assertThat(failures).singleElement().matches(it -> it.getCause() instanceof Check.Failed);
     }
   }
@@ -259,7 +261,7 @@ class SegmentLogTest {
   }
 
   /** Segments hold ten entries. */
-  private SegmentLog open(Position snapshot) throws IOException {
+  private SegmentLog open(LogPosition snapshot) throws IOException {
     SegmentLog.Quarantine quarantine =
         lost -> {
           losses.add(lost);
@@ -270,7 +272,7 @@ class SegmentLogTest {
   }
 
   private void fill(int count) throws IOException {
-    try (SegmentLog log = open(Position.NONE)) {
+    try (SegmentLog log = open(LogPosition.NONE)) {
       LongStream.rangeClosed(1, count).forEach(index -> append(log, 1, index, index));
     }
   }
@@ -283,7 +285,10 @@ class SegmentLogTest {
 
   private void flip(int segment, int offset) throws IOException {
     Path file =
-        Folders.list(root.resolve("log")).stream().filter(Segment::isSegment).toList().get(segment);
+        DurableFolders.list(root.resolve("log")).stream()
+            .filter(Segment::isSegment)
+            .toList()
+            .get(segment);
     byte[] bytes = Files.readAllBytes(file);
     bytes[offset] ^= 16;
     Files.write(file, bytes);

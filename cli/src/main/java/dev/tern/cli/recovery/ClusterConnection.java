@@ -1,0 +1,67 @@
+package dev.tern.cli.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tern.core.Catalog;
+import dev.tern.local.LocalCluster;
+import dev.tern.recovery.RecoveryClient;
+import dev.tern.recovery.RecoveryFailed;
+import dev.tern.server.config.ConfigFile;
+import dev.tern.server.config.NodeConfig;
+import dev.tern.server.security.NodeAuthentication;
+import dev.tern.transport.Endpoint;
+import dev.tern.transport.Transport;
+import dev.tern.transport.TransportSettings;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The way into a cluster. A command dials as a node does, so it needs a node's certificate. */
+final class ClusterConnection {
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "The configuration of a node in a region that runs.")
+  @Nullable Path config;
+
+  @Option(names = "--dir", paramLabel = "D", description = "Instead, a local cluster's folder.")
+  @Nullable Path dir;
+
+  /** Runs a job, which is given the cluster's name and an envoy, on the envoy's loop. */
+  <T> T run(BiFunction<String, RecoveryClient, CompletableFuture<T>> job) {
+    NodeConfig node = ConfigFile.read(configFile());
+    try (NodeAuthentication access = new NodeAuthentication(node, new Catalog(List.of()));
+        Transport transport =
+            Transport.client(
+                TransportSettings.of(node.cluster(), node.region())
+                    .withProxy(node.network().regionProxy())
+                    .withTls(access.nodeTls()))) {
+      Endpoint loop = transport.endpoint(0);
+      return loop.submit(
+              () -> job.apply(node.cluster(), new RecoveryClient(loop, loop, node.seeds())))
+          .thenCompose(outcome -> outcome)
+          .join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RecoveryFailed failed ? failed : e;
+    }
+  }
+
+  private Path configFile() {
+    if (config != null) {
+      return config;
+    }
+    LocalCluster cluster = LocalCluster.open(requireNonNull(dir));
+    return cluster.nodes().stream()
+        .filter(node -> cluster.isReady(node.name()))
+        .map(node -> cluster.configFile(node.name()))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new RecoveryFailed(
+                    "No node in " + dir + " is ready. Start the cluster with 'tern up'."));
+  }
+}

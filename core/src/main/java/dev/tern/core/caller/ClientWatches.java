@@ -1,0 +1,310 @@
+package dev.tern.core.caller;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.call.CallMessage.Await;
+import dev.tern.core.call.CallMessage.Change;
+import dev.tern.core.call.WatchCursor;
+import dev.tern.core.call.WatchKey;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.watch.LargeValues;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queries that one caller watches. All its listeners to one question share one watch at the
+ * host, which is asked for the next change only when they have all been given the last.
+ */
+final class ClientWatches {
+  private static final long RETRY_MS = 100;
+
+  /** For a host whose build lacks the query, as in an upgrade, or whose copy is behind. */
+  private static final long SLOW_RETRY_MS = 1000;
+
+  private static final Answer NO_ROOM =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "this node holds too many large watched values; close some watches");
+
+  private final Loop loop;
+  private final Routes routes;
+  private final RequestTracker courier;
+  private final BiConsumer<Request, Consumer<Answer>> queries;
+  private final Map<WatchKey, Shared> byQuestion = new LinkedHashMap<>();
+  private final Map<Long, Shared> byId = new LinkedHashMap<>();
+  private final LargeValues<Shared> large = new LargeValues<>(shared -> shared.end(NO_ROOM));
+  private int listeners;
+  private long valueBytes;
+  private long mostValueBytes = Long.MAX_VALUE;
+
+  ClientWatches(
+      Loop loop,
+      Routes routes,
+      RequestTracker courier,
+      BiConsumer<Request, Consumer<Answer>> queries) {
+    this.loop = loop;
+    this.routes = routes;
+    this.courier = courier;
+    this.queries = queries;
+  }
+
+  int count() {
+    return listeners;
+  }
+
+  void limitValues(long mostBytes) {
+    mostValueBytes = mostBytes;
+  }
+
+  /** Returns the way to stop. */
+  Runnable add(Request query, WatchCursor after, Consumer<Change> tell) {
+    Shared shared =
+        byQuestion.computeIfAbsent(WatchKey.of(query), question -> new Shared(question, query));
+    Listener listener = new Listener(after, tell);
+    shared.audience.add(listener);
+    listeners++;
+    loop.execute(() -> shared.welcome(listener));
+    return () -> shared.remove(listener);
+  }
+
+  void receive(Change change) {
+    if (byId.get(change.watch()) instanceof Shared shared) {
+      shared.receive(change);
+    }
+  }
+
+  void routesChanged() {
+    for (Shared shared : byId.values()) {
+      if (!Objects.equals(routes.owner(shared.shard()), shared.host)) {
+        shared.await();
+      }
+    }
+  }
+
+  void disconnected(Address address) {
+    for (Shared shared : byId.values()) {
+      if (address.equals(shared.host)) {
+        shared.awaitAfterMs(RETRY_MS);
+      }
+    }
+  }
+
+  void endAll(Answer failure) {
+    List.copyOf(byId.values()).forEach(shared -> shared.end(failure));
+  }
+
+  private static final class Listener {
+    final Consumer<Change> tell;
+    WatchCursor seen;
+
+    /** A mark of its own that was ahead of the host, and that the actor proved to have reached. */
+    WatchCursor checked = WatchCursor.START;
+
+    Listener(WatchCursor seen, Consumer<Change> tell) {
+      this.seen = seen;
+      this.tell = tell;
+    }
+
+    /** Returns whether the listener now shows this value. */
+    boolean offer(Change change) {
+      if (change.mark().follows(seen)) {
+        seen = change.mark();
+        tell.accept(change);
+      }
+      return seen.digest() == change.mark().digest();
+    }
+  }
+
+  private final class Shared {
+    final long id = loop.random().nextLong();
+    final WatchKey question;
+    final Request query;
+    final Set<Listener> audience = new LinkedHashSet<>();
+    @Nullable Address host;
+    private @Nullable Change latest;
+    private WatchCursor seen = WatchCursor.START;
+    private Loop.@Nullable Timer renewal;
+
+    private boolean someAhead;
+    private boolean checking;
+
+    Shared(WatchKey question, Request query) {
+      this.query = query;
+      this.question = question;
+      byId.put(id, this);
+      awaitAfterMs(0);
+    }
+
+    int shard() {
+      return question.actor().shard();
+    }
+
+    void welcome(Listener listener) {
+      if (latest != null && audience.contains(listener) && !offer(listener, latest)) {
+        askForAnyNewer();
+        await();
+      }
+    }
+
+    void receive(Change change) {
+      switch (change.answer()) {
+        case Answer.Confirmed _, Answer.Tentative _ -> {
+          if (change.mark().follows(seen) || change.mark().fallsShortOf(seen)) {
+            spread(change);
+          }
+          await();
+        }
+        case Answer.Refused it when it.cause() == Answer.Cause.NOT_OWNER -> {
+          routes.doubt(shard());
+          awaitAfterMs(RETRY_MS);
+        }
+        case Answer.Refused it
+            when it.cause() != Answer.Cause.OVERLOADED
+                && it.cause() != Answer.Cause.REGION_LEAVING ->
+            awaitAfterMs(SLOW_RETRY_MS);
+        case Answer.Rejected it when it.basis() != null -> endUnlessAhead(change);
+        default -> end(change.answer());
+      }
+    }
+
+    /** A listener that has seen a later view than the one that threw waits for the copy. */
+    private void endUnlessAhead(Change rejection) {
+      awaitAfterMs(SLOW_RETRY_MS);
+      for (Listener listener : List.copyOf(audience)) {
+        if (rejection.mark().undoes(listener.seen)) {
+          end(listener, WatchCursor.UNDONE);
+        } else if (rejection.mark().version() >= listener.seen.version()) {
+          end(listener, rejection.answer());
+        }
+      }
+    }
+
+    private void spread(Change change) {
+      int bytes = AnswerCodec.payloadBytes(change.answer());
+      int growthBytes = bytes - latestBytes();
+      if (growthBytes > 0 && !large.makeRoom(bytes, () -> valueBytes > mostValueBytes)) {
+        end(NO_ROOM);
+        return;
+      }
+      valueBytes += growthBytes;
+      large.note(this, bytes);
+      latest = change;
+      seen = change.mark();
+      for (Listener listener : List.copyOf(audience)) {
+        if (audience.contains(listener) && !offer(listener, change)) {
+          askForAnyNewer();
+        }
+      }
+    }
+
+    /** Returns whether the listener needs no later value to be up to date. */
+    private boolean offer(Listener listener, Change change) {
+      someAhead |= listener.seen.version() > change.mark().version();
+      if (!change.mark().undoes(listener.seen)) {
+        return listener.offer(change);
+      }
+      end(listener, WatchCursor.UNDONE);
+      return true;
+    }
+
+    /**
+     * A listener that resumed from elsewhere is ahead. The actor may since have come back to the
+     * value held here, which would be no news to this watch, but is to that listener.
+     */
+    private void askForAnyNewer() {
+      seen = seen.withoutDigest();
+    }
+
+    void await() {
+      if (!audience.isEmpty()) {
+        host = courier.send(shard(), new Await(id, question, seen));
+        awaitAfterMs(host == null ? RETRY_MS : Await.RENEW_MS);
+        checkThoseAhead();
+      }
+    }
+
+    /**
+     * A listener that has seen a later version than the host's waits for it. That is in vain if a
+     * linearizable query, begun since, does not find it either.
+     */
+    private void checkThoseAhead() {
+      if (checking || !someAhead) {
+        return;
+      }
+      Map<Listener, WatchCursor> ahead = new LinkedHashMap<>();
+      for (Listener listener : audience) {
+        if (listener.seen.version() > seen.version() && !listener.seen.equals(listener.checked)) {
+          ahead.put(listener, listener.seen);
+        }
+      }
+      someAhead = !ahead.isEmpty();
+      checking = someAhead;
+      if (checking) {
+        queries.accept(query.withView(View.LATEST), answer -> checked(ahead, answer));
+      }
+    }
+
+    private void checked(Map<Listener, WatchCursor> ahead, Answer answer) {
+      checking = false;
+      if (answer instanceof Answer.Confirmed now) {
+        ahead.forEach(
+            (listener, mark) -> {
+              if (mark.version() <= now.version()) {
+                listener.checked = mark;
+              } else if (audience.contains(listener)) {
+                end(listener, WatchCursor.UNDONE);
+              }
+            });
+      }
+    }
+
+    void awaitAfterMs(long delayMs) {
+      cancelRenewal();
+      renewal = loop.scheduleMs(delayMs, this::await);
+    }
+
+    void end(Answer failure) {
+      List.copyOf(audience).forEach(listener -> end(listener, failure));
+    }
+
+    private void end(Listener listener, Answer failure) {
+      remove(listener);
+      loop.execute(() -> listener.tell.accept(Change.ending(id, failure)));
+    }
+
+    /** The host is not told. It sends at most one more change, and then forgets the watch. */
+    void remove(Listener listener) {
+      if (audience.remove(listener)) {
+        listeners--;
+        if (audience.isEmpty()) {
+          cancelRenewal();
+          byQuestion.remove(question);
+          byId.remove(id);
+          valueBytes -= latestBytes();
+          large.note(this, 0);
+        }
+      }
+    }
+
+    private int latestBytes() {
+      return latest == null ? 0 : AnswerCodec.payloadBytes(latest.answer());
+    }
+
+    private void cancelRenewal() {
+      if (renewal != null) {
+        renewal.cancel();
+      }
+    }
+  }
+}

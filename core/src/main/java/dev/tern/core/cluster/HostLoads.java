@@ -1,0 +1,207 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.Limits;
+import dev.tern.core.port.Address;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * A {@link AssignmentDraft} weighed: what each host carries, kept true as shards are moved. Hosts
+ * are named by their position in the list of those that may take shards. The <em>pool</em> is all
+ * of them but those set aside for one hot shard.
+ */
+final class HostLoads {
+  /**
+   * Every host is reckoned to carry this much on top of its real work. So idle shards are spread by
+   * count, and a difference too small to trouble a loop moves nothing.
+   */
+  private static final double BALLAST_PER_S = 2000;
+
+  private static final double HOT_PER_S = 5000;
+
+  /**
+   * The share of a mean host's load from which a shard gets a loop, and down to which it keeps it.
+   */
+  private static final double HOT_SHARE = 0.75;
+
+  private static final double WARM_SHARE = 0.4;
+
+  private final AssignmentDraft layout;
+  private final List<Address> hosts;
+  private final double[] workPerS;
+  private final double ballast;
+  private final int[] owners = new int[Limits.SHARDS];
+  private final int[] homes = new int[Limits.SHARDS];
+  private final boolean[] pinned = new boolean[Limits.SHARDS];
+  private final double[] loads;
+  private final double[] residentLoads;
+  private final double[] carriedPerS;
+  private final double[] ceilingsPerS;
+  private final boolean[] setAside;
+  private double poolLoad;
+  private int poolSize;
+
+  /** Hosts that were set aside last time stay so while their shard is merely warm. */
+  HostLoads(
+      AssignmentDraft layout, List<Address> hosts, double[] workPerS, List<Address> wereSetAside) {
+    this.layout = layout;
+    this.hosts = hosts;
+    this.workPerS = workPerS;
+    this.ballast = BALLAST_PER_S * hosts.size() / Limits.SHARDS;
+
+    this.loads = new double[hosts.size()];
+    this.residentLoads = new double[hosts.size()];
+    this.carriedPerS = new double[hosts.size()];
+    this.ceilingsPerS = new double[hosts.size()];
+    this.setAside = new boolean[hosts.size()];
+    this.poolSize = hosts.size();
+    Arrays.setAll(homes, AssignmentDraft.positions(hosts, layout::home)::get);
+    Arrays.setAll(owners, AssignmentDraft.positions(hosts, layout::owner)::get);
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      poolLoad += weight(shard);
+      count(shard, 1);
+    }
+    IntStream.range(0, Limits.SHARDS)
+        .filter(
+            shard -> workPerS[shard] >= HOT_PER_S * WARM_SHARE && owners[shard] != ShardMap.NONE)
+        .boxed()
+        .sorted(Comparator.comparingDouble(shard -> -workPerS[shard]))
+        .forEachOrdered(shard -> pinIfHot(shard, wereSetAside.contains(hosts.get(owners[shard]))));
+  }
+
+  private void pinIfHot(int shard, boolean wasSetAside) {
+    int owner = owners[shard];
+    boolean hot = wasSetAside ? weight(shard) >= WARM_SHARE * mean() : hot(shard);
+    if (!hot || setAside[owner]) {
+      return; // Of two hot shards on one loop, the cooler is sent away with the rest.
+    }
+    pinned[shard] = true;
+    if (poolSize > Math.max(2, hosts.size() / 2)) {
+      setAside[owner] = true;
+      poolSize--;
+      poolLoad -= weight(shard);
+    }
+  }
+
+  /** Bounds what each host gains from here on, by what it says that it can take. */
+  void limitGains(Function<Address, Headroom> headroom) {
+    Arrays.setAll(
+        ceilingsPerS,
+        host -> carriedPerS[host] + headroom.apply(hosts.get(host)).nextPerS(carriedPerS[host]));
+  }
+
+  /** Whether the host is still within that bound. The last shard that it gains may exceed it. */
+  boolean takesMore(int host) {
+    return carriedPerS[host] < ceilingsPerS[host];
+  }
+
+  int hosts() {
+    return hosts.size();
+  }
+
+  Address address(int host) {
+    return hosts.get(host);
+  }
+
+  double weight(int shard) {
+    return workPerS[shard] + ballast;
+  }
+
+  /**
+   * The position of the shard's owner, or {@link ShardMap#NONE}, also for a shard beyond either
+   * end.
+   */
+  int owner(int shard) {
+    return shard < 0 || shard >= Limits.SHARDS ? ShardMap.NONE : owners[shard];
+  }
+
+  /** The shard's home if that is in the pool, or {@link ShardMap#NONE}. */
+  int home(int shard) {
+    return inPool(homes[shard]) ? homes[shard] : ShardMap.NONE;
+  }
+
+  /** Whether the shard is too hot to move by choice. */
+  boolean pinned(int shard) {
+    return pinned[shard];
+  }
+
+  /** Whether so many calls would meet the shard's move that others should move in its place. */
+  boolean busy(int shard) {
+    return workPerS[shard] >= HOT_PER_S;
+  }
+
+  /** Whether the shard is worth a loop of its own. */
+  boolean hot(int shard) {
+    return busy(shard) && weight(shard) >= HOT_SHARE * mean();
+  }
+
+  boolean inPool(int host) {
+    return host != ShardMap.NONE && !setAside[host];
+  }
+
+  double load(int host) {
+    return loads[host];
+  }
+
+  /** The load of those of the host's shards whose home it is. */
+  double residentLoad(int host) {
+    return residentLoads[host];
+  }
+
+  /** What each host of the pool would carry if all were level. */
+  double mean() {
+    return poolLoad / poolSize;
+  }
+
+  List<Integer> poolLightestFirst() {
+    return IntStream.range(0, hosts())
+        .filter(this::inPool)
+        .boxed()
+        .sorted(Comparator.comparingDouble(this::load))
+        .toList();
+  }
+
+  List<Address> setAside() {
+    return IntStream.range(0, hosts()).filter(host -> setAside[host]).mapToObj(hosts::get).toList();
+  }
+
+  /** How many more runs there would be if the shard went to the host: from -2 to 2. */
+  int runsAdded(int shard, int host) {
+    return neighboursAt(shard, owners[shard]) - neighboursAt(shard, host);
+  }
+
+  private int neighboursAt(int shard, int host) {
+    return (owner(shard - 1) == host ? 1 : 0) + (owner(shard + 1) == host ? 1 : 0);
+  }
+
+  /** Moves a shard, which will go back home when it can. */
+  void lend(int shard, int host) {
+    count(shard, -1);
+    owners[shard] = host;
+    count(shard, 1);
+    layout.setOwner(shard, hosts.get(host));
+  }
+
+  /** Moves a shard for good, unless its home is away and may yet want it back. */
+  void give(int shard, int host) {
+    lend(shard, host);
+    if (home(shard) != ShardMap.NONE) {
+      count(shard, -1);
+      homes[shard] = host;
+      count(shard, 1);
+      layout.setHome(shard, hosts.get(host));
+    }
+  }
+
+  private void count(int shard, int sign) {
+    int owner = owners[shard];
+    if (owner != ShardMap.NONE) {
+      loads[owner] += sign * weight(shard);
+      carriedPerS[owner] += sign * workPerS[shard];
+      residentLoads[owner] += homes[shard] == owner ? sign * weight(shard) : 0;
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.directory.Directory;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import dev.tern.core.store.Store;
+
+/** The ports and parts that {@link Membership} shares with its {@link MembershipAgent}. */
+record MembershipContext(
+    Loop loop,
+    Network network,
+    Store store,
+    Directory directory,
+    MembershipSettings settings,
+    Member self,
+    ClusterView chart,
+    LeaseBarrier clearance,
+    RemoteRegions abroad) {}

@@ -1,0 +1,227 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.Limits;
+import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.directory.Topology.Region;
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Result;
+import dev.tern.core.schema.SchemaHistory;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The coordinator's business with the directory: it joins the region, keeps its seeds fresh,
+ * records its rollouts, ends its leave, and polls for what others did. Each step is worked out
+ * afresh from the latest topology, so any of them may be cut short and taken up by another
+ * coordinator.
+ */
+final class TopologyUpdater {
+  private static final Logger LOG = LoggerFactory.getLogger(TopologyUpdater.class);
+  private static final long POLL_MS = 1000;
+  private static final long RETRY_MS = 200;
+  private static final int NO_SHARD = -1;
+  private static final int SEEDS = 5;
+  private static final int LIVE_SEEDS = 3;
+
+  /** A restart is no reason to change the topology. */
+  private static final long RESEED_AFTER_MS = 10_000;
+
+  /** A restore needs every region that was a member when it began. */
+  private static final String AWAITS_RESTORE =
+      "The region cannot finish leaving until a restore has ended. If that was interrupted, repeat it.";
+
+  private final PauseAwareClock clock;
+  private final Directory directory;
+  private final MembershipSettings settings;
+  private final ClusterView chart;
+  private final FailureDetector roll;
+  private final BuildGate gate;
+  private final BitSet emptied = new BitSet();
+  private boolean busy;
+  private long nextAtMs = MembershipTimeouts.NEVER;
+  private String problem = "";
+  private int stuckShard = NO_SHARD;
+
+  TopologyUpdater(
+      PauseAwareClock clock,
+      Directory directory,
+      MembershipSettings settings,
+      ClusterView chart,
+      FailureDetector roll,
+      BuildGate gate) {
+    this.gate = gate;
+    this.clock = clock;
+    this.directory = directory;
+    this.settings = settings;
+    this.chart = chart;
+    this.roll = roll;
+  }
+
+  /** The entry that was made with this token, even if the directory's answer was lost. */
+  static @Nullable Region entryOf(Topology topology, long token) {
+    return topology.regions().stream()
+        .filter(region -> region.token() == token)
+        .findFirst()
+        .orElse(null);
+  }
+
+  void heard(ClusterMessage.Load load) {
+    if (load.emptied()) {
+      emptied.set(load.shard());
+    }
+    if (load.shard() == stuckShard && load.obstacle().isEmpty()) {
+      stuckShard = NO_SHARD;
+      problem = "";
+    } else if (stuckShard == NO_SHARD && !load.obstacle().isEmpty()) {
+      stuckShard = load.shard();
+      report("The region cannot finish leaving: " + load.obstacle() + ".");
+    }
+  }
+
+  int emptiedShards() {
+    return emptied.cardinality();
+  }
+
+  String problem() {
+    return problem;
+  }
+
+  /** The token must be durable by now. */
+  void tick(long token) {
+    if (busy || clock.nowMs() < nextAtMs) {
+      return;
+    }
+    busy = true;
+    Topology topology = chart.topology();
+    if (topology.version() == 0 && settings.formerRegions() > 0) {
+      directory.propose(
+          Topology.afterFormer(settings.formerRegions()), result -> answered(result, RETRY_MS));
+      return;
+    }
+    Region own = entryOf(topology, token);
+    Region wanted = own == null ? application(topology, token) : amendment(topology, own);
+    // A region that could not serve must not join, or the directory would count on its vote.
+    Topology next =
+        wanted != null && !gate.refused()
+            ? gate.recordedIn(topology.with(wanted))
+            : withRollout(topology, own);
+    if (next == null) {
+      directory.topology(result -> answered(result, POLL_MS));
+    } else {
+      // Founding regions race for each version, and the losers should try again at once.
+      directory.propose(
+          next, result -> answered(result, result instanceof Result.Ok ? 0 : RETRY_MS));
+    }
+  }
+
+  /** The next topology, if this one is wrong about whether the region runs the last build. */
+  private @Nullable Topology withRollout(Topology topology, @Nullable Region own) {
+    if (own == null
+        || own.standing().gone()
+        || !topology.schemas().upgraded()
+        || !roll.entries().stream().allMatch(it -> it.topology == topology.version())) {
+      return null;
+    }
+    boolean older = roll.entries().stream().anyMatch(it -> it.build == BuildAge.OLDER);
+    boolean last = roll.entries().stream().anyMatch(it -> it.build == BuildAge.LAST);
+    SchemaHistory next = topology.schemas().withRegion(own.id(), !older);
+    return (older || last) && !next.equals(topology.schemas()) ? topology.withSchemas(next) : null;
+  }
+
+  private void answered(Result<Topology> result, long pauseMs) {
+    busy = false;
+    nextAtMs = clock.nowMs() + pauseMs;
+    if (result instanceof Result.Ok<Topology>(Topology topology)) {
+      chart.learn(topology);
+      bringUpToDate(topology);
+    }
+  }
+
+  /**
+   * The only region may have accepted a loss that took topologies which it knows. No later one
+   * could then be installed. A directory that merely answered late has that version, and ignores
+   * this. If a region has joined meanwhile, this one learns of it only from a later version.
+   */
+  private void bringUpToDate(Topology standing) {
+    Topology known = chart.topology();
+    if (known.othersThan(chart.region()).length > 0) {
+      return;
+    }
+    if (!known.keepsRegionsOf(standing)) {
+      directory.propose(
+          standing.withSchemas(standing.schemas().afterRestoring(known.schemas())), _ -> {});
+    } else if (standing.version() < known.version()) {
+      directory.propose(
+          new Topology(standing.version() + 1, known.regions(), known.schemas()), _ -> {});
+    }
+  }
+
+  private @Nullable Region application(Topology topology, long token) {
+    String name = settings.self().region();
+    if (topology.regions().stream()
+        .anyMatch(it -> it.standing().lost() && !Collections.disjoint(it.seeds(), seeds()))) {
+      report(
+          "A lost region named "
+              + name
+              + " had these addresses, and one of its old machines could come back among the new. Give the new nodes other addresses.");
+      return null;
+    }
+    if (topology.regions().stream()
+        .noneMatch(region -> region.name().equals(name) && !region.standing().gone())) {
+      problem = "";
+      return new Region(topology.regions().size() + 1, name, Standing.ACTIVE, 0, seeds(), token);
+    }
+    report(
+        "A region named "
+            + name
+            + " is already a member, and these disks are not the ones it joined with."
+            + " Put its data folders back, declare it lost, or start these nodes as a region of another name.");
+    return null;
+  }
+
+  private void report(String found) {
+    if (!problem.equals(found)) {
+      problem = found;
+      LOG.error("{}", problem);
+    }
+  }
+
+  private @Nullable Region amendment(Topology topology, Region own) {
+    if (own.standing().lost()) {
+      report(
+          "This region has been declared lost, and will never serve again. What it confirmed after its last backup is on its disks alone, so stop its nodes and save those with 'tern backup --stopped'. Then start new ones on empty disks.");
+    }
+    if (own.standing() == Standing.LEAVING && topology.recovering()) {
+      report(AWAITS_RESTORE);
+    } else if (problem.equals(AWAITS_RESTORE)) {
+      problem = "";
+    } else if (own.standing() == Standing.LEAVING && emptiedShards() == Limits.SHARDS) {
+      return new Region(own.id(), own.name(), Standing.LEFT, own.heir(), own.seeds(), own.token());
+    }
+    if (!own.standing().gone() && roll.steadyMs() >= RESEED_AFTER_MS) {
+      long live = own.seeds().stream().filter(roll::answered).count();
+      if (live < Math.min(LIVE_SEEDS, liveSeeds().count())) {
+        return new Region(own.id(), own.name(), own.standing(), own.heir(), seeds(), own.token());
+      }
+    }
+    return null;
+  }
+
+  private Stream<Address> liveSeeds() {
+    return roll.entries().stream()
+        .map(FailureDetector.Entry::process)
+        .distinct()
+        .filter(roll::answered);
+  }
+
+  private List<Address> seeds() {
+    return Stream.concat(liveSeeds(), settings.seeds().stream()).distinct().limit(SEEDS).toList();
+  }
+}

@@ -1,0 +1,92 @@
+package dev.tern.core.copy;
+
+/**
+ * Slows a region to what its sequencer can order. While a backlog is old and the sequencer is at
+ * work, one update is accepted for every two that are resolved, so the backlog shrinks whatever is
+ * offered. A region that hears nothing from its sequencer is cut off, and serves on.
+ *
+ * <p>Age that comes of a silence says nothing of what the sequencer can do. So a backlog counts as
+ * old only if it was when the sequencer was last heard, and one that grew old during a cut, a
+ * failover or a handover is first given time to drain.
+ *
+ * <p>Nor does age that comes of a slow store, the sequencer's or the region's own. A backlog may be
+ * older by several of its commits, and is still bounded if the store never recovers.
+ */
+final class BacklogThrottle {
+  /** An overloaded backlog settles at about this age, so it must be short of promise 4's 3 s. */
+  private static final int OLD_MS = 2500;
+
+  /** So few are no burden, however long they wait. */
+  private static final int LEAST_UPDATES = 256;
+
+  /** A sequencer that is at work says so more often than this. */
+  private static final int INTERRUPTION_MS = 1500;
+
+  private static final int SILENCE_MS = 3000;
+  private static final int RESOLVED_PER_ACCEPTED = 2;
+
+  /** An overloaded sequencer can make its store take this long, which excuses nothing. */
+  private static final int BUSY_COMMIT_MS = 500;
+
+  /** A verdict waits for several commits in a row, and a slow store also orders less. */
+  private static final int EXCUSED_COMMITS = 16;
+
+  /** What has been excused runs out at half the speed of time, which lets the backlog drain. */
+  private static final int EXCUSE_LASTS = 2;
+
+  private static final int MOST_EXCUSED_MS = 16_000;
+
+  private long excusedUntilMs = Long.MIN_VALUE / 2;
+  private long heardAtMs = Long.MIN_VALUE / 2;
+  private boolean oldWhenHeard;
+  private boolean interrupted;
+  private long drainsUntilMs = Long.MIN_VALUE;
+
+  /** The resolved updates for which none has yet been accepted. */
+  private long earned;
+
+  boolean refuses(long waitingUpdates, long waitedMs, long nowMs) {
+    return oldWhenHeard
+        && earned < RESOLVED_PER_ACCEPTED
+        && waitingUpdates > LEAST_UPDATES
+        && old(waitedMs, nowMs)
+        && nowMs >= drainsUntilMs
+        && nowMs - heardAtMs < SILENCE_MS;
+  }
+
+  void accepted() {
+    earned = Math.max(0, earned - RESOLVED_PER_ACCEPTED);
+  }
+
+  /** Nothing is saved up while the backlog is young. */
+  void resolved(long updates, long waitedMs, long nowMs) {
+    earned = (old(waitedMs, nowMs) ? earned : 0) + updates;
+    sequencerAtWork(waitedMs, nowMs);
+  }
+
+  void sequencerAtWork(long waitedMs, long nowMs) {
+    boolean wasSilent = Math.min(waitedMs, nowMs - heardAtMs) > INTERRUPTION_MS;
+    if (interrupted || (wasSilent && !oldWhenHeard)) {
+      drainsUntilMs = nowMs + OLD_MS;
+    }
+    interrupted = false;
+    heardAtMs = nowMs;
+    oldWhenHeard = old(waitedMs, nowMs);
+  }
+
+  /** Notes how long the commits of a store take. */
+  void storeLags(long lagMs, long nowMs) {
+    long excusedMs = Math.clamp(EXCUSED_COMMITS * (lagMs - BUSY_COMMIT_MS), 0, MOST_EXCUSED_MS);
+    excusedUntilMs = Math.max(excusedUntilMs, nowMs + EXCUSE_LASTS * excusedMs);
+  }
+
+  private boolean old(long waitedMs, long nowMs) {
+    return waitedMs > OLD_MS + Math.max(0, excusedUntilMs - nowMs) / EXCUSE_LASTS;
+  }
+
+  /** Says that the sequencer is out of reach, or has moved. */
+  void interrupt() {
+    interrupted = true;
+    oldWhenHeard = false;
+  }
+}

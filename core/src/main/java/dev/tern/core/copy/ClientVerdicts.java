@@ -1,0 +1,276 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.call.VerdictRun;
+import dev.tern.core.port.Peer;
+import dev.tern.core.state.ClientOutcomes;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a copy knows of one client's numbered updates.
+ *
+ * <p>A confirmation's result is kept until the client's floor passes it. That the update was
+ * confirmed, and any other verdict, is kept for a whole term more. So every verdict has a record
+ * for a term, however long it took to come, and the floor says nothing of how an update ended.
+ */
+final class ClientVerdicts {
+  /** An account with more verdicts than this moves them from the header to the archive. */
+  static final int MOST_IN_HEADER = 64;
+
+  /** Larger results stay in the header, where they can be shed, so that a page is bounded too. */
+  private static final int MOST_ARCHIVED_BYTES_EACH = 8 << 10;
+
+  private static final long NONE = Long.MAX_VALUE;
+
+  /** The numbers among which one kind of page may lie in the archive. */
+  static final class Extent {
+    final boolean confirmations;
+    long start;
+    long end;
+    boolean sweeping;
+
+    Extent(boolean confirmations) {
+      this.confirmations = confirmations;
+    }
+
+    boolean isEmpty() {
+      return start >= end;
+    }
+
+    boolean overlaps(long from, long to) {
+      return !isEmpty() && start < to && from < end;
+    }
+
+    private void cover(VerdictRun run) {
+      boolean empty = isEmpty();
+      start = Math.min(empty ? NONE : start, VerdictRun.spanOf(run.start()));
+      end = Math.max(empty ? 0 : end, run.end());
+    }
+  }
+
+  final long client;
+  final VerdictRuns runs = new VerdictRuns();
+  private final ConfirmedRanges confirmed = new ConfirmedRanges();
+  final Extent archivedConfirmations = new Extent(true);
+  final Extent archivedOthers = new Extent(false);
+
+  /** The client's latest connection. Like the flag after it, it is not saved. */
+  @Nullable Peer peer;
+
+  boolean tracking;
+
+  /** The first numbers of the runs and ranges that stay in the header, once there are such. */
+  private @Nullable LongSortedSet pinned;
+
+  private long expiresAtS;
+  private long floor;
+
+  /** The lowest number that the sequencer has decided since this account was opened. */
+  private long decidedFrom = NONE;
+
+  /** Where the floor stood a term or more ago, and where it stood when the present term began. */
+  private long forgottenBelow;
+
+  private long termFloor;
+  private long termBeganS;
+
+  ClientVerdicts(long client) {
+    this.client = client;
+  }
+
+  long floor() {
+    return floor;
+  }
+
+  long forgottenBelow() {
+    return forgottenBelow;
+  }
+
+  long expiresAtS() {
+    return expiresAtS;
+  }
+
+  void touch(long nowS) {
+    expiresAtS = nowS + ClientOutcomes.KEPT_S;
+  }
+
+  void raiseFloor(long to) {
+    floor = Math.max(floor, to);
+  }
+
+  void add(VerdictRun run) {
+    if (run.confirmed() || run.kind() == VerdictRun.Kind.REJECTED) {
+      decidedFrom = Math.min(decidedFrom, run.start());
+    }
+    if (run.confirmed()) {
+      confirmed.add(run);
+    }
+    runs.add(run);
+  }
+
+  /**
+   * Whether an update of this number would have left a trace here, had it been journaled. An
+   * account is closed all at once and never while it has an update queued, so that is so from the
+   * first update that it knows of.
+   */
+  boolean vouchesFor(long number, long lowestQueued) {
+    return number >= Math.min(decidedFrom, lowestQueued) && number >= forgottenBelow;
+  }
+
+  boolean hasArchived() {
+    return !archivedConfirmations.isEmpty() || !archivedOthers.isEmpty();
+  }
+
+  boolean mayHaveArchived(long number) {
+    return archivedConfirmations.overlaps(number, number + 1)
+        || archivedOthers.overlaps(number, number + 1);
+  }
+
+  /** The run of a number, among the account's own and those that were read from the archive. */
+  @Nullable VerdictRun holding(long number, @Nullable VerdictRuns archived) {
+    VerdictRun run = runs.holding(number);
+    return run != null || archived == null ? run : archived.holding(number);
+  }
+
+  /** The verdict that is on record for a number, or null if there is none. */
+  @Nullable Answer verdictOn(long number, @Nullable VerdictRuns archived) {
+    VerdictRun run = holding(number, archived);
+    if (run == null && archived != null) {
+      run = archived.rangeHolding(number);
+    }
+    return run == null ? confirmed.verdictOn(number) : run.verdictOn(number);
+  }
+
+  /** Below which number nothing of this kind need be kept. */
+  long obsoleteBelow(boolean confirmations) {
+    return confirmations ? floor : forgottenBelow;
+  }
+
+  /** Whether its client has been silent for a term, and has no update queued. */
+  boolean closing(long nowS, long lowestQueued) {
+    return expiresAtS < nowS && lowestQueued == NONE;
+  }
+
+  /** The account's own runs that its client has not said it has heard. */
+  List<VerdictRun> untaken() {
+    return runs.list().stream().filter(run -> run.end() > floor).toList();
+  }
+
+  /** Drops what need no longer be kept, and returns whether the whole account can go. */
+  boolean tidy(long nowS, long lowestQueued) {
+    if (closing(nowS, lowestQueued)) {
+      // The floor rises so that the archive is swept.
+      runs.list().forEach(run -> raiseFloor(run.end()));
+      raiseFloor(Math.max(archivedConfirmations.end, archivedOthers.end));
+      forgottenBelow = floor;
+      termFloor = floor;
+    } else if (nowS - termBeganS >= ClientOutcomes.KEPT_S) {
+      forgottenBelow = termFloor;
+      termFloor = Math.max(termFloor, Math.min(floor, lowestQueued));
+      termBeganS = nowS;
+    }
+    runs.list().removeIf(run -> run.end() <= obsoleteBelow(run.confirmed()));
+    confirmed.forgetBelow(forgottenBelow);
+    return closing(nowS, lowestQueued) && !hasArchived();
+  }
+
+  /** Keeps out of the archive what the account holds at the first call. */
+  void pin() {
+    if (pinned == null) {
+      LongSortedSet starts = new LongAVLTreeSet();
+      runs.list().forEach(run -> starts.add(run.start()));
+      confirmed.forEachStart(starts::add);
+      pinned = starts;
+    }
+  }
+
+  /** Takes out the runs that belong in the archive, if the account holds more than so many. */
+  List<VerdictRun> takeOverflow(int mostVerdicts) {
+    long verdicts = 0;
+    for (VerdictRun run : runs.list()) {
+      verdicts += run.count();
+    }
+    List<VerdictRun> taken = new ArrayList<>(0);
+    LongSortedSet staying = pinned == null ? LongSortedSets.EMPTY_SET : pinned;
+    if (verdicts > mostVerdicts) {
+      Predicate<VerdictRun> fits =
+          run ->
+              !staying.contains(run.start())
+                  && run.payloads().length <= run.count() * MOST_ARCHIVED_BYTES_EACH;
+      runs.list().stream().filter(fits).forEach(taken::add);
+      runs.list().removeIf(fits);
+    }
+    if (confirmed.count() > mostVerdicts + 1) {
+      confirmed.moveShortTo(taken, client, staying);
+    }
+    taken.forEach(run -> (run.confirmed() ? archivedConfirmations : archivedOthers).cover(run));
+    return taken;
+  }
+
+  long payloadBytes() {
+    long bytes = 0;
+    for (VerdictRun run : runs.list()) {
+      bytes += run.payloads().length;
+    }
+    return bytes;
+  }
+
+  /** Drops results and reasons, oldest first, and returns how many bytes that freed. */
+  long shed(long wantedBytes) {
+    long freedBytes = 0;
+    for (int i = 0; i < runs.list().size() && freedBytes < wantedBytes; i++) {
+      VerdictRun run = runs.list().get(i);
+      freedBytes += run.payloads().length;
+      runs.list().set(i, run.withoutPayloads());
+    }
+    return freedBytes;
+  }
+
+  static ClientVerdicts read(Input in) {
+    ClientVerdicts account = new ClientVerdicts(in.readLong());
+    account.expiresAtS = in.readVarLong();
+    account.floor = in.readVarLong();
+    account.decidedFrom = in.readBoolean() ? in.readVarLong() : NONE;
+    account.forgottenBelow = in.readVarLong();
+    account.termFloor = in.readVarLong();
+    account.termBeganS = in.readVarLong();
+    if (in.readBoolean()) {
+      for (Extent extent : account.extents()) {
+        extent.start = in.readVarLong();
+        extent.end = in.readVarLong();
+      }
+    }
+    account.confirmed.readFrom(in);
+    for (int left = in.readCount(); left > 0; left--) {
+      account.runs.add(VerdictRun.read(in));
+    }
+    return account;
+  }
+
+  void write(Output out) {
+    out.writeLong(client).writeVarLong(expiresAtS).writeVarLong(floor);
+    out.writeBoolean(decidedFrom != NONE);
+    if (decidedFrom != NONE) {
+      out.writeVarLong(decidedFrom);
+    }
+    out.writeVarLong(forgottenBelow).writeVarLong(termFloor).writeVarLong(termBeganS);
+    out.writeBoolean(hasArchived());
+    if (hasArchived()) {
+      extents().forEach(extent -> out.writeVarLong(extent.start).writeVarLong(extent.end));
+    }
+    confirmed.write(out);
+    out.writeList(runs.list(), VerdictRun::write);
+  }
+
+  List<Extent> extents() {
+    return List.of(archivedConfirmations, archivedOthers);
+  }
+}

@@ -1,0 +1,401 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.core.CallId;
+import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.StreamPosition;
+import dev.tern.core.call.VerdictRun;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.OutcomeStore;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.shard.TaskKeyStamp;
+import dev.tern.core.shard.TaskStorage;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.state.RecordedUpdate;
+import dev.tern.core.state.StopCause;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a copy's callers: it runs their queries, and takes their updates into the journal. */
+record CopyCallHandler(
+    Shard shard,
+    Copy copy,
+    ConfirmedPrefix prefix,
+    Journal journal,
+    TentativeView view,
+    Subscription subscription,
+    VerdictStore numbered,
+    Receipts receipts,
+    CopyCheckpointer saves,
+    StreamQueues queues,
+    CopyMemoryUsage footprint) {
+
+  private static final Answer TOO_MANY_STREAMS =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "too many clients and sockets have sent this actor several updates at once lately; share clients, or await each verdict");
+
+  private static final String WITHDRAWN =
+      "the update was lost with its host or overtaken, and will be rejected unless another region has taken its idempotency key";
+
+  void serve(CallAttempt attempt) {
+    if (TaskKeyStamp.isOn(attempt)) {
+      TaskStorage records = TaskStorage.inRegion(shard, copy.id());
+      TaskKeyStamp.check(shard, attempt, records, copy.pinned(() -> take(attempt)));
+    } else {
+      take(attempt);
+    }
+  }
+
+  private void take(CallAttempt attempt) {
+    CallId call = attempt.call().id();
+    StreamPosition position = attempt.call().position();
+    if (attempt.answered()) {
+      return;
+    }
+    if (attempt.isQuery()) {
+      receipts.show(attempt, query(attempt));
+    } else if (position == null && call.named()) {
+      receipts.recall(attempt.call(), memory -> updateNamed(attempt, memory));
+    } else if (position == null) {
+      numbered.lookUp(call, archived -> updateNumbered(attempt, archived));
+    } else if (call.named()) {
+      queues.add(position.stream(), attempt, namedStep(attempt, position.stream()));
+    } else if (queues.isEmpty(position.stream()) && numbered.atHand(call)) {
+      updateNumbered(attempt, null);
+    } else {
+      queues.add(position.stream(), attempt, numberedStep(attempt, position.stream()));
+    }
+  }
+
+  /** The answer for a numbered update that is in the journal. */
+  Answer.Tentative stillQueued() {
+    return new Answer.Tentative(
+        prefix.version(), null, null, shard.epoch(), 0, subscription.staleMs(), null);
+  }
+
+  /**
+   * Asks the sequencer to reject a key as lost. A region cannot do so itself, for another may have
+   * taken the same one. The answer is tentative, or a refusal.
+   */
+  Answer withdraw(CallId named, int method) {
+    shard.site().stats().add(HostStats.Event.KEY_WITHDRAWN);
+    copy.follow();
+    return accept(RecordedUpdate.withdrawal(named, method), null, null);
+  }
+
+  /** The lookup starts at once, so that a stream's lookups are under way side by side. */
+  private StreamQueues.Step namedStep(CallAttempt attempt, long stream) {
+    OutcomeStore.Lookup lookup =
+        shard
+            .memories()
+            .lookUp(receipts.key(attempt.call().id()), Receipts.unheardOf(attempt.call()));
+    if (!lookup.known()) {
+      lookup.whenKnown(copy.pinned(() -> queues.advance(stream)));
+    }
+    return new StreamQueues.Step() {
+      @Override
+      public boolean tryServe() {
+        if (lookup.known()) {
+          updateNamed(attempt, lookup.memory());
+        }
+        return lookup.known();
+      }
+
+      @Override
+      public void end() {
+        lookup.close();
+      }
+    };
+  }
+
+  /** What the archive gives is soon out of date, so it is read only in the update's turn. */
+  private StreamQueues.Step numberedStep(CallAttempt attempt, long stream) {
+    CallId call = attempt.call().id();
+    return new StreamQueues.Step() {
+      private boolean reading;
+      private boolean served;
+
+      @Override
+      public boolean tryServe() {
+        if (!reading) {
+          numbered.lookUp(call, this::found);
+          reading = true;
+        }
+        return served;
+      }
+
+      private void found(@Nullable VerdictRuns archived) {
+        updateNumbered(attempt, archived);
+        served = true;
+        if (reading) {
+          queues.advance(stream);
+        }
+      }
+    };
+  }
+
+  private void updateNamed(CallAttempt attempt, @Nullable StoredOutcome memory) {
+    if (memory == null) {
+      update(attempt, null, shard.clockS());
+    } else if (doubtAfterRestore(memory) instanceof Answer doubt) {
+      attempt.answer(doubt);
+    } else {
+      update(attempt, memory.answerTo(attempt.call()), memory.keptAtS());
+    }
+  }
+
+  /**
+   * A verdict is kept here and the state elsewhere, so a restore takes back the one and not the
+   * other. Null if none has, since this verdict was given.
+   */
+  private @Nullable Answer doubtAfterRestore(StoredOutcome verdict) {
+    if (verdict.outdatedIn(subscription.sequencer().era())) {
+      shard.site().stats().add(HostStats.Event.OUTCOME_OUTDATED);
+      return new Answer.InDoubt(
+          "this update was confirmed, and the actor has since been restored from a backup that may lack it; read the actor, and if need be submit it under a new key");
+    }
+    // An heir has the verdicts of a region that left, and may never have had a copy of its own.
+    return !subscription.current() && verdict.outdatedIn(shard.site().cluster().topology().era())
+        ? new Answer.InDoubt("the actor's region has yet to say whether it was restored; try again")
+        : null;
+  }
+
+  private void updateNumbered(CallAttempt attempt, @Nullable VerdictRuns archived) {
+    CallId call = attempt.call().id();
+    if (!numbered.admits(call.client())) {
+      attempt.answer(VerdictStore.TOO_MANY_CLIENTS);
+      return;
+    }
+    ClientVerdicts account =
+        numbered.hear(call.client(), attempt.call().floor(), attempt.from(), copy.usedAtS());
+    boolean queued = numbered.isQueued(call);
+    update(
+        attempt,
+        queued ? stillQueued() : VerdictStore.recall(account, call.sequence(), archived),
+        copy.usedAtS());
+  }
+
+  private Answer query(CallAttempt attempt) {
+    if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
+      return banned;
+    }
+    CallMessage.Call call = attempt.call();
+    boolean tentative = call.view() == View.TENTATIVE && !journal.isEmpty();
+    if (paused()) {
+      return StopCause.REFUSAL;
+    }
+    LiveState source = tentative ? view.current() : prefix.live();
+    if (source == null) {
+      return view.absence();
+    }
+    Answer answer = source.unreadable();
+    if (answer == null) {
+      answer = source.query(call.method(), call.arguments(), shard.site().loop().wallMs());
+    }
+    if (pauseIfStopped(source, attempt)) {
+      return StopCause.REFUSAL;
+    }
+    return switch (answer) {
+      case Answer.Confirmed it -> shown(it.result(), tentative);
+      case Answer.Rejected it when source.stop() == null ->
+          new Answer.Rejected(it.reason(), false, AnswerCodec.basisOf(shown(null, tentative)));
+      default -> answer;
+    };
+  }
+
+  private Answer shown(byte @Nullable [] result, boolean tentative) {
+    return tentative
+        ? tentative(result, null, journal.accepted())
+        : new Answer.Confirmed(prefix.version(), result, subscription.staleMs());
+  }
+
+  /** {@code earlier} is what an earlier attempt at the call came to, if there was one. */
+  private void update(CallAttempt attempt, @Nullable Answer earlier, long issuedAtS) {
+    Answer answer = earlier;
+    StreamPosition position = attempt.call().position();
+    if (attempt.answered()) {
+      return;
+    }
+    if (earlier != null) {
+      shard.site().stats().add(HostStats.Event.CALL_REPEATED);
+    } else if ((position != null && journal.marks().overtaken(position))
+        || shard.site().unjournaledKeys().include(attempt.call())) {
+      CallMessage.Call call = attempt.call();
+      if (!call.id().named()) {
+        rejectOvertaken(attempt);
+        return;
+      }
+      answer = withdraw(call.id(), call.method());
+    } else if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
+      answer = banned;
+    } else {
+      answer = accept(attempt.toJournal(shard.site().loop().wallMs()), position, attempt);
+    }
+    if (answer instanceof Answer.Tentative && shard.meta().copiesClosed()) {
+      receipts.withhold(attempt, () -> lookAgain(attempt));
+    } else if (answer instanceof Answer.Tentative) {
+      receipts.issue(attempt, answer, shard.clock().receiptTimeS(issuedAtS));
+    } else if (earlier == null) {
+      attempt.answer(answer);
+    } else {
+      saves.tell(attempt, earlier);
+    }
+  }
+
+  private void lookAgain(CallAttempt attempt) {
+    CallId call = attempt.call().id();
+    if (call.named()) {
+      receipts.recall(call, memory -> updateNamed(attempt, memory));
+    } else {
+      numbered.lookUp(call, archived -> updateNumbered(attempt, archived));
+    }
+  }
+
+  /** The rejection is told once it is stored, for it rests on an update that may yet be lost. */
+  private void rejectOvertaken(CallAttempt attempt) {
+    if (shard.backlog() instanceof Answer.Refused refusal) {
+      attempt.answer(refusal);
+    } else if (shard.meta().copiesClosed()) {
+      attempt.answer(Receipts.LEAVING);
+    } else {
+      shard.site().stats().add(HostStats.Event.UPDATE_OVERTAKEN);
+      receipts.lose(attempt.call().id(), attempt.call().method());
+      saves.beforeTelling();
+      saves.then(() -> attempt.answer(VerdictRun.LOST));
+    }
+  }
+
+  private Answer accept(
+      RecordedUpdate update, @Nullable StreamPosition position, @Nullable CallAttempt attempt) {
+    if (position != null && !journal.marks().hasRoomFor(position)) {
+      // Marks expire only when they are saved.
+      saves.soon();
+      return TOO_MANY_STREAMS;
+    }
+    if (shard.meta().copiesClosed()
+        && (attempt == null
+            || !subscription.reachable()
+            || !receipts.canWithhold(attempt, journal.accepted() + 1))) {
+      return Receipts.LEAVING;
+    }
+    if (journal.refusal() instanceof Answer refusal) {
+      return refusal;
+    }
+    if (footprint.refusal() instanceof Answer refusal) {
+      return refusal;
+    }
+    if (paused()) {
+      return StopCause.REFUSAL;
+    }
+    LiveState state = view.current();
+    if (state == null) {
+      return view.absence();
+    }
+    if (view.refusal() instanceof Answer refusal) {
+      return refusal;
+    }
+    Answer outcome = state.unreadable();
+    outcome = outcome != null ? outcome : state.refusalOfArguments(update);
+    outcome = outcome != null ? outcome : view.apply(update);
+    pauseIfStopped(state, attempt);
+    if (refusalIfStopped(state) instanceof Answer refusal) {
+      return refusal;
+    }
+    Answer.Tentative answer;
+    switch (outcome) {
+      case Answer.Confirmed it -> answer = tentative(it.result(), null, journal.accepted() + 1);
+      // The view may be behind, so only the sequencer can reject for good.
+      case Answer.Rejected it ->
+          answer =
+              tentative(
+                  null, update.isWithdrawal() ? WITHDRAWN : it.reason(), journal.accepted() + 1);
+      case Answer invalid -> {
+        return invalid;
+      }
+    }
+    record(update, position, answer);
+    return answer;
+  }
+
+  /**
+   * Journals an update that a {@link StorelessCopy} has answered. It cannot be refused any more,
+   * but what has now been loaded may show it to be a repeat, or overtaken.
+   */
+  void adopt(StorelessCopy.Accepted it) {
+    CallId id = it.call().id();
+    receipts.watch(id, it.caller());
+    if (!id.named()) {
+      ClientVerdicts account =
+          numbered.hear(id.client(), it.call().floor(), it.caller(), copy.usedAtS());
+      if (!numbered.atHand(id) || VerdictStore.recall(account, id.sequence(), null) != null) {
+        // Its client's next track finds the verdict that it has, or has it rejected as lost.
+        return;
+      }
+    }
+    StreamPosition position = it.call().position();
+    if (position == null || !journal.marks().overtaken(position)) {
+      record(it.update(), position, it.answer());
+    } else if (id.named()) {
+      record(RecordedUpdate.withdrawal(id, it.call().method()), null, it.answer());
+    } else {
+      receipts.lose(id, it.call().method());
+      saves.beforeTelling();
+    }
+  }
+
+  private void record(
+      RecordedUpdate update, @Nullable StreamPosition position, Answer.Tentative answer) {
+    if (position != null) {
+      numbered.recent().accepted(position);
+      journal.marks().note(shard, copy.id(), position, copy.usedAtS());
+      journal.marks().raise(position, copy.usedAtS());
+    }
+    journal.add(update, answer);
+    if (update.id().named()) {
+      shard.memories().keep(receipts.key(update.id()), update.method(), answer);
+    }
+    shard.site().stats().add(HostStats.Event.UPDATE_TENTATIVE);
+    copy.changed();
+  }
+
+  /** The sequencer might confirm such an update, and no view here would have shown it. */
+  static @Nullable Answer refusalIfStopped(LiveState state) {
+    return state.stop() instanceof StopCause stop && stop.during() == StopCause.During.METHOD
+        ? new Answer.Refused(Answer.Cause.OVERLOADED, stop.verdict().reason())
+        : null;
+  }
+
+  boolean paused() {
+    return shard.stoppedRuns().pauseMs(copy.id(), true) > 0;
+  }
+
+  /** Returns whether the call was stopped and is excused. No stop here decides an update. */
+  boolean pauseIfStopped(LiveState state, @Nullable CallAttempt attempt) {
+    if (state.stop() instanceof StopCause stop) {
+      shard.stoppedRuns().pause(copy.id(), true, stop.during() == StopCause.During.METHOD);
+      if (attempt != null && stop.during() == StopCause.During.METHOD) {
+        if (shard.site().quarantine().excuses(stop.error(), attempt.caller())) {
+          return true;
+        }
+        shard.site().quarantine().stopped(attempt);
+      }
+    }
+    return false;
+  }
+
+  private Answer.Tentative tentative(
+      byte @Nullable [] result, @Nullable String objection, long position) {
+    return new Answer.Tentative(
+        view.baseVersion(),
+        result,
+        objection,
+        shard.epoch(),
+        position,
+        Math.max(subscription.staleMs(), view.staleMs()),
+        null);
+  }
+}

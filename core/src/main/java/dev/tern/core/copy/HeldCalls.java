@@ -1,0 +1,191 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.View;
+import dev.tern.core.activation.Activation;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.SlowCalls;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/**
+ * Holds a copy's calls, briefly and in order, until it is fit to answer them. They wait for a cold
+ * copy's first push; for a rebase of the view; for the store or the region to say that the epoch is
+ * still this host's; and after a lull for the shard's clock to be saved, or a new receipt would
+ * seem as old as the lull. And they wait for {@link SlowCalls}.
+ */
+final class HeldCalls {
+  private static final int CLOCK_WAIT_MS = 250;
+
+  /** A call has this much of its time left when it stops waiting for the sequencer. */
+  private static final int SPARE_MS = 200;
+
+  private static final long SLICE_NANOS = 1_000_000;
+  private static final int LOOK_AGAIN_MS = 100;
+
+  /** Fewer chores than this come round often enough to end the waits in time. */
+  private static final int MANY_CHORES = 500;
+
+  private record Held(CallAttempt attempt, long news, long arrivedMs) {}
+
+  private final Shard shard;
+  private final Activation activation;
+  private final Subscription subscription;
+  private final TentativeView view;
+  private final Consumer<CallAttempt> serve;
+  private final Runnable look;
+  private final ArrayDeque<Held> held = new ArrayDeque<>(0);
+  private boolean thawing;
+  private boolean looking;
+  private boolean checkingFence;
+  private boolean savingClock;
+  private long clockAwaitedUntilMs = Long.MIN_VALUE;
+
+  /** {@code look} ends whatever waits have lasted long enough, and calls {@link #thaw}. */
+  HeldCalls(
+      Shard shard,
+      Activation activation,
+      Subscription subscription,
+      TentativeView view,
+      Consumer<CallAttempt> serve,
+      Runnable look) {
+    this.shard = shard;
+    this.activation = activation;
+    this.subscription = subscription;
+    this.view = view;
+    this.serve = serve;
+    this.look = look;
+  }
+
+  boolean isEmpty() {
+    return held.isEmpty();
+  }
+
+  void enter(CallAttempt attempt) {
+    if (!attempt.isQuery() && !savingClock && shard.clock().pastSlack()) {
+      savingClock = true;
+      clockAwaitedUntilMs = shard.site().loop().millis() + CLOCK_WAIT_MS;
+      shard.confirmClock(activation.pinned(this::clockSaved));
+    }
+    boolean needsNoView = attempt.isQuery() && attempt.call().view() == View.CONFIRMED;
+    long nowMs = shard.site().loop().millis();
+    long news = view.news();
+    boolean delayed = slowCalls().delays(attempt);
+    if (!delayed
+        && !copyUnfit()
+        && (needsNoView || (held.isEmpty() && !view.worthWaiting(news, nowMs)))) {
+      serve(attempt);
+      return;
+    }
+    held.add(new Held(attempt, news, nowMs));
+    // It may have waited already, for the shard to open or the copy to load.
+    subscription.waitAtMostUntil(attempt.deadlineMs() - SPARE_MS);
+    clockAwaitedUntilMs = Math.min(clockAwaitedUntilMs, attempt.deadlineMs() - SPARE_MS / 2);
+    // One leaves for each that comes, so that the host's intake feels what the calls cost.
+    if (thawing && !worthWaiting() && !slowCalls().delays(held.getFirst().attempt())) {
+      serve(held.remove().attempt());
+    }
+    checkFence();
+    lookSoon();
+    if (delayed) {
+      thaw();
+    }
+  }
+
+  /** Lets the calls go on, if there is no longer a reason to hold them. */
+  void thaw() {
+    if (held.isEmpty() || thawing) {
+      return;
+    }
+    if (!copyUnfit()) {
+      thawing = true;
+      Runnable slice = activation.pinned(this::serveSome);
+      shard.site().chores().addSlice(() -> shard.run(slice));
+    } else if (held.getFirst().attempt().answered()) {
+      held.removeIf(it -> it.attempt().answered());
+    }
+  }
+
+  private void serveSome() {
+    CallAttempt first = held.getFirst().attempt();
+    if (slowCalls().delays(first)) {
+      slowCalls().await(first, activation.<Boolean>pinned(this::delayEnded));
+      return;
+    }
+    thawing = false;
+    checkFence();
+    if (!worthWaiting()) {
+      shard.site().stats().add(HostStats.Event.COLD_COPY_SERVED, subscription.current() ? 0 : 1);
+      shard.site().stats().add(HostStats.Event.SERVED_ON_PEERS_WORD, checkingFence ? 1 : 0);
+      long endNanos = shard.site().loop().nanos() + SLICE_NANOS;
+      do {
+        serve(held.remove().attempt());
+      } while (!held.isEmpty() && shard.site().loop().nanos() < endNanos && !worthWaiting());
+      thaw();
+    }
+  }
+
+  private void delayEnded(boolean mayRun) {
+    if (mayRun) {
+      serveSome();
+      return;
+    }
+    thawing = false;
+    while (!held.isEmpty()) {
+      held.remove().attempt().answer(SlowCalls.TOO_MANY);
+    }
+  }
+
+  private void serve(CallAttempt attempt) {
+    long beganNanos = shard.site().loop().nanos();
+    subscription.served();
+    serve.accept(attempt);
+    slowCalls().ran(attempt, beganNanos);
+  }
+
+  private SlowCalls slowCalls() {
+    return shard.site().slowCalls();
+  }
+
+  private void lookSoon() {
+    if (!looking && !held.isEmpty() && shard.site().chores().size() >= MANY_CHORES) {
+      looking = true;
+      shard.schedule(LOOK_AGAIN_MS, activation.pinned(this::lookAgain));
+    }
+  }
+
+  private void lookAgain() {
+    looking = false;
+    look.run();
+    lookSoon();
+  }
+
+  private void checkFence() {
+    if (!checkingFence && !shard.tenure().uncontested()) {
+      checkingFence = true;
+      shard.afterCommit(activation.pinned(this::fenceChecked));
+    }
+  }
+
+  private void fenceChecked() {
+    checkingFence = false;
+    thaw();
+  }
+
+  private void clockSaved() {
+    savingClock = false;
+    thaw();
+  }
+
+  private boolean worthWaiting() {
+    Held first = held.getFirst();
+    return copyUnfit() || view.worthWaiting(first.news(), first.arrivedMs());
+  }
+
+  private boolean copyUnfit() {
+    return !shard.tenure().uncontested()
+        || subscription.worthWaiting()
+        || (savingClock && shard.site().loop().millis() < clockAwaitedUntilMs);
+  }
+}

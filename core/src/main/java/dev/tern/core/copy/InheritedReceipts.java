@@ -1,0 +1,318 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.call.VerdictRun;
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.ShardClock;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.state.ClientOutcomes;
+import dev.tern.core.state.StoredState;
+import dev.tern.core.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receipts of a region that has left, as it bequeaths them and as its heir answers for them.
+ *
+ * <p>The pieces of an estate expire one by one, so a missing piece proves nothing by itself. The
+ * leaver's clock comes last, dated from before the first piece, and while that date is recent all
+ * the rest is still there. Only then is an update that left no trace called lost.
+ */
+public final class InheritedReceipts {
+  static final Answer FORGOTTEN =
+      new Answer.Invalid(
+          Answer.Flaw.NOT_FOUND,
+          "this receipt has expired or was not issued here; ask the region that issued it, within 15 minutes of the verdict");
+
+  /** Less than outcomes are kept, by more than a crash can set a shard's clock back. */
+  static final long RECENT_S = ClientOutcomes.KEPT_S - ShardClock.SLACK_S - 5;
+
+  /** Well short of a term, so that no sweep can have begun on what came with the clock. */
+  private static final long WHOLE_S = ClientOutcomes.KEPT_S - 180;
+
+  private InheritedReceipts() {}
+
+  /** Whether an outcome of an update accepted then, had there been one, would still be kept. */
+  static boolean recent(long issuedAtS, long nowS) {
+    return nowS - issuedAtS < RECENT_S;
+  }
+
+  /** Runs {@code then} unless a receipt of a region that has left may lead to a withdrawal. */
+  static void unlessAnyMayBeWithdrawn(Shard shard, Runnable then) {
+    List<byte[]> keys =
+        shard.site().cluster().topology().regions().stream()
+            .map(it -> StoreKeys.memoryOfRegion(it.id()))
+            .toList();
+    List<@Nullable StoredOutcome> clocks = new ArrayList<>();
+    recallAll(
+        shard,
+        keys,
+        clocks,
+        () -> {
+          if (clocks.stream().noneMatch(it -> it != null && recent(it.keptAtS(), shard.clockS()))) {
+            then.run();
+          }
+        });
+  }
+
+  /** What a receipt says of a key's outcome. A caller would go on asking about a doubt. */
+  static Answer forReceipt(StoredOutcome outcome) {
+    return outcome.answer() instanceof Answer.InDoubt ? FORGOTTEN : outcome.answer();
+  }
+
+  /** What became of a numbered update that is not queued, or null if no epoch journaled it. */
+  static @Nullable Answer outcomeOf(
+      UpdateReceipt receipt,
+      @Nullable ClientVerdicts account,
+      @Nullable VerdictRuns archived,
+      long lowestQueued,
+      long nowS) {
+    long number = receipt.id().sequence();
+    boolean recent = recent(receipt.issuedAtS(), nowS);
+    if (account == null) {
+      return recent || number >= lowestQueued ? null : FORGOTTEN;
+    }
+    if (recorded(account, number, archived) instanceof Answer verdict) {
+      return verdict;
+    }
+    boolean wouldBeKept = recent && number >= account.forgottenBelow();
+    return wouldBeKept || account.vouchesFor(number, lowestQueued) ? null : FORGOTTEN;
+  }
+
+  /**
+   * The time against which a shard's receipts are {@link #recent}. A receipt that was issued in a
+   * lull bears too early a time, but its update cannot have been journaled before the lull ended.
+   */
+  static long judgingTimeS(Shard shard) {
+    return shard.meta().beforeAnyLull(shard.clockS() - RECENT_S) + RECENT_S;
+  }
+
+  /** The leaving shard's clock, to be bequeathed last. {@code beganS} is on the heir's clock. */
+  public static Store.Entry clock(Shard shard, long beganS) {
+    StoredOutcome clock =
+        new StoredOutcome(beganS, 0, new Answer.Confirmed(judgingTimeS(shard), null));
+    return new Store.Entry(
+        StoreKeys.memoryOfRegion(shard.site().cluster().region()), clock.toBytes());
+  }
+
+  /** The memory that stands for a stored copy's accounts, if it has any. */
+  public static Optional<Store.Entry> accounts(Shard shard, Store.Entry image) {
+    CopyHeader header = CopyHeader.read(StoredState.load(image.value()).header());
+    if (header.accounts().all().isEmpty()) {
+      return Optional.empty();
+    }
+    Output out = new Output();
+    header.accounts().write(out);
+    byte[] key =
+        StoreKeys.memory(
+            StoreKeys.actorOf(image.key()), shard.site().cluster().region(), CallId.NONE);
+    return Optional.of(entry(key, new Answer.Confirmed(header.version(), out.toBytes())));
+  }
+
+  /** The memory that stands for a page of a copy's archive. */
+  public static Optional<Store.Entry> archived(Shard shard, Store.Entry page) {
+    VerdictRun run = VerdictRun.read(new Input(page.value()));
+    int region = shard.site().cluster().region();
+    byte[] key = pageKey(StoreKeys.actorOf(page.key()), region, run.first(), run.confirmed());
+    return Optional.of(entry(key, new Answer.Confirmed(0, page.value())));
+  }
+
+  /** The same, for the stored clock of an earlier leaver, if that still vouches for its estate. */
+  public static Optional<Store.Entry> inheritedClock(Shard shard, Store.Entry stored, long beganS) {
+    Cluster cluster = shard.site().cluster();
+    int region = StoreKeys.regionOfMemory(stored.key());
+    StoredOutcome clock = StoredOutcome.read(stored.value());
+    boolean inherited =
+        region != cluster.region() && cluster.topology().successor(region) == cluster.region();
+    return inherited && whole(shard, clock)
+        ? Optional.of(
+            new Store.Entry(stored.key(), new StoredOutcome(beganS, 0, clock.answer()).toBytes()))
+        : Optional.empty();
+  }
+
+  /**
+   * Makes the idempotency keys among another region's memories this region's own, so that a repeat
+   * here gets the first outcome. A key that was also used here keeps its outcome here.
+   */
+  public static void adoptKeys(Shard shard, int region, List<Store.Entry> memories, Runnable then) {
+    int[] unread = {1};
+    Runnable read =
+        () -> {
+          if (--unread[0] == 0) {
+            then.run();
+          }
+        };
+    for (Store.Entry entry : memories) {
+      byte[] key = entry.key();
+      if (!StoreKeys.isMemoryOfRegion(key)
+          && StoreKeys.regionOfMemory(key) == region
+          && StoreKeys.callOfMemory(key).named()) {
+        unread[0]++;
+        adopt(
+            shard,
+            StoreKeys.actorOf(key),
+            StoreKeys.callOfMemory(key),
+            StoredOutcome.read(entry.value()),
+            read);
+      }
+    }
+    read.run();
+  }
+
+  /**
+   * Answers for a receipt that a region now gone issued. Its journals were empty when it left.
+   *
+   * @param untraced is told of a named update that left no trace there. Its key is this region's
+   *     now, so the copy here is asked. It is given the time, on the shard's clock, before which a
+   *     sequencer that has no trace either proves the update lost.
+   */
+  public static void inquire(
+      Shard shard, CallAttempt attempt, UpdateReceipt receipt, LongConsumer untraced) {
+    shard.site().stats().add(HostStats.Event.RECEIPT_INHERITED);
+    Cluster cluster = shard.site().cluster();
+    ActorId actor = receipt.actor();
+    int region = receipt.region();
+    // What was fetched from an heir has a clock of its own, under this region's id. It
+    // vouches only for the last bearer of the name.
+    boolean heir = cluster.topology().successor(region) == cluster.region();
+    boolean last = cluster.topology().previousIncarnation(cluster.region()) == region;
+    byte[] clockKey = StoreKeys.memoryOfRegion(last && !heir ? cluster.region() : region);
+    List<byte[]> keys =
+        receipt.id().named()
+            ? List.of(StoreKeys.memory(actor, region, receipt.id()), clockKey)
+            : List.of(
+                StoreKeys.memory(actor, region, CallId.NONE),
+                pageKey(actor, region, receipt.id(), true),
+                pageKey(actor, region, receipt.id(), false),
+                clockKey);
+    List<@Nullable StoredOutcome> found = new ArrayList<>();
+    recallAll(shard, keys, found, () -> answer(shard, attempt, receipt, found, untraced));
+  }
+
+  /** Whether all that came with a region's clock is still kept. */
+  static boolean whole(Shard shard, StoredOutcome clock) {
+    return shard.clockS() - clock.keptAtS() < WHOLE_S;
+  }
+
+  private static void adopt(
+      Shard shard, ActorId actor, CallId call, StoredOutcome theirs, Runnable then) {
+    byte[] key = StoreKeys.memory(actor, shard.site().cluster().region(), call);
+    shard
+        .memories()
+        .recall(
+            key,
+            own -> {
+              if (own == null && !(theirs.answer() instanceof Answer.Tentative)) {
+                shard.site().stats().add(HostStats.Event.KEY_ADOPTED);
+                shard.memories().keep(key, theirs.arrivingAt(shard.clockS()));
+              }
+              then.run();
+            });
+  }
+
+  static void recallAll(
+      Shard shard, List<byte[]> keys, List<@Nullable StoredOutcome> found, Runnable then) {
+    if (found.size() == keys.size()) {
+      then.run();
+      return;
+    }
+    shard
+        .memories()
+        .recall(
+            keys.get(found.size()),
+            memory -> {
+              found.add(memory);
+              recallAll(shard, keys, found, then);
+            });
+  }
+
+  private static void answer(
+      Shard shard,
+      CallAttempt attempt,
+      UpdateReceipt receipt,
+      List<@Nullable StoredOutcome> found,
+      LongConsumer untraced) {
+    Cluster cluster = shard.site().cluster();
+    Topology topology = cluster.topology();
+    // A backup may have caught an estate half bequeathed.
+    Long leftAtS =
+        found.getLast() instanceof StoredOutcome clock
+                && whole(shard, clock)
+                && !topology.passesLoss(receipt.region())
+                && clock.answer() instanceof Answer.Confirmed it
+            ? it.version()
+            : null;
+    if (!receipt.id().named()) {
+      attempt.answerAfterCommit(numberedOutcome(receipt, found, leftAtS));
+    } else if (found.getFirst() instanceof StoredOutcome own) {
+      attempt.answerAfterCommit(forReceipt(own));
+    } else {
+      boolean wouldBeKept = leftAtS != null && recent(receipt.issuedAtS(), leftAtS);
+      untraced.accept(
+          wouldBeKept ? Objects.requireNonNull(found.getLast()).keptAtS() + RECENT_S : 0);
+    }
+  }
+
+  /** {@code leftAtS} is the leaver's clock, or null if part of its estate may be missing. */
+  private static Answer numberedOutcome(
+      UpdateReceipt receipt, List<@Nullable StoredOutcome> found, @Nullable Long leftAtS) {
+    VerdictRuns archived = new VerdictRuns();
+    for (StoredOutcome page : found.subList(1, 3)) {
+      if (page != null) {
+        VerdictArchive.readPage(carriedBy(page), archived);
+      }
+    }
+    ClientVerdicts account =
+        found.getFirst() instanceof StoredOutcome accounts
+            ? VerdictTable.read(new Input(carriedBy(accounts))).find(receipt.id().client())
+            : null;
+    if (leftAtS == null) {
+      Answer recorded =
+          account == null ? null : recorded(account, receipt.id().sequence(), archived);
+      return Objects.requireNonNullElse(recorded, FORGOTTEN);
+    }
+    return Objects.requireNonNullElse(
+        outcomeOf(receipt, account, archived, Long.MAX_VALUE, leftAtS), VerdictRun.LOST);
+  }
+
+  /**
+   * A client is told of a forgotten outcome as a doubt, which a caller would go on asking about.
+   */
+  private static @Nullable Answer recorded(
+      ClientVerdicts account, long number, @Nullable VerdictRuns archived) {
+    Answer verdict = account.verdictOn(number, archived);
+    // A range has no exact version, so it will not do for a client that has yet to take its
+    // verdict.
+    boolean taken = number < account.floor() && number >= account.forgottenBelow();
+    boolean inexact = verdict != null && account.holding(number, archived) == null;
+    return verdict instanceof Answer.InDoubt || (inexact && !taken) ? FORGOTTEN : verdict;
+  }
+
+  static byte[] carriedBy(StoredOutcome memory) {
+    return Objects.requireNonNull(((Answer.Confirmed) memory.answer()).result());
+  }
+
+  /** No numbered update has a memory of its own, so two ids of each span can name its pages. */
+  private static byte[] pageKey(ActorId actor, int region, CallId id, boolean confirmations) {
+    long number = VerdictRun.spanOf(id.sequence()) + (confirmations ? 1 : 2);
+    return StoreKeys.memory(actor, region, CallId.numbered(id.client(), number));
+  }
+
+  private static Store.Entry entry(byte[] key, Answer carrier) {
+    return new Store.Entry(key, new StoredOutcome(0, 0, carrier).toBytes());
+  }
+}

@@ -1,0 +1,19 @@
+package dev.tern.core.copy;
+
+import dev.tern.core.ActorId;
+import dev.tern.core.link.ShardMessage.Glance;
+import dev.tern.core.shard.Shard;
+
+/** Reaches a sequencer, wherever it is, without the region's own store. */
+final class SequencerReadClient {
+  private SequencerReadClient() {}
+
+  static void sendToAll(Shard shard, ActorId actor, long version) {
+    long nowMs = shard.site().loop().millis();
+    Glance glance = new Glance(actor, shard.nextTicket(), version, shard.epoch(), nowMs);
+    shard.send(shard.site().cluster().region(), glance);
+    shard.site().links().others().stream()
+        .filter(region -> shard.reaches(region.id()))
+        .forEach(region -> shard.send(region.id(), glance));
+  }
+}

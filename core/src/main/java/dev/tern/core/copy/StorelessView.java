@@ -1,0 +1,64 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.port.Loop;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.state.RecordedUpdate;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link StorelessCopy}'s tentative view. It holds so little that a rebase or an undo fits a
+ * turn.
+ */
+final class StorelessView {
+  private static final long MOST_NANOS = 20_000_000;
+
+  private final Loop loop;
+  private final LiveState state;
+  private long spentNanos;
+
+  private StorelessView(Loop loop, LiveState prefix) {
+    this.loop = loop;
+    this.state = prefix;
+  }
+
+  /** Null if the updates cannot be applied to this prefix, or not soon enough. */
+  static @Nullable StorelessView of(
+      Loop loop, LiveState prefix, Collection<StorelessCopy.Accepted> accepted) {
+    StorelessView view = new StorelessView(loop, prefix);
+    if (prefix.unreadable() != null) {
+      return null;
+    }
+    for (StorelessCopy.Accepted each : accepted) {
+      Answer outcome = view.apply(each.update());
+      if (outcome instanceof Answer.Refused
+          || prefix.stop() != null
+          || view.spentNanos > 2 * MOST_NANOS) {
+        return null;
+      }
+    }
+    return view;
+  }
+
+  LiveState state() {
+    if (state.stop() != null) {
+      state.recover();
+    }
+    return state;
+  }
+
+  boolean full() {
+    return spentNanos > MOST_NANOS;
+  }
+
+  Answer apply(RecordedUpdate update) {
+    long startNanos = loop.nanos();
+    Answer outcome = state.apply(update);
+    long nanos = loop.nanos() - startNanos;
+    if (state.stop() == null) {
+      spentNanos += nanos;
+    }
+    return outcome;
+  }
+}

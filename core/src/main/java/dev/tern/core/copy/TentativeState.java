@@ -1,0 +1,133 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.Limits;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.state.RecordedUpdate;
+import dev.tern.core.state.RecordedUpdates;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A running prefix that tentative updates are applied to. It is never saved, so it takes
+ * checkpoints of its own. They bound the batches that it keeps alive, and the time that an undo
+ * takes to run them again.
+ */
+final class TentativeState {
+  private static final Answer.Refused TOO_LARGE =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "the updates that await their verdicts have made this actor larger than can be saved; try again once they have them");
+
+  private static final Answer.Refused UNSAVABLE =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "an update that awaits its verdict has left a state that cannot be saved, as a comparator or a cycle does; try again once it has been rejected");
+
+  private static final int LEAST_UPDATES = 256;
+  private static final int STATE_BYTES_AN_UPDATE = 128;
+  private static final int LEAST_HELD_BYTES = 1 << 20;
+  private static final int UPDATE_OVERHEAD_BYTES = 16;
+  private static final long LEAST_REDO_NANOS = 20_000_000;
+
+  /** More than a checkpoint takes, so that checkpoints are the smaller part of the work. */
+  private static final int REDO_NANOS_A_STATE_BYTE = 10;
+
+  /** How long an undo may grow to take, while the state cannot be encoded. */
+  private static final long MOST_REDO_NANOS = 500_000_000;
+
+  /** The checkpoint, and the objects that it decodes to. */
+  private static final int HEAP_BYTES_A_STATE_BYTE = 3;
+
+  private final LiveState state;
+  private final long baseVersion;
+  private final long basePosition;
+
+  /** What has been applied since the last checkpoint. */
+  private int updates;
+
+  private long heldBytes;
+  private long redoNanos;
+
+  /** How many of those updates there were when a checkpoint last failed, or 0. */
+  private int failedAt;
+
+  /**
+   * Whether checkpoints hold half emojis, which saves cannot. Until then an undo leaves them out.
+   */
+  private boolean keepsHalves;
+
+  TentativeState(LiveState prefix, long basePosition) {
+    this.basePosition = basePosition;
+    this.state = prefix;
+    this.baseVersion = prefix.version();
+  }
+
+  LiveState state() {
+    return state;
+  }
+
+  /** The confirmed version beneath the updates. */
+  long baseVersion() {
+    return baseVersion;
+  }
+
+  /** The position of the region's last update that this version contains. */
+  long basePosition() {
+    return basePosition;
+  }
+
+  /** Follow with {@link #took}. */
+  Answer apply(RecordedUpdate update, RecordedUpdates source, int index) {
+    updates++;
+    heldBytes += UPDATE_OVERHEAD_BYTES + update.argumentsLength() + update.player().length();
+    return state.apply(update, source, index);
+  }
+
+  /** Notes how long an update ran, and takes a checkpoint if one is due. */
+  void took(long nanos) {
+    redoNanos += nanos;
+    if (state.stop() == null && checkpointDue()) {
+      takeCheckpoint();
+    }
+  }
+
+  /** Null unless it has grown to so many times what any confirmed state may be. */
+  Answer.@Nullable Refused refusal(int times) {
+    if (failedAt != 0 && !keepsHalves && overfull(1)) {
+      keepsHalves = true;
+      takeCheckpoint();
+    }
+    // A later update may have mended what could not be saved.
+    if (overfull(times) && failedAt != 0 && updates > failedAt) {
+      takeCheckpoint();
+    }
+    return !overfull(times) ? null : failedAt == 0 ? TOO_LARGE : UNSAVABLE;
+  }
+
+  long weightBytes() {
+    return (long) HEAP_BYTES_A_STATE_BYTE * state.checkpointBytes() + heldBytes;
+  }
+
+  private boolean overfull(int times) {
+    long bytes = state.checkpointBytes() + (failedAt == 0 ? 0 : heldBytes);
+    return bytes > (long) times * Limits.STATE_BYTES
+        || (failedAt != 0 && redoNanos > times * MOST_REDO_NANOS);
+  }
+
+  private void takeCheckpoint() {
+    if (state.takeCheckpoint(keepsHalves)) {
+      updates = 0;
+      heldBytes = 0;
+      redoNanos = 0;
+    }
+    failedAt = updates;
+  }
+
+  private boolean checkpointDue() {
+    int stateBytes = state.checkpointBytes();
+    return updates > 2L * failedAt
+        && (updates > LEAST_UPDATES + stateBytes / STATE_BYTES_AN_UPDATE
+            || heldBytes > Math.max(LEAST_HELD_BYTES, stateBytes / 2)
+            || redoNanos > LEAST_REDO_NANOS + (long) REDO_NANOS_A_STATE_BYTE * stateBytes);
+  }
+}

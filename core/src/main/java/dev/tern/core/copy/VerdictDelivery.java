@@ -1,0 +1,121 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.VerdictRun;
+import dev.tern.core.link.SendPacer;
+import dev.tern.core.port.Peer;
+import dev.tern.core.shard.Shard;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a copy's verdicts to the clients that made the updates, and to whoever else has asked. */
+final class VerdictDelivery {
+  /** Slow enough that no client is kept long from its new calls. */
+  static final int BYTES_A_MS = 32 << 10;
+
+  /** What a verdict weighs beyond its payload, by the work that it is for a client. */
+  private static final int VERDICT_BYTES = 8;
+
+  /** What a run holds beyond its payloads until it is sent. */
+  private static final int RUN_BYTES = 200;
+
+  private static final int MAX_WATCHERS = 16;
+  private static final int WATCHED_UPDATE_BYTES = 160;
+
+  private record Unsent(VerdictRun run, @Nullable ClientVerdicts account) {}
+
+  private final Shard shard;
+  private final ActorId id;
+  private final ViewGate gate;
+  private final SendPacer conveyor;
+  private final UnheardVerdicts unheard;
+  private final Map<CallId, List<Peer>> watchers = new HashMap<>();
+  private int numberedWatchers;
+  private List<Unsent> unsent = new ArrayList<>();
+  private boolean held;
+
+  VerdictDelivery(Shard shard, ActorId id, ViewGate gate, UnheardVerdicts unheard) {
+    this.unheard = unheard;
+    this.gate = gate;
+    this.shard = shard;
+    this.id = id;
+    this.conveyor = new SendPacer(shard, BYTES_A_MS);
+  }
+
+  long weightBytes() {
+    return (long) WATCHED_UPDATE_BYTES * watchers.size();
+  }
+
+  UnheardVerdicts unheard() {
+    return unheard;
+  }
+
+  /** Sends one update's verdict to a peer, when it comes. */
+  void watch(CallId call, Peer peer) {
+    unheard.heardFrom(peer);
+    List<Peer> peers = watchers.computeIfAbsent(call, _ -> new ArrayList<>(1));
+    numberedWatchers += peers.isEmpty() && !call.named() ? 1 : 0;
+    if (!peers.contains(peer)) {
+      peers.add(peer);
+    }
+    if (peers.size() > MAX_WATCHERS) {
+      peers.removeFirst();
+    }
+  }
+
+  /** Queues a run until the next {@link #release}. A named update has no account. */
+  void add(VerdictRun run, @Nullable ClientVerdicts account) {
+    shard.tracking().take(RUN_BYTES + run.payloads().length);
+    unsent.add(new Unsent(run, account));
+  }
+
+  /** While they are held, {@link #release} sends nothing. */
+  void hold(boolean holds) {
+    held = holds;
+  }
+
+  boolean held() {
+    return held;
+  }
+
+  /** Sends what is queued once the open batch is confirmed. */
+  void release() {
+    if (unsent.isEmpty() || held) {
+      return;
+    }
+    List<Unsent> released = unsent;
+    unsent = new ArrayList<>();
+    gate.hold(() -> released.forEach(it -> conveyor.add(weightBytes(it.run()), () -> deliver(it))));
+  }
+
+  private void deliver(Unsent it) {
+    shard.tracking().take(-RUN_BYTES - it.run().payloads().length);
+    if (it.account() instanceof ClientVerdicts account && account.peer != null) {
+      account.peer.send(new CallMessage.Verdicts(id, it.run()));
+    }
+    if (it.account() == null || numberedWatchers > 0) {
+      it.run().forEach(this::tellWatchers);
+    }
+  }
+
+  private void tellWatchers(CallId call, Answer verdict) {
+    List<Peer> peers = watchers.remove(call);
+    if (peers != null) {
+      numberedWatchers -= call.named() ? 0 : 1;
+      for (Peer peer : peers) {
+        peer.send(new CallMessage.Verdict(id, call, verdict));
+        unheard.sent(peer, id, call, verdict);
+      }
+    }
+  }
+
+  private static int weightBytes(VerdictRun run) {
+    return run.payloads().length + VERDICT_BYTES * (run.count() + 4);
+  }
+}

@@ -1,0 +1,399 @@
+package dev.tern.core.effects;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.Limits;
+import dev.tern.core.activation.Activation;
+import dev.tern.core.directory.Location;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.EffectTimeSlice;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.state.Effect;
+import dev.tern.core.state.Effect.Reminder;
+import dev.tern.core.state.Effect.Send;
+import dev.tern.core.state.LetterBudgetCharges;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.state.RecordedUpdate;
+import dev.tern.core.state.StopCause;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * One actor's letters, reminders and timers, in the region that owns it. An actor that has never
+ * had any has no such object, and no byte of it in its header.
+ *
+ * <p>Whatever comes due is run in {@link #attend}, when the running state is the saved one, and is
+ * saved in that turn. So a letter or reminder is used up in the batch that holds its effect.
+ */
+public final class ActorEffects {
+  /** The resident actor that affairs belong to. */
+  public interface Seat {
+    LiveState live();
+
+    Location location();
+
+    /** Drops the running state, so that {@link #live} starts again from the saved one. */
+    void revert();
+
+    /** Whether decoding the saved state was just stopped. The actor then pauses. */
+    boolean decodingStopped();
+
+    /** Has {@link #attend} called soon, at a moment when the running state is the saved one. */
+    void requestAttention();
+
+    /** Adds the running state and the header to the open batch, and tells any copies. */
+    void saveAside(byte[] state);
+  }
+
+  /** From here on, callers' updates that would add more are refused. */
+  public static final int ROOM_BYTES = 1 << 20;
+
+  /** From here on, letters that would add more wait with their senders, who slow down in turn. */
+  private static final int LETTERS_ROOM_BYTES = 2 * ROOM_BYTES;
+
+  /** For the actor's own reminders and timers, and the letters of an actor that is fuller. */
+  private static final int UTMOST_ROOM_BYTES = 8 * ROOM_BYTES;
+
+  private static final int FIRINGS_A_TURN = 16;
+  private static final int TRY_AGAIN_MS = 5000;
+
+  private final Shard shard;
+  private final ActorId id;
+  private final Activation activation;
+  private final Seat seat;
+  private final DeadLetters dead;
+  private final OutgoingLetters mailbag;
+  private final IncomingLetters letterbox;
+  private final LetterRunner turns;
+  private final Reminders agenda;
+  private final ActorExpiry expiry;
+  private final ActorTimers timers;
+  private long beganNanos;
+  private boolean wanted;
+  private boolean rung;
+  private boolean retired;
+
+  public ActorEffects(
+      EffectsContext post, ActorType<?> type, ActorId id, Activation activation, Seat seat) {
+    this.shard = post.shard();
+    this.id = id;
+    this.activation = activation;
+    this.seat = seat;
+    this.dead = new DeadLetters(post, id);
+    this.mailbag = new OutgoingLetters(post, id, activation, seat, dead, this::want);
+    this.letterbox = new IncomingLetters(shard, type);
+    this.turns = new LetterRunner(shard, id, seat);
+    this.agenda = new Reminders(post, id);
+    this.expiry = new ActorExpiry(shard, type, id, agenda);
+    this.timers = new ActorTimers(shard, activation, this::want);
+  }
+
+  public void readHeader(Input in) {
+    mailbag.read(in);
+    letterbox.read(in);
+    agenda.read(in);
+  }
+
+  public void writeHeader(Output out) {
+    mailbag.write(out);
+    letterbox.write(out);
+    agenda.write(out);
+  }
+
+  /**
+   * Sets the room for callers' updates. Dead letters take first from that of other letters, and
+   * stalled ones from half of what is left of it.
+   */
+  public void limitEffects(LiveState live) {
+    long roomBytes = Math.min(ROOM_BYTES + dead.sharedBytes(), LETTERS_ROOM_BYTES);
+    long spareBytes = (LETTERS_ROOM_BYTES - roomBytes) / 2;
+    long stalledBytes = Math.min(mailbag.stalled().weightBytes(), spareBytes);
+    live.keepEffects(roomBytes + stalledBytes - weightBytes());
+    live.setSurcharges(new LetterBudgetCharges(dead.byMethod(), mailbag.stalled(), stalledBytes));
+  }
+
+  public long weightBytes() {
+    return mailbag.weightBytes() + dead.sharedBytes() + agenda.weightBytes() + timers.weightBytes();
+  }
+
+  /** Takes up what some updates asked for. The header must be saved in the same turn. */
+  public void updated(LiveState live) {
+    for (Effect effect : live.takeEffects()) {
+      switch (effect) {
+        case Send letter -> mailbag.add(letter);
+        case Reminder reminder -> {
+          timers.cancel(reminder.name());
+          agenda.set(reminder);
+        }
+        case Effect.Timer timer -> {
+          agenda.cancel(timer.name());
+          timers.start(timer);
+        }
+        case Effect.Cancellation(String name) -> {
+          agenda.cancel(name);
+          timers.cancel(name);
+        }
+        case Effect.LaterDeletion(long delayMs) -> expiry.deleteAfter(delayMs);
+        case Effect.Deletion _ -> {
+          shard.site().stats().add(HostStats.Event.ACTOR_DELETED);
+          timers.clear();
+          agenda.clear();
+          expiry.deleted();
+        }
+      }
+    }
+    if (!live.deleted()) {
+      expiry.updated(live.version());
+    }
+    agenda.keepAlarm();
+    dead.listHeld(agenda);
+    pursue();
+  }
+
+  /** Takes another actor's {@link LetterBatch}, or an operator's {@link DeadLetterOrder}. */
+  public void receive(CallAttempt attempt) {
+    if (DeadLetterOrder.isOne(attempt.call().arguments())) {
+      dead.ask(attempt);
+    } else {
+      letterbox.add(attempt);
+    }
+    want();
+  }
+
+  /** Says that the shard's new owner has found the actor's mark. */
+  public void resumed() {
+    dead.enter();
+  }
+
+  /** Returns false if the alarm is not the actor's current one. */
+  public boolean ring(long alarmMs) {
+    if (!agenda.hasAlarmAt(alarmMs)) {
+      return false;
+    }
+    rung = true;
+    want();
+    return true;
+  }
+
+  /** Whether letters are undelivered, so that {@link #pursue} should be called now and then. */
+  public boolean unfinished() {
+    return !mailbag.isEmpty();
+  }
+
+  public DeliveryProgress departures(long returnedAtMs) {
+    return mailbag.departures(returnedAtMs, () -> retired);
+  }
+
+  /** Sends the letters that are due to leave. */
+  public void pursue() {
+    mailbag.dispatch(weightBytes());
+  }
+
+  /**
+   * Sets this shard's marks for an actor that was handed over. Save its header next.
+   *
+   * @param shiftS restates times from the clock of the shard that it came from
+   */
+  public void arrived(long shiftS) {
+    agenda.shiftClock(shiftS);
+    expiry.shiftClock(shiftS);
+    agenda.resetAlarm(1);
+    dead.enter();
+    mailbag.arrived();
+    pursue();
+  }
+
+  /** For an actor that is created under a name of a region that leaves. Save its header next. */
+  public void createdForLeaver() {
+    mailbag.createdForLeaver();
+  }
+
+  /** Clears those marks and stops, because the actor is being handed over. Save its header next. */
+  public void retire() {
+    retired = true;
+    var moving = new Answer.Refused(Answer.Cause.TIMED_OUT, "the actor is moving; try again");
+    letterbox.refuseAll(moving);
+    dead.leave(moving);
+    timers.clear();
+    agenda.clearAlarm();
+    mailbag.retire();
+  }
+
+  /** Runs all that has come due. */
+  public void attend() {
+    if (!wanted || retired) {
+      return;
+    }
+    wanted = false;
+    EffectTimeSlice time = shard.site().effectsTime();
+    if (shard.batchFull() || time.spent() || shard.site().slowCalls().turnIsSpent()) {
+      shard.afterCommit(activation.pinned(this::want));
+      return;
+    }
+    beganNanos = shard.site().loop().nanos();
+    runDue();
+    time.charge(beganNanos);
+    shard.site().slowCalls().spend(beganNanos);
+  }
+
+  private void runDue() {
+    boolean due = rung || timers.anyDue() || !letterbox.isEmpty();
+    Answer.Refused unwritable = due && pauseMs() == 0 ? seat.live().unwritable() : null;
+    if (due && (seat.decodingStopped() || pauseMs() > 0)) {
+      letterbox.refuseAll(StopCause.REFUSAL);
+      shard.schedule(pauseMs(), activation.pinned(this::want));
+      return;
+    }
+    boolean unsaved = mailbag.takeReplies() || rung;
+    dead.listHeld(agenda);
+    unsaved |= dead.obeyOrders(mailbag::add);
+    if (unwritable != null) {
+      letterbox.refuseAll(unwritable);
+      timers.clear();
+    }
+    if (rung && unwritable != null) {
+      agenda.resetAlarm(wallMs() + TRY_AGAIN_MS);
+    } else if (rung) {
+      fireReminders();
+    }
+    rung = false;
+    for (int fired = 0; fired < FIRINGS_A_TURN && timers.anyDue() && mayFire(fired == 0); fired++) {
+      Effect.Timer timer = timers.takeDue();
+      if (fire(timer.letter())) {
+        shard.site().stats().add(HostStats.Event.TIMER_FIRED);
+      } else {
+        timers.start(new Effect.Timer(timer.name(), TRY_AGAIN_MS, timer.letter()));
+      }
+      unsaved = true;
+    }
+    if (!letterbox.isEmpty()) {
+      letterbox.open(turns, this::roomBytesFor);
+      unsaved = true;
+    }
+    if (unsaved) {
+      save();
+      pursue();
+    }
+    if (timers.anyDue()) {
+      shard.afterCommit(activation.pinned(this::want));
+    }
+  }
+
+  /** The first of its kind is never put off for lack of time, so that no kind starves another. */
+  private boolean mayFire(boolean first) {
+    return !shard.batchFull()
+        && pauseMs() == 0
+        && (first || shard.site().loop().nanos() - beganNanos < EffectTimeSlice.SLICE_NANOS);
+  }
+
+  private long pauseMs() {
+    return shard.stoppedRuns().pauseMs(id, false);
+  }
+
+  private void want() {
+    if (!wanted && !retired) {
+      wanted = true;
+      seat.requestAttention();
+    }
+  }
+
+  /**
+   * One at a time, because each may cancel the next. The rest ring again. One that cannot run yet
+   * keeps its place, and those after it go on.
+   */
+  private void fireReminders() {
+    Reminder waiting = null;
+    int fired = 0;
+    while (fired < FIRINGS_A_TURN
+        && mayFire(waiting == null && fired == 0)
+        && agenda.dueAfter(waiting, wallMs()) instanceof Reminder due) {
+      agenda.cancel(due.name());
+      if (agenda.putOffIfEarly(due, wallMs())) {
+        fired++;
+      } else if (due.letter().method() == RecordedUpdate.DELETE) {
+        expire(due);
+        fired++;
+      } else if (fire(due.letter())) {
+        shard.site().stats().add(HostStats.Event.REMINDER_FIRED);
+        fired++;
+      } else {
+        agenda.add(due);
+        waiting = due;
+      }
+    }
+    agenda.resetAlarm(waiting == null ? 1 : nextTryMs(waiting, fired > 0));
+  }
+
+  /** Actors that wait for one thing try again at different times, or one would take each chance. */
+  private long nextTryMs(Reminder waiting, boolean progressed) {
+    long nowMs = wallMs();
+    long retryMs = nowMs + shard.site().loop().random().nextInt(TRY_AGAIN_MS / 10, TRY_AGAIN_MS);
+    return agenda.firstAfter(waiting) instanceof Reminder next
+            && (progressed || next.dueMs() > nowMs)
+        ? Math.min(retryMs, next.dueMs())
+        : retryMs;
+  }
+
+  /** A deletion has no fallback and cannot be a dead letter, so one that fails is tried again. */
+  private void expire(Reminder due) {
+    if (expiry.ripe(due, seat.live().version())
+        && LetterRunner.failure(run(due.letter())) != null) {
+      expiry.tryAgain(due);
+    }
+  }
+
+  /**
+   * Returns false if the actor's own letter cannot have its turn yet. It must then go back under
+   * its name, where it can still be cancelled or replaced.
+   */
+  private boolean fire(Send letter) {
+    if (!letter.to().equals(id)) {
+      mailbag.add(letter);
+      return true;
+    }
+    Answer answer = letterbox.canOpen(letter.method()) && !dead.holds(letter) ? run(letter) : null;
+    if (answer == null || answer instanceof Answer.Refused) {
+      return false;
+    }
+    if (!(answer instanceof Answer.Confirmed)) {
+      mailbag.rejected(letter, LetterRunner.failure(answer));
+    }
+    return true;
+  }
+
+  private Answer run(Send own) {
+    long roomBytes = UTMOST_ROOM_BYTES - weightBytes();
+    LetterRunner.Turn turn =
+        new LetterRunner.Turn(
+            id, seat.live().version(), own.method(), own.arguments(), own.player(), roomBytes);
+    Answer answer = turns.run(List.of(turn)).getFirst();
+    if (answer instanceof Answer.Confirmed) {
+      save();
+    }
+    return answer;
+  }
+
+  /**
+   * Any letter fits if its sender is at least as full. So the fullest of a ring of actors can
+   * always pass one on, while an actor outside the ring cannot fill it beyond its own backlog.
+   */
+  private long roomBytesFor(LetterBatch delivery) {
+    long mostBytes =
+        delivery.backlogBytes() >= weightBytes()
+            ? delivery.backlogBytes() + Limits.EFFECT_BYTES
+            : 0;
+    return Math.clamp(mostBytes, LETTERS_ROOM_BYTES, UTMOST_ROOM_BYTES) - weightBytes();
+  }
+
+  private void save() {
+    seat.saveAside(Objects.requireNonNull(seat.live().encode()));
+  }
+
+  private long wallMs() {
+    return shard.site().actorClock().nowMs();
+  }
+}

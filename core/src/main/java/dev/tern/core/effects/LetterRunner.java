@@ -1,0 +1,127 @@
+package dev.tern.core.effects;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.quarantine.Quarantine;
+import dev.tern.core.shard.EffectTimeSlice;
+import dev.tern.core.shard.ReplayingRunner;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.state.RecordedUpdate;
+import dev.tern.core.state.UpdateOrigin;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Runs letters as updates of one actor. */
+final class LetterRunner {
+  /**
+   * One letter's turn.
+   *
+   * @param number with the sender, seeds the update's random numbers
+   * @param player whose call led to the letter, or empty
+   * @param roomBytes how much more the actor may come to have waiting, by this turn's end
+   */
+  record Turn(
+      ActorId from, long number, int method, byte[] arguments, String player, long roomBytes) {}
+
+  private record LetterOrigin(String player) implements UpdateOrigin {
+    @Override
+    public boolean isLetter() {
+      return true;
+    }
+  }
+
+  /** Stands for every rejection that was the actor's own decision. */
+  private static final Answer DECLINED = new Answer.Rejected("the receiver declined it", false);
+
+  private static final Answer QUARANTINED =
+      new Answer.Refused(Answer.Cause.OVERLOADED, "letters like it had to be stopped; try again");
+
+  private final Shard shard;
+  private final ActorId id;
+  private final ActorEffects.Seat seat;
+
+  LetterRunner(Shard shard, ActorId id, ActorEffects.Seat seat) {
+    this.id = id;
+    this.shard = shard;
+    this.seat = seat;
+  }
+
+  /**
+   * Starts from the saved state, and leaves a running state that can be saved. A refused letter has
+   * not had its turn, so those behind it from the same sender are refused as well.
+   */
+  List<Answer> run(List<Turn> turns) {
+    ReplayingRunner passes = new ReplayingRunner(shard, id, EffectTimeSlice.SLICE_NANOS);
+    List<Answer> answers = run(turns, passes);
+    while (passes.again(seat.live(), i -> callerOf(turns.get(i)))) {
+      seat.revert();
+      answers = run(turns, passes);
+    }
+    if (passes.culprit() >= 0) {
+      quarantine().letterStopped(passes.convict(callerOf(turns.get(passes.culprit()))));
+    }
+    return answers;
+  }
+
+  /** Why a letter that had its turn failed. Null if it was applied, or deliberately rejected. */
+  static DeadLetter.@Nullable Cause failure(Answer answer) {
+    return answer instanceof Answer.Confirmed || answer.equals(DECLINED)
+        ? null
+        : DeadLetter.Cause.of(answer);
+  }
+
+  private List<Answer> run(List<Turn> turns, ReplayingRunner passes) {
+    LiveState live = seat.live();
+    Map<ActorId, Answer> stalled = new HashMap<>();
+    List<Answer> answers = new ArrayList<>(turns.size());
+    for (Turn turn : turns) {
+      Answer answer = stalled.get(turn.from());
+      answer = answer != null ? answer : passes.withheld(answers.size(), live);
+      if (answer == null
+          && quarantine().active()
+          && quarantine().delays(callerOf(turn), id, turn.method())) {
+        answer = QUARANTINED;
+      }
+      if (answer == null) {
+        live.keepEffects(turn.roomBytes());
+        answer = passes.apply(live, update(turn), originOf(turn));
+        answer = live.isDeliberate(answer) ? DECLINED : answer;
+      }
+      if (answer instanceof Answer.Refused) {
+        stalled.put(turn.from(), answer);
+      }
+      answers.add(answer);
+    }
+    return answers;
+  }
+
+  private String callerOf(Turn turn) {
+    return quarantine().callerOf(turn.player(), turn.from(), id);
+  }
+
+  /** A reminder that repeats must not be for ever the player's who happened to start it. */
+  private UpdateOrigin originOf(Turn turn) {
+    return new LetterOrigin(turn.from().equals(id) ? "" : turn.player());
+  }
+
+  private Quarantine quarantine() {
+    return shard.site().quarantine();
+  }
+
+  private RecordedUpdate update(Turn turn) {
+    return new RecordedUpdate(
+        CallId.numbered(turn.from().hashCode(), turn.number()),
+        turn.method(),
+        Request.ANY_VERSION,
+        shard.site().actorClock().nowMs(),
+        turn.arguments(),
+        0,
+        turn.arguments().length);
+  }
+}

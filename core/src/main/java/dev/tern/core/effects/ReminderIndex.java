@@ -1,0 +1,146 @@
+package dev.tern.core.effects;
+
+import dev.tern.core.ActorId;
+import dev.tern.core.port.Loop;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.state.StoredState;
+import dev.tern.core.store.Store;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When each of a shard's actors must next be woken. The entries lie in the store in order of time,
+ * and memory holds only the earliest time. So a dormant actor's reminder costs no memory, and a new
+ * owner reads one small page.
+ */
+public final class ReminderIndex {
+  /** About thirty actors, which are woken together. */
+  private static final int PAGE_BYTES = 1 << 10;
+
+  /** Bounds the reads of a shard whose alarms lie close together. */
+  private static final int LEAST_GAP_MS = 100;
+
+  /** The wall clock may step, so it is looked at now and then. */
+  private static final int LONGEST_SLEEP_MS = 5000;
+
+  /** A new owner first serves the calls that waited for it. */
+  private static final int FIRST_LOOK_MS = 500;
+
+  /**
+   * An {@link ActorExpiry} goes by the shard's clock, of which a crash loses what was not saved.
+   */
+  private static final int UNSAVED_CLOCK_S = 120;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** Wakes an actor, which must then move or clear its alarm. */
+  public interface Bell {
+    /** {@code heard} runs once the actor is loaded, or at once if this build cannot host it. */
+    void ring(ActorId actor, long alarmMs, Runnable heard);
+  }
+
+  private final Shard shard;
+  private final Loop loop;
+  private final Bell bell;
+
+  /** No confirmed alarm is earlier, except those that the sweep under way is yet to reach. */
+  private long earliestMs = NEVER;
+
+  private boolean sweeping;
+  private long restUntilMs = Long.MIN_VALUE;
+  private Loop.@Nullable Timer sleep;
+
+  public ReminderIndex(Shard shard, Bell bell) {
+    this.shard = shard;
+    this.loop = shard.site().loop();
+    this.bell = bell;
+  }
+
+  /** Looks for the alarms that earlier owners set. */
+  public void resume() {
+    shard.schedule(FIRST_LOOK_MS + loop.random().nextInt(FIRST_LOOK_MS), () -> expect(0));
+  }
+
+  public void clear(ActorId actor, long alarmMs) {
+    shard.delete(StoreKeys.alarm(alarmMs, actor));
+  }
+
+  void set(ActorId actor, long alarmMs) {
+    shard.put(StoreKeys.alarm(alarmMs, actor), StoredState.NO_BYTES);
+    shard.afterCommit(() -> expect(alarmMs));
+  }
+
+  private void expect(long alarmMs) {
+    if (alarmMs < earliestMs) {
+      earliestMs = alarmMs;
+      sleep();
+    }
+  }
+
+  private void sleep() {
+    if (sleep != null) {
+      sleep.cancel();
+      sleep = null;
+    }
+    if (!sweeping && earliestMs != NEVER) {
+      long restMs = Math.max(restUntilMs, loop.millis()) - loop.millis();
+      long sleepMs =
+          Math.clamp(earliestMs - shard.site().actorClock().nowMs(), restMs, LONGEST_SLEEP_MS);
+      sleep = loop.scheduleMs(sleepMs, () -> shard.run(this::wake));
+    }
+  }
+
+  private void wake() {
+    shard.meta().saveClockIfAheadS(UNSAVED_CLOCK_S);
+    if (earliestMs > shard.site().actorClock().nowMs()) {
+      sleep();
+      return;
+    }
+    byte[] from = StoreKeys.alarms(earliestMs);
+    sweeping = true;
+    earliestMs = NEVER;
+    sweep(from);
+  }
+
+  private void sweep(byte[] from) {
+    if (shard.loadTrouble() != null) {
+      shard.schedule(LEAST_GAP_MS, () -> sweep(from));
+    } else {
+      shard.scan(from, StoreKeys.alarms(NEVER), PAGE_BYTES, this::ringDue);
+    }
+  }
+
+  private void ringDue(Store.Page page) {
+    long wallMs = shard.site().actorClock().nowMs();
+    List<byte[]> keys = page.entries().stream().map(Store.Entry::key).toList();
+    List<byte[]> due =
+        keys.stream().takeWhile(key -> StoreKeys.timeOfAlarm(key) <= wallMs).toList();
+    if (due.size() < keys.size()) {
+      expect(StoreKeys.timeOfAlarm(keys.get(due.size())));
+    }
+    Runnable next =
+        due.size() == keys.size() && page.more()
+            ? () -> shard.afterCommit(() -> sweep(StoreKeys.after(keys.getLast())))
+            : this::endSweep;
+    int[] unheard = {due.size() + 1};
+    Runnable heard =
+        () -> {
+          if (--unheard[0] == 0) {
+            next.run();
+          }
+        };
+    for (byte[] key : due) {
+      shard.site().stats().add(HostStats.Event.ALARM_RUNG);
+      bell.ring(StoreKeys.actorOfAlarm(key), StoreKeys.timeOfAlarm(key), heard);
+    }
+    heard.run();
+  }
+
+  private void endSweep() {
+    sweeping = false;
+    restUntilMs = loop.millis() + LEAST_GAP_MS;
+    sleep();
+  }
+}

@@ -1,0 +1,291 @@
+package dev.tern.core.host;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
+import dev.tern.core.Limits;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.caller.Caller;
+import dev.tern.core.effects.LetterBatch;
+import dev.tern.core.link.ShardEnvelope;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.port.Peer;
+import dev.tern.core.shard.ByteBudget;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostContext;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.OpenAttempts;
+import dev.tern.core.sight.CallMeters;
+import dev.tern.core.state.StoredState;
+import dev.tern.core.watch.StandingQueries;
+import dev.tern.core.witness.RollbackDetector;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where all that callers and other regions send enters a host. It checks each message, and finds
+ * its shard.
+ */
+final class HostDispatcher {
+  /** A forwarded call is answered early enough for the answer to cross the slowest link in time. */
+  private static final long FORWARDED_PATIENCE_MS = 1100;
+
+  private static final Answer TOO_LARGE =
+      new Answer.Invalid(
+          Answer.Flaw.TOO_LARGE,
+          "a key may have " + Limits.KEY_BYTES + " bytes, and arguments " + Limits.ARGUMENT_BYTES);
+
+  private static final Answer KEY_IS_NOT_TEXT =
+      new Answer.Invalid(Answer.Flaw.MALFORMED, "a key must be UTF-8");
+
+  private static final String STOPPED =
+      "this region has stopped, because its store has gone back in time; see 'tern status'";
+
+  private final HostContext site;
+  private final Catalog catalog;
+  private final HostedShards slots;
+  private final Caller caller;
+  private final CallMeters meters;
+  private final AdmissionQueue intake;
+  private final ArrivalOrder arrivals;
+  private final StandingQueries.Desk desk;
+  private final OpenAttempts ownAttempts;
+  private final OpenAttempts forwardedAttempts;
+  private boolean orphansPending;
+
+  /** The budgets bound the calls in hand, and the watches. */
+  HostDispatcher(
+      HostContext site,
+      Catalog catalog,
+      HostedShards slots,
+      Caller caller,
+      CallMeters meters,
+      ByteBudget unanswered,
+      ByteBudget watched) {
+    this.site = site;
+    this.catalog = catalog;
+    this.slots = slots;
+    this.caller = caller;
+    this.meters = meters;
+    this.intake = new AdmissionQueue(site.loop(), site.stats());
+    this.arrivals = new ArrivalOrder(site.loop());
+    this.desk = new StandingQueries.Desk(catalog, this::receive, watched);
+    this.ownAttempts =
+        new OpenAttempts(site.loop(), site.stats(), CallMessage.REPLY_WITHIN_MS, unanswered);
+    this.forwardedAttempts =
+        new OpenAttempts(site.loop(), site.stats(), FORWARDED_PATIENCE_MS, unanswered);
+  }
+
+  void receive(Peer from, CallMessage message) {
+    if (!(message instanceof CallMessage.Ask ask)) {
+      caller.receive(message);
+    } else if (tooLarge(ask)) {
+      ask.decline(from, TOO_LARGE);
+    } else if (!ask.actor().keyIsText()) {
+      ask.decline(from, KEY_IS_NOT_TEXT);
+    } else {
+      pass(from, ask);
+    }
+  }
+
+  private static boolean tooLarge(CallMessage.Ask ask) {
+    int argumentBytes =
+        switch (ask) {
+          case CallMessage.Call it -> it.arguments().length;
+          case CallMessage.Await it -> it.question().arguments().length;
+          case CallMessage.Inquiry _, CallMessage.Track _ -> 0;
+        };
+    return ask.actor().keyBytes() > Limits.KEY_BYTES || argumentBytes > Limits.ARGUMENT_BYTES;
+  }
+
+  private void pass(Peer from, CallMessage.Ask ask) {
+    switch (ask) {
+      case CallMessage.Call call -> admit(from, call, null, OpenShard::call);
+      case CallMessage.Inquiry it -> {
+        UpdateReceipt receipt = it.receipt();
+        CallMessage.Call call =
+            new CallMessage.Call(
+                it.ticket(),
+                receipt.actor(),
+                receipt.method(),
+                receipt.id(),
+                0,
+                View.CONFIRMED,
+                Request.ANY_VERSION,
+                false,
+                StoredState.NO_BYTES);
+        admit(from, call, null, (tenancy, attempt) -> tenancy.inquire(attempt, receipt));
+      }
+      case CallMessage.Track track ->
+          slots.deliver(track.actor().shard(), tenancy -> tenancy.track(track, from));
+      case CallMessage.Await await -> await(from, await);
+    }
+  }
+
+  void receive(Peer from, ShardEnvelope envelope) {
+    if (envelope.to() != site.cluster().region()
+        || site.cluster().topology().lost(envelope.from())) {
+      return;
+    }
+    if (envelope.body() instanceof ShardMessage.Marks marks) {
+      site.marks().receive(from, envelope.from(), marks.notes());
+      return;
+    }
+    if (envelope.body() instanceof ShardMessage.Offences offences) {
+      site.quarantine().offencesAbroad(offences.packed());
+      return;
+    }
+    if (envelope.body() instanceof ShardMessage.Forward forward) {
+      admit(from, forward.call(), envelope, (tenancy, it) -> callFromAbroad(envelope, tenancy, it));
+      return;
+    }
+    if (envelope.body() instanceof ShardMessage.Watching watching) {
+      slots.deliver(envelope.shard(), it -> it.topics(desk).receive(envelope.from(), watching));
+      return;
+    }
+    // Ordering or patching is cheaper than a call, but grows with what a message carries.
+    if (envelope.body() instanceof ShardMessage.Submit submit) {
+      slots.at(envelope.shard()).work += submit.batch().length / 256;
+    }
+    slots.deliver(envelope.shard(), tenancy -> pass(envelope, tenancy));
+  }
+
+  /** It brings a hint of where its actor is, which must not outlive the batch that it rests on. */
+  private static void callFromAbroad(
+      ShardEnvelope envelope, OpenShard tenancy, CallAttempt attempt) {
+    if (tenancy.shard().witnesses().admits(envelope.from(), envelope.postmark())) {
+      tenancy.call(attempt);
+    } else {
+      attempt.refuse(Answer.Cause.NOT_OWNER, "the actor's shard is changing hosts; try again");
+    }
+  }
+
+  private static void pass(ShardEnvelope envelope, OpenShard tenancy) {
+    RollbackDetector witnesses = tenancy.shard().witnesses();
+    boolean confirms = envelope.body() instanceof ShardMessage.Submit;
+    if (witnesses.admits(envelope.from(), envelope.postmark())
+        && (!confirms || witnesses.trusted())) {
+      tenancy.receive(envelope.from(), envelope.body());
+    }
+  }
+
+  /** Ends, in a later turn, the attempts of any shard that has been closed. */
+  void cutOrphansSoon() {
+    if (!orphansPending) {
+      orphansPending = true;
+      site.loop().execute(this::cutOrphans);
+    }
+  }
+
+  private void cutOrphans() {
+    orphansPending = false;
+    ownAttempts.cutOrphans();
+    forwardedAttempts.cutOrphans();
+  }
+
+  private void await(Peer from, CallMessage.Await await) {
+    slots
+        .at(await.actor().shard())
+        .enter(
+            tenancy -> {
+              if (tenancy == null) {
+                await.decline(from, StandingQueries.NOT_HERE);
+              } else {
+                tenancy.topics(desk).await(await, from::send);
+              }
+            });
+  }
+
+  private void admit(
+      Peer from,
+      CallMessage.Call call,
+      @Nullable ShardEnvelope forwardedIn,
+      BiConsumer<OpenShard, CallAttempt> turn) {
+    site.stats().add(HostStats.Event.CALL);
+    ActorMethod method = methodOf(call);
+    long nowMs = site.loop().millis();
+    Answer objection = objection(from, call, method, nowMs);
+    if (objection != null) {
+      from.send(CallAttempt.reply(call.ticket(), objection, 0, forwardedIn));
+      return;
+    }
+    slots.makeRoom();
+    CallMeters.Probe probe =
+        meters.probe(call, Objects.requireNonNull(method), forwardedIn != null);
+    CallAttempt attempt =
+        new CallAttempt(probe == null ? call : probe.adopt(call), method, from, forwardedIn);
+    attempt.report(probe);
+    if (slots.at(call.actor().shard()).awaitsBacklog(nowMs)) {
+      attempt.queueAt(arrivals.next(from));
+    }
+    (forwardedIn == null ? ownAttempts : forwardedAttempts).open(attempt, nowMs);
+    if (intake.hasRoom()) {
+      start(attempt, turn);
+    } else {
+      intake.defer(attempt, () -> start(attempt, turn));
+    }
+  }
+
+  private @Nullable ActorMethod methodOf(CallMessage.Call call) {
+    ActorType<?> type = catalog.type(call.actor().type());
+    if (type == null) {
+      return null;
+    }
+    return call.method() == LetterBatch.METHOD
+        ? new LetterBatch.Method(type)
+        : type.method(call.method());
+  }
+
+  private void start(CallAttempt attempt, BiConsumer<OpenShard, CallAttempt> turn) {
+    slots
+        .at(attempt.call().actor().shard())
+        .enter(
+            tenancy -> {
+              if (tenancy == null) {
+                attempt.refuse(Answer.Cause.NOT_OWNER, "this host does not own the actor's shard");
+              } else if (!attempt.answered()) {
+                turn.accept(tenancy, attempt);
+              }
+            });
+  }
+
+  private @Nullable Answer objection(
+      Peer from, CallMessage.Call call, @Nullable ActorMethod method, long nowMs) {
+    if (method == null) {
+      return catalog.lacking(call.actor());
+    }
+    if (call.lacksIdFor(method)) {
+      return CallMessage.Call.TAKEN_FOR_A_QUERY;
+    }
+    if (!call.id().named()
+        && (call.floor() < 0
+            || call.floor() > call.id().sequence()
+            || call.id().sequence() == Long.MAX_VALUE)) {
+      return new Answer.Invalid(
+          Answer.Flaw.MALFORMED, "a call's floor must lie between 0 and its own number");
+    }
+    if (site.cluster().storeTrust().stopped()) {
+      site.stats().refused(Answer.Cause.STORE_UNAVAILABLE);
+      return new Answer.Refused(Answer.Cause.STORE_UNAVAILABLE, STOPPED);
+    }
+    if (site.slumber().objection(method, nowMs) instanceof Answer.Refused refusal) {
+      site.stats().refused(refusal.cause());
+      return refusal;
+    }
+    if (intake.turnsAway(call, from)) {
+      site.stats().refused(Answer.Cause.OVERLOADED);
+      return AdmissionQueue.SHED;
+    }
+    if (ownAttempts.full()) {
+      site.stats().refused(Answer.Cause.OVERLOADED);
+      return new Answer.Refused(
+          Answer.Cause.OVERLOADED, "this host has too many calls in hand; slow down");
+    }
+    return null;
+  }
+}

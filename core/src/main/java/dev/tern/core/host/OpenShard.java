@@ -1,0 +1,408 @@
+package dev.tern.core.host;
+
+import dev.tern.api.Instances;
+import dev.tern.api.View;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.Catalog;
+import dev.tern.core.activation.Activations;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.caller.Caller;
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.copy.Copy;
+import dev.tern.core.copy.InheritedReceiptTransfer;
+import dev.tern.core.copy.InheritedReceipts;
+import dev.tern.core.copy.KeyHorizon;
+import dev.tern.core.copy.RecentClients;
+import dev.tern.core.copy.StorelessCopy;
+import dev.tern.core.copy.UnheardVerdicts;
+import dev.tern.core.copy.VerdictArchiveSweep;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.effects.DeadLetterIndex;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.ownership.EvacuationPacer;
+import dev.tern.core.ownership.Ownership;
+import dev.tern.core.ownership.ShardEvacuation;
+import dev.tern.core.port.Peer;
+import dev.tern.core.recovery.ShardContents;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.Outbox;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.TaskStorage;
+import dev.tern.core.sight.ActorInspection;
+import dev.tern.core.watch.StandingQueries;
+import dev.tern.core.witness.RollbackDetector;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A shard that is open under one epoch, with all that lives in it. */
+final class OpenShard {
+  /** A track that waits for its copy to load holds that copy too. */
+  private static final int WAITING_TRACK_BYTES = 3000;
+
+  private final Shard shard;
+  private final Catalog catalog;
+  private final TaskUpdateRelay relays;
+  private final RunningTasks tasks;
+  private final Ownership ownership;
+  private final Activations<Copy> copies;
+  private final VerdictArchiveSweep archives;
+  private final InheritedReceiptTransfer estate;
+  private final KeyHorizon horizon;
+  private final UnknownRegions unknownRegions;
+  private final UnjournaledKeyWait earlierKeys;
+  private @Nullable ShardEvacuation departure;
+  private @Nullable StandingQueries topics;
+
+  /** Whether there are journals of a type that this build lacks. They wait for one that has it. */
+  private boolean strangers;
+
+  OpenShard(Shard shard, Catalog catalog, Caller caller, List<Outbox.Sender> senders) {
+    this.shard = shard;
+    this.catalog = catalog;
+    this.relays = new TaskUpdateRelay(shard, caller, catalog);
+    this.tasks = new RunningTasks(shard, caller, relays, catalog);
+    this.ownership = new Ownership(shard, catalog, caller, tasks::call);
+    this.archives = new VerdictArchiveSweep(shard, this::tidyCopy);
+    RecentClients clients = new RecentClients(shard);
+    UnheardVerdicts unheard = new UnheardVerdicts(shard);
+    this.copies =
+        new Activations<>(
+            shard,
+            StoreKeys.Role.COPY,
+            (among, type, id) -> new Copy(among, type, id, archives, clients, unheard));
+    shard.meta().storedCopies().start();
+    this.estate = new InheritedReceiptTransfer(shard);
+    this.horizon = new KeyHorizon(shard, catalog, copies);
+    shard.memories().holdIf(horizon::holds);
+    this.unknownRegions = new UnknownRegions(shard);
+    this.earlierKeys = new UnjournaledKeyWait(shard, this::call);
+    for (Outbox.Sender sender : senders) {
+      if (sender.role() == StoreKeys.Role.HOME) {
+        ownership.resume(sender.actor());
+      } else if (catalog.type(sender.actor().type()) instanceof ActorType<?> type) {
+        copies.resume(type, sender.actor());
+      } else {
+        strangers = true;
+      }
+    }
+    shard.lapses().owed().open(ownership.homes().activeIds());
+  }
+
+  ShardContents contents() {
+    return new ShardContents(shard, ownership, copies);
+  }
+
+  DeadLetterIndex deadLetters() {
+    return ownership.deadLetters();
+  }
+
+  Shard shard() {
+    return shard;
+  }
+
+  /** Where most calls of the actor will look for it. */
+  Activations<?> calledIn(ActorId actor) {
+    return catalog.type(actor.type()) instanceof ActorType<?> it
+            && it.instances() == Instances.MULTI
+        ? copies
+        : ownership.homes();
+  }
+
+  void call(CallAttempt attempt) {
+    CallMessage.Call call = attempt.call();
+    ActorType<?> type = attempt.method().type();
+    attempt.enter(shard);
+    boolean task = attempt.method().kind() == ActorMethod.Kind.TASK;
+    // A key may be repeated through any region, so a task that has one runs where its actor is.
+    boolean atOwner =
+        type.instances() == Instances.SINGLE
+            || (task && call.id().named())
+            || (attempt.isQuery() && call.view() == View.LATEST);
+    if (!attempt.forwarded() && !isFor(call.region())) {
+      attempt.refuse(
+          Answer.Cause.NOT_OWNER,
+          "the call is for an earlier region at these addresses; try again");
+    } else if (atOwner && !shard.witnesses().trusted()) {
+      attempt.answer(RollbackDetector.UNTRUSTED);
+    } else if (atOwner) {
+      ownership.call(attempt);
+    } else if (attempt.forwarded()) {
+      // A copy here would issue a receipt that the caller's region knows nothing of.
+      attempt.refuse(
+          Answer.Cause.REGION_UNREACHABLE,
+          "this actor is multi-instance in its own region; deploy that build here too");
+    } else if (!unknownRegions.admits(attempt, this::call)) {
+      // It has been refused, or will come here again.
+      return;
+    } else if (task) {
+      tasks.call(attempt, () -> TaskStorage.inRegion(shard, call.actor()));
+    } else if (CopyRefusals.ofAllCalls(shard.site().cluster()) instanceof Answer refusal) {
+      attempt.answer(refusal);
+    } else if (troubleWaking(call.actor()) instanceof Answer trouble
+        && (copies.isDormant(call.actor()) || !StorelessCopy.fitsIn(shard))) {
+      attempt.answer(trouble);
+    } else if (earlierKeys.admits(attempt)) {
+      copies
+          .activate(Objects.requireNonNull(catalog.type(call.actor().type())), call.actor())
+          .enter(attempt);
+    }
+  }
+
+  void inquire(CallAttempt attempt, UpdateReceipt receipt) {
+    Cluster cluster = shard.site().cluster();
+    attempt.enter(shard);
+    if (!unknownRegions.admits(attempt, again -> inquire(again, receipt))) {
+      return;
+    }
+    if (troubleWaking(receipt.actor()) instanceof Answer trouble) {
+      attempt.answer(trouble);
+    } else if (receipt.region() == cluster.region()) {
+      visitCopy(receipt.actor(), copy -> copy.inquire(attempt, receipt));
+    } else if (estate.pending()) {
+      attempt.answer(InheritedReceiptTransfer.PENDING);
+    } else if (estate.isFrom(receipt.region())
+        || cluster.topology().successor(receipt.region()) == cluster.region()) {
+      InheritedReceipts.inquire(
+          shard,
+          attempt,
+          receipt,
+          untilS ->
+              visitCopy(receipt.actor(), copy -> copy.inquireInherited(attempt, receipt, untilS)));
+    } else if (cluster.topology().is(receipt.region(), Topology.Standing.LEAVING)) {
+      attempt.refuse(
+          Answer.Cause.REGION_LEAVING,
+          "the region that issued this receipt is leaving; ask it, or its heir shortly");
+    } else {
+      attempt.answer(
+          new Answer.Invalid(
+              Answer.Flaw.NOT_FOUND, "another region issued this receipt; ask a node there"));
+    }
+  }
+
+  /** What is watched here. It is made at the first watch, so that other shards pay nothing. */
+  StandingQueries topics(StandingQueries.Desk desk) {
+    if (topics == null) {
+      topics = new StandingQueries(shard, desk, ownership);
+    }
+    return topics;
+  }
+
+  void inspect(ActorId actor, Consumer<ActorInspection> then) {
+    ownership.visit(
+        actor,
+        home -> {
+          ActorInspection.Seat seat = home.describe();
+          if (catalog.type(actor.type()) instanceof ActorType<?> it
+              && it.instances() == Instances.MULTI) {
+            visitCopy(actor, copy -> then.accept(new ActorInspection(seat, copy.describe())));
+          } else {
+            then.accept(new ActorInspection(seat, null));
+          }
+        });
+  }
+
+  /** Where a call would be refused or held, a track is dropped, since its client repeats it. */
+  void track(CallMessage.Track track, Peer from) {
+    ActorId actor = track.actor();
+    if (!isFor(track.region())
+        || calledIn(actor) != copies
+        || !unknownRegions.known(actor.birthRegion())
+        || copies.staysDormant(actor)
+        || !hasRoomFor(track)) {
+      return;
+    }
+    int bytes = WAITING_TRACK_BYTES + track.weightBytes();
+    shard.tracking().take(bytes);
+    visitCopy(
+        actor,
+        copy -> {
+          shard.tracking().take(-bytes);
+          copy.track(track, from);
+        });
+  }
+
+  private boolean takesWithoutStore(ShardMessage.AboutActor message) {
+    ActorId actor = message.actor();
+    return message instanceof ShardMessage.Glance
+        ? ownership.homes().atHand(actor)
+        : copies.atHand(actor) || ownership.homes().inMemory(actor);
+  }
+
+  private boolean hasRoomFor(CallMessage.Track track) {
+    Copy active = copies.active(track.actor());
+    if (active != null && active.loaded() && track.onlyFloor()) {
+      return true;
+    }
+    return (active == null || active.takesTurns())
+        && shard.storeTrouble() == null
+        && troubleWaking(track.actor()) == null
+        && !shard.site().tracking().exceeded();
+  }
+
+  private @Nullable Answer troubleWaking(ActorId copy) {
+    return CopyRefusals.ofLoads(shard, copies.isDormant(copy)) instanceof Answer trouble
+            && !copies.inMemory(copy)
+        ? trouble
+        : null;
+  }
+
+  /** Whether the shard answers for every receipt. A region that joins again first has to ask. */
+  boolean ready() {
+    return !estate.pending();
+  }
+
+  void receive(int from, ShardMessage message) {
+    switch (message) {
+      case ShardMessage.FetchEstate request -> estate.serve(from, request);
+      case ShardMessage.EstatePage page -> estate.take(page);
+      case ShardMessage.AwaitJournals request -> {
+        if (!strangers && ready()) {
+          horizon.serve(from, request);
+        }
+      }
+      case ShardMessage.JournalsResolved answer -> horizon.take(from, answer);
+      case ShardMessage.Relay relay -> relays.receive(from, relay);
+      case ShardMessage.Relayed reply -> relays.receive(reply);
+      case ShardMessage.Glimpse glimpse -> {
+        if (copies.active(glimpse.actor()) instanceof Copy copy) {
+          copy.take(glimpse);
+        }
+      }
+      default -> passToActor(from, message);
+    }
+  }
+
+  private void passToActor(int from, ShardMessage message) {
+    // While the store is away, loads would only pile up. The sender will repeat itself.
+    if (message instanceof ShardMessage.AboutActor about
+        && shard.storeTrouble() != null
+        && !takesWithoutStore(about)) {
+      if (message instanceof ShardMessage.ToCopy) {
+        shard.lapses().dropPush();
+      }
+      return;
+    }
+    if (message instanceof ShardMessage.ToCopy news) {
+      if (copies.staysDormant(news.actor(), from)) {
+        shard.lapses().dropPush();
+      } else if (!shard.batchFull()) {
+        visitCopy(news.actor(), copy -> copy.receive(news));
+      }
+      return;
+    }
+    if (message instanceof ShardMessage.Moved moved && copies.active(moved.actor()) != null) {
+      visitCopy(moved.actor(), copy -> copy.learn(moved.location()));
+    }
+    ownership.receive(from, message);
+  }
+
+  void followOwners() {
+    shard.run(ownership::followOwners);
+    if (topics != null) {
+      shard.run(topics::followOwners);
+    }
+  }
+
+  /**
+   * Starts emptying the shard, if the region is leaving. That waits for a restore, whose heir this
+   * region may be: a pointer that came after the shard had passed its own on would be lost with it.
+   */
+  void departIfLeaving(EvacuationPacer exodus) {
+    Cluster cluster = shard.site().cluster();
+    Topology.Region own = cluster.topology().region(cluster.region());
+    if (cluster.topology().recovering()) {
+      return;
+    }
+    if (departure != null || own == null || own.standing() != Topology.Standing.LEAVING) {
+      return;
+    }
+    if (shard.meta().lostLately()) {
+      shard.schedule(10_000, () -> departIfLeaving(exodus));
+      return;
+    }
+    departure =
+        new ShardEvacuation(
+            shard, ownership, this::drained, () -> Copy.anyStranded(copies), exodus);
+    departure.start(own.heir());
+  }
+
+  String obstacle() {
+    if (shard.meta().lostLately()) {
+      return "a loss was accepted in the last 15 minutes; wait for them to pass";
+    }
+    return departure == null ? "" : departure.obstacle();
+  }
+
+  boolean emptied() {
+    return departure != null && departure.emptied();
+  }
+
+  int actorsInMemory() {
+    return ownership.homes().restingCount() + copies.restingCount();
+  }
+
+  /** Evicts one of the actors or copies at rest, and returns false if there is none. */
+  boolean evictOne() {
+    int resting = actorsInMemory();
+    return resting > 0
+        && (shard.site().loop().random().nextInt(resting) < copies.restingCount()
+                ? copies
+                : ownership.homes())
+            .evictOne();
+  }
+
+  void evictIdle(long idleS) {
+    ownership.homes().evictIdle(idleS);
+    copies.evictIdle(idleS);
+  }
+
+  void discard() {
+    ownership.homes().discard();
+    copies.discard();
+    shard.meta().storedCopies().discard();
+    if (topics != null) {
+      topics.discard();
+    }
+    if (departure != null) {
+      departure.abandon();
+    }
+  }
+
+  private boolean drained() {
+    return !strangers
+        && ready()
+        && !copies.anyDormantUpdates()
+        && copies.active().stream().allMatch(Copy::drained);
+  }
+
+  private boolean isFor(int region) {
+    boolean own = region == 0 || region == shard.site().cluster().region();
+    if (!own) {
+      shard.site().stats().add(HostStats.Event.CALL_OF_OTHER_REGION);
+    }
+    return own;
+  }
+
+  /** One that must stay dormant is left to a later pass. */
+  private void tidyCopy(ActorId actor) {
+    if (!copies.staysDormant(actor)) {
+      visitCopy(actor, Copy::tidy);
+    }
+  }
+
+  private void visitCopy(ActorId actor, Consumer<Copy> turn) {
+    ActorType<?> type = catalog.type(actor.type());
+    if (type != null && type.instances() == Instances.MULTI) {
+      Copy copy = copies.activate(type, actor);
+      copy.submit(() -> turn.accept(copy));
+    }
+  }
+}

@@ -1,0 +1,565 @@
+package dev.tern.core.host;
+
+import static dev.tern.core.host.UnfinishedTaskAnswers.CUT_SHORT;
+import static dev.tern.core.host.UnfinishedTaskAnswers.DIVERGED;
+import static dev.tern.core.host.UnfinishedTaskAnswers.INTERRUPTED;
+import static dev.tern.core.host.UnfinishedTaskAnswers.QUARANTINED;
+import static dev.tern.core.host.UnfinishedTaskAnswers.STRANDED;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.NewerArgument;
+import dev.tern.api.spi.RunStopped;
+import dev.tern.core.Catalog;
+import dev.tern.core.Check;
+import dev.tern.core.Limits;
+import dev.tern.core.MemoryErrors;
+import dev.tern.core.caller.Caller;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.host.TaskCall.Kind;
+import dev.tern.core.host.TaskCall.State;
+import dev.tern.core.host.TaskStep.Told;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.SlowCalls;
+import dev.tern.core.state.LiveState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run of a method that awaits other actors. It holds no lock and no state, so it blocks
+ * nothing.
+ *
+ * <p>No update leaves until the {@link TaskLog} durably holds the answers that led to it, in their
+ * order. A later run is first told those same answers, and goes on only if it has then made the
+ * same calls. So all runs of a task are one run, or the caller is told that they are not.
+ */
+final class TaskRun {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskRun.class);
+
+  /** Any later, an update that another run of the task made may have been forgotten. */
+  static final long LONGEST_RUN_MS = 3 * 60_000;
+
+  private final Shard shard;
+  private final CallAttempt first;
+  private final ActorType<?> type;
+  private final TaskFailures failures;
+  private final PacedAnswers answers;
+  private final TaskLog log;
+  private final InDoubtUpdates exposures;
+  private final OutcomeReleaser releases;
+  private final TaskUpdateRelay relays;
+  private final TaskCalls code;
+  private final Runnable onEnd;
+  private final long beganMs;
+  private final List<CallAttempt> attempts = new ArrayList<>(1);
+
+  /** By number, the calls whose last answer the code has not been told. */
+  private final Map<Integer, TaskCall> open = new LinkedHashMap<>();
+
+  /** The calls that wait for the next step to be logged, and the answers that it will hold. */
+  private final List<TaskCall> unlogged = new ArrayList<>();
+
+  private final UnloggedAnswers heard;
+  private boolean hasReadLog;
+  private boolean heardOfUpdates;
+  private boolean replaying = true;
+  private boolean advancing;
+  private boolean ended;
+  private boolean wasStopped;
+
+  /** How many failures the code was told that are not in the log, and that a retry may not meet. */
+  private int unloggedFailures;
+
+  /** What the code's future came to. */
+  private @Nullable Answer result;
+
+  TaskRun(
+      Shard shard,
+      Caller caller,
+      TaskUpdateRelay relays,
+      Catalog catalog,
+      CallAttempt attempt,
+      TaskLog log,
+      Runnable onEnd) {
+    this.shard = shard;
+    this.first = attempt;
+    this.type = Objects.requireNonNull(catalog.type(attempt.call().actor().type()));
+    this.failures = new TaskFailures(shard.site().failures(), attempt);
+    this.answers = new PacedAnswers(shard, attempt);
+    this.log = log;
+    this.exposures = new InDoubtUpdates(log);
+    this.releases = new OutcomeReleaser(shard, exposures);
+    this.relays = relays;
+    this.onEnd = onEnd;
+    this.code =
+        new TaskCalls(
+            shard.site().loop(),
+            caller,
+            catalog.services(),
+            log,
+            attempt,
+            this::asked,
+            thrown -> failures.report(thrown, true));
+    this.heard = new UnloggedAnswers(code);
+    this.beganMs = shard.site().loop().millis();
+  }
+
+  int method() {
+    return first.call().method();
+  }
+
+  boolean hasReadLog() {
+    return hasReadLog;
+  }
+
+  long ageMs() {
+    return shard.site().loop().millis() - beganMs;
+  }
+
+  void start() {
+    count(HostStats.Event.TASK);
+    join(first);
+    log.load(
+        outcome -> {
+          hasReadLog = true;
+          if (outcome != null) {
+            count(HostStats.Event.CALL_REPEATED);
+            end(CallAttempt::answerAfterCommit, outcome);
+          } else if (!ended) {
+            shard.site().slowCalls().pace(first, mayRun -> shard.run(() -> begin(mayRun)));
+          }
+        });
+  }
+
+  private void begin(boolean mayRun) {
+    if (!ended && mayRun) {
+      run();
+    } else if (!ended) {
+      refuse(SlowCalls.TOO_MANY);
+    }
+  }
+
+  /** Unless an earlier run has made calls, nothing has happened, and this leaves no doubt. */
+  private void refuse(Answer refusal) {
+    if (log.earlier().isEmpty()) {
+      attempts.forEach(CallAttempt::shelter);
+    }
+    end(CallAttempt::answer, refusal);
+  }
+
+  /** Has an attempt wait for this run, which tries again the updates that got no answer. */
+  void join(CallAttempt attempt) {
+    attempt.expose();
+    attempts.removeIf(CallAttempt::answered);
+    attempts.add(attempt);
+    open.values().stream().filter(it -> it.state == State.STALLED).toList().forEach(this::send);
+  }
+
+  /** Ends the run. From here on it logs nothing, and its code is told nothing. */
+  void abandon() {
+    interrupt(CUT_SHORT);
+  }
+
+  private void run() {
+    if (shard.site().quarantine().objection(first) instanceof Answer banned) {
+      // Only the log can tell that nothing of the task has happened.
+      end(CallAttempt::answer, log.earlier().isEmpty() ? banned : QUARANTINED);
+      return;
+    }
+    CompletableFuture<byte[]> running;
+    try {
+      running = type.start(method(), new Input(first.call().arguments()), code);
+    } catch (NewerArgument _) {
+      refuse(LiveState.NEWER_ARGUMENT);
+      return;
+    } catch (Malformed e) {
+      if (e.getCause() != null) {
+        failures.report(e, true);
+      }
+      end(
+          CallAttempt::answer,
+          log.earlier().isEmpty()
+              ? new Answer.Invalid(
+                  Answer.Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage())
+              : DIVERGED);
+      return;
+    } catch (RunStopped e) {
+      stopped(e);
+      return;
+    } catch (Throwable e) {
+      running = CompletableFuture.failedFuture(e);
+    }
+    var _ =
+        running.whenComplete(
+            (value, failure) ->
+                shard.site().loop().execute(() -> shard.run(() -> returned(value, failure))));
+    replay(0, 0);
+  }
+
+  /** Tells the code what earlier runs were told, from one answer of one step on. */
+  private void replay(int fromStep, int fromAnswer) {
+    List<TaskStep> steps = log.earlier();
+    for (int at = fromStep; at < steps.size(); at++) {
+      TaskStep step = steps.get(at);
+      for (int i = at == fromStep ? fromAnswer : 0; i < step.heard().size(); i++) {
+        Told told = step.heard().get(i);
+        TaskCall call = open.get(told.call());
+        if (call == null) {
+          cannotGoOn(HostStats.Event.TASK_DIVERGED, DIVERGED);
+          return;
+        }
+        if (call.work != null && !call.work.recall(told.answer())) {
+          redo(call, BlockingCall.threw(told.answer()), at, i + 1);
+          return;
+        }
+        tell(call, told.answer());
+        if (ended) {
+          return;
+        }
+      }
+      if (!step.isAmendment() && step.fingerprint() != code.fingerprint()) {
+        cannotGoOn(HostStats.Event.TASK_DIVERGED, DIVERGED);
+        return;
+      }
+      exposures.logged(step, unlogged);
+      unlogged.clear();
+    }
+    resume();
+  }
+
+  /**
+   * Does again some blocking work whose ending the log could not hold. The code is told of a
+   * failure only if an earlier run went on from one.
+   */
+  private void redo(TaskCall work, boolean threwBefore, int step, int nextAnswer) {
+    count(HostStats.Event.TASK_WORK_REDONE);
+    work.sender.accept(
+        answer ->
+            shard.run(
+                () -> {
+                  if (work.undecidedBy(answer) && !threwBefore) {
+                    end(CallAttempt::answer, INTERRUPTED);
+                  } else if (!ended) {
+                    tell(work, answer);
+                    replay(step, nextAnswer);
+                  }
+                }));
+  }
+
+  private void resume() {
+    if (!exposures.takeOver(open.values(), shard.site().cluster().topology())) {
+      abandon();
+      return;
+    }
+    replaying = false;
+    List<TaskCall> unsent = open.values().stream().filter(TaskCall::underWay).toList();
+    if (log.earlier().isEmpty()) {
+      unsent.stream().filter(it -> it.kind == Kind.READ).forEach(this::send);
+    } else {
+      count(HostStats.Event.TASK_RESUMED);
+      // Retries may write nothing for long, and a crash would then make their updates look young.
+      shard.meta().saveClockIfAheadS(0);
+      // The last step may have been read before it was confirmed.
+      shard.afterCommit(() -> unsent.forEach(this::send));
+    }
+    advance();
+  }
+
+  private void asked(TaskCall call) {
+    open.put(call.number, call);
+    if (call.kind == Kind.REGIONAL_UPDATE && !ended) {
+      log.delayMove();
+    }
+    if (call.kind != Kind.READ) {
+      unlogged.add(call);
+      advanceSoon();
+    } else if (!replaying) {
+      send(call);
+    }
+  }
+
+  private void send(TaskCall call) {
+    if (ageMs() > LONGEST_RUN_MS) {
+      abandon();
+      return;
+    }
+    Topology topology = shard.site().cluster().topology();
+    call.sentAt(shard.site().loop().millis());
+    InDoubtUpdate sent = log.now();
+    Consumer<Answer> listener =
+        answer ->
+            answers.give(
+                () -> {
+                  exposures.answered(call, sent, answer);
+                  answered(call, answer);
+                });
+    if (call.regional != null && topology.successor(exposures.regionOf(call)) != sent.region()) {
+      relays.send(topology.successor(exposures.regionOf(call)), call.relayed(), listener);
+    } else {
+      call.sender.accept(listener);
+    }
+  }
+
+  /**
+   * The code never learns that an update got no answer. It might make up for an update that another
+   * attempt, of this run or an earlier one, has applied or still will.
+   */
+  private void answered(TaskCall call, Answer answer) {
+    if (ended || (call.tentative && answer instanceof Answer.Tentative)) {
+      releases.heard(call, answer);
+      return;
+    }
+    if (!call.undecidedBy(answer)) {
+      hear(call, answer);
+    } else if (call.worthRepeating(answer, shard.site().loop().millis())) {
+      send(call);
+    } else {
+      call.state = call.updates() ? State.STALLED : State.FAILED;
+      call.failure = answer;
+    }
+    advanceSoon();
+  }
+
+  private void hear(TaskCall call, Answer answer) {
+    heard.add(new Told(call.number, call.work == null ? answer : call.work.inLog(answer)));
+    heardOfUpdates |= call.updates();
+    tell(call, answer);
+  }
+
+  private void tell(TaskCall call, Answer answer) {
+    releases.heard(call, answer);
+    call.tentative = call.updates() && answer instanceof Answer.Tentative;
+    if (!call.tentative) {
+      open.remove(call.number);
+    }
+    try {
+      call.listener.accept(answer);
+    } catch (RunStopped e) {
+      stopped(e);
+    } catch (RuntimeException e) {
+      failures.report(e, true);
+    }
+  }
+
+  /**
+   * Earlier runs got further than one that is stopped as it replays them, so it decides nothing.
+   * Otherwise the task ends as if its code had thrown.
+   */
+  private void stopped(RunStopped stop) {
+    if (ended || result != null) {
+      return;
+    }
+    failures.report(stop, true);
+    if (!shard.stoppedRuns().convicts(stop, first)) {
+      abandon();
+      return;
+    }
+    if (replaying && !log.earlier().isEmpty()) {
+      end(CallAttempt::answer, INTERRUPTED);
+      return;
+    }
+    result = new Answer.Rejected(String.valueOf(stop.getMessage()), false);
+    wasStopped = true;
+    replaying = false;
+    advanceSoon();
+  }
+
+  private void returned(byte @Nullable [] value, @Nullable Throwable failure) {
+    if ((failure instanceof CompletionException ? failure.getCause() : failure)
+        instanceof RunStopped stop) {
+      stopped(stop);
+    }
+    if (result != null) {
+      return;
+    }
+    if (failure != null && MemoryErrors.within(failure) != null) {
+      // Another run may have the memory, so this one decides nothing.
+      failures.report(failure, false);
+      end(CallAttempt::answer, CUT_SHORT);
+      return;
+    }
+    if (failure != null) {
+      boolean wrapped = failure instanceof CompletionException && failure.getCause() != null;
+      // Blocking work that failed has been counted, and a run that has ended decides nothing.
+      boolean counted = unloggedFailures == 0 && !ended;
+      result = failures.rejection(wrapped ? failure.getCause() : failure, counted);
+    } else if (value != null && value.length > Limits.RESULT_BYTES) {
+      result = TaskFailures.RESULT_TOO_LARGE;
+    } else {
+      result = new Answer.Confirmed(code.version(), value);
+    }
+    advance();
+  }
+
+  /** In a turn of its own, so that answers which arrive together share a step. */
+  private void advanceSoon() {
+    if (!advancing && !replaying) {
+      advancing = true;
+      shard.site().loop().execute(() -> shard.run(this::advance));
+    }
+  }
+
+  private void advance() {
+    advancing = false;
+    if (ended || replaying) {
+      return;
+    }
+    if (!unlogged.isEmpty() && unloggedFailures > 1) {
+      // Only the last is known to be caught. Logging one that is not would doom every retry.
+      end(CallAttempt::answer, INTERRUPTED);
+    } else if (!unlogged.isEmpty() && shard.batchFull()) {
+      shard.afterCommit(this::advanceSoon);
+    } else if (!unlogged.isEmpty() && !logStep()) {
+      abandon();
+    } else if (!unlogged.isEmpty()) {
+      advanceSoon();
+    } else if (result != null
+        && open.values().stream().noneMatch(it -> it.updates() && !it.tentative)) {
+      finish(result);
+    } else if (!open.isEmpty() && open.values().stream().noneMatch(TaskCall::underWay)) {
+      nothingUnderWay();
+    }
+  }
+
+  /** Logs as much as one step holds, and lets go the calls that the code had made by then. */
+  private boolean logStep() {
+    UnloggedAnswers.Part part = heard.first();
+    TaskStep step = new TaskStep(part.heard(), part.fingerprint(), log.now());
+    if (!log.append(step)) {
+      return false;
+    }
+    if (heard.fitOneStep()) {
+      releases.logged();
+      heardOfUpdates = false;
+      unloggedFailures = 0;
+    }
+    heard.removeFirst();
+    List<TaskCall> logged = new ArrayList<>(unlogged);
+    logged.removeIf(it -> it.number >= part.calls());
+    unlogged.subList(0, logged.size()).clear();
+    exposures.logged(step, logged);
+    logged.removeIf(this::runsInSameBatch);
+    shard.afterCommit(() -> logged.forEach(this::send));
+    return true;
+  }
+
+  /**
+   * Logs the answers to updates, so that a retry need not ask for them after they are forgotten.
+   * Not those of a run that was stopped: a replay of them would be stopped too, or go another way.
+   */
+  private void logAnswers() {
+    if (heardOfUpdates
+        && !wasStopped
+        && unlogged.isEmpty()
+        && unloggedFailures == 0
+        && heard.fitOneStep()) {
+      logStep();
+    }
+  }
+
+  /**
+   * An update of the task's own actor is written after its step, by the same shard. So it need not
+   * wait for that step, nor the code for its commit: all that the code does next waits at the gate.
+   */
+  private boolean runsInSameBatch(TaskCall call) {
+    if (call.ownUpdate == null || ageMs() > LONGEST_RUN_MS) {
+      return false;
+    }
+    CallAttempt attempt =
+        call.nestedIn(
+            attempts.getLast(),
+            answer -> shard.site().loop().execute(() -> answers.give(() -> ranOwn(call, answer))));
+    if (attempt != null) {
+      count(HostStats.Event.CALL);
+      call.state = State.SENT;
+      log.callActor(attempt);
+    }
+    return attempt != null;
+  }
+
+  private void ranOwn(TaskCall call, Answer answer) {
+    if (call.undecidedBy(answer)) {
+      call.doubtful |= answer instanceof Answer.InDoubt;
+      shard.afterCommit(() -> send(call));
+    } else {
+      answered(call, answer);
+    }
+  }
+
+  /**
+   * A failed read is told only now. Any sooner, another branch's next step would log the failure,
+   * and every retry would have to meet it again.
+   */
+  private void nothingUnderWay() {
+    for (TaskCall call : open.values()) {
+      if (call.state == State.STALLED) {
+        interrupt(UnfinishedTaskAnswers.causedBy(Objects.requireNonNull(call.failure)));
+        return;
+      }
+    }
+    for (TaskCall call : open.values()) {
+      if (call.state == State.FAILED) {
+        logAnswers();
+        unloggedFailures++;
+        hear(call, Objects.requireNonNull(call.failure));
+        advanceSoon();
+        return;
+      }
+    }
+    cannotGoOn(HostStats.Event.TASK_STRANDED, STRANDED);
+  }
+
+  private void finish(Answer outcome) {
+    Check.that(unlogged.isEmpty(), "a task ends with calls that are not in its log");
+    if (unloggedFailures > 0 && outcome instanceof Answer.Rejected) {
+      end(CallAttempt::answer, INTERRUPTED);
+    } else if (log.finish(outcome)) {
+      releases.finished();
+      end(CallAttempt::answerAfterCommit, log.unlessOutdated(outcome));
+    } else {
+      abandon();
+    }
+  }
+
+  /** Ends the run with no outcome, and leaves in the log what the next one will need. */
+  private void interrupt(Answer why) {
+    if (!ended && !replaying) {
+      logAnswers();
+      exposures.runEnded(open.values());
+    }
+    end(CallAttempt::answer, why);
+  }
+
+  private void cannotGoOn(HostStats.Event event, Answer.InDoubt why) {
+    count(event);
+    LOG.warn("{} of '{}': {}", first.method(), code.key(), why.reason());
+    end(CallAttempt::answer, why);
+  }
+
+  private void end(BiConsumer<CallAttempt, Answer> how, Answer answer) {
+    if (!ended) {
+      ended = true;
+      onEnd.run();
+      attempts.forEach(attempt -> how.accept(attempt, answer));
+      log.release();
+    }
+  }
+
+  private void count(HostStats.Event event) {
+    shard.site().stats().add(event);
+  }
+}

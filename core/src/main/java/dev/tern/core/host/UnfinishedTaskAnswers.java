@@ -1,0 +1,75 @@
+package dev.tern.core.host;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.call.AnswerCodec;
+
+/** What a caller is told when a run of a task ends with no outcome. */
+final class UnfinishedTaskAnswers {
+  static final Answer INTERRUPTED =
+      new Answer.InDoubt(
+          "an actor or service that the task called did not answer; retry with the same id");
+  static final Answer QUARANTINED =
+      new Answer.InDoubt(
+          "the task has begun, and is now quarantined; retry with the same id once it is released");
+  static final Answer TURNED_AWAY =
+      new Answer.InDoubt(
+          "the task has begun, and one of its updates is quarantined or met a host whose build lacks"
+              + " it; retry with the same id after the release or the upgrade");
+  static final Answer CUT_SHORT =
+      new Answer.InDoubt("the task could not go on at this host; retry with the same id");
+  static final Answer.InDoubt DIVERGED =
+      new Answer.InDoubt(
+          "the task is part done, and this retry would not make the same calls; give it the same"
+              + " arguments, and have it take time and chance only from its context");
+  static final Answer.InDoubt STRANDED =
+      new Answer.InDoubt(
+          "the task is part done, and cannot safely repeat an update that it sent through a"
+              + " region now gone or over 16 minutes ago; look at the actors that it calls");
+
+  static final Answer END_LOST =
+      new Answer.InDoubt(
+          "the task is part done, and an accepted loss may have taken the record of what it did"
+              + " next; look at the actors that it calls");
+
+  static final Answer LOG_LOST =
+      new Answer.InDoubt(
+          "an accepted loss may have taken the record of a task that another has called; look at"
+              + " the actors that they call");
+
+  static final Answer FORGOTTEN =
+      new Answer.InDoubt(
+          "this attempt made no call, because the task's actor went back in time in the last 15 minutes"
+              + " and may have forgotten an earlier one; if the call is new, make it later or with"
+              + " no idempotency key, and otherwise look at the actors that it calls");
+
+  static final Answer RESULT_LOST =
+      new Answer.InDoubt(
+          "the task is part done, and one of its updates was applied but its result is no longer"
+              + " kept; look at the actors that it calls");
+
+  private UnfinishedTaskAnswers() {}
+
+  /** Whether an answer shows that the task which gave it had no outcome yet. */
+  static boolean saysUnfinished(Answer answer) {
+    return answer.equals(INTERRUPTED) || answer.equals(TURNED_AWAY) || answer.equals(QUARANTINED);
+  }
+
+  /** What a task is in doubt for, if one of its updates ended in this way. */
+  static Answer causedBy(Answer failure) {
+    if (AnswerCodec.turnedAway(failure) || failure.equals(QUARANTINED)) {
+      return TURNED_AWAY;
+    }
+    if (failure instanceof Answer.Confirmed || failure.equals(RESULT_LOST)) {
+      return RESULT_LOST;
+    }
+    if (failure.equals(AnswerCodec.OLD_POSTMARK)) {
+      return STRANDED;
+    }
+    return failure.equals(DIVERGED)
+            || failure.equals(STRANDED)
+            || failure.equals(LOG_LOST)
+            || failure.equals(TURNED_AWAY)
+        ? failure
+        : INTERRUPTED;
+  }
+}

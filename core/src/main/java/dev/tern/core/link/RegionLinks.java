@@ -1,0 +1,78 @@
+package dev.tern.core.link;
+
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Peer;
+import dev.tern.core.witness.CommitStamp;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One host's way to the owners of its shards in every region, its own included. */
+public final class RegionLinks {
+  private final Loop loop;
+  private final Cluster cluster;
+  private final Consumer<ShardEnvelope> local;
+  private long sent;
+
+  /** Messages for this region go to {@code local} in a later turn, without being encoded. */
+  public RegionLinks(Loop loop, Cluster cluster, Consumer<ShardEnvelope> local) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.local = local;
+  }
+
+  /** Returns false if the message certainly did not leave. */
+  public boolean send(int region, int shard, CommitStamp postmark, ShardMessage body) {
+    if (region != cluster.region()) {
+      return sendToOwner(region, shard, postmark, body);
+    }
+    sent++;
+    ShardEnvelope envelope = new ShardEnvelope(region, region, shard, body);
+    loop.execute(() -> local.accept(envelope));
+    return true;
+  }
+
+  /** As {@link #send}, for a shard that in this region may be another host's. It bears no mark. */
+  public boolean sendToOwner(int region, int shard, ShardMessage body) {
+    return sendToOwner(region, shard, CommitStamp.NONE, body);
+  }
+
+  private boolean sendToOwner(int region, int shard, CommitStamp postmark, ShardMessage body) {
+    sent++;
+    ShardEnvelope envelope = new ShardEnvelope(cluster.region(), region, shard, postmark, body);
+    Peer owner = cluster.owner(region, shard);
+    return owner != null && !cluster.topology().lost(region) && owner.send(envelope);
+  }
+
+  public boolean reachable(int region, int shard) {
+    return outageMs(region, shard) == 0;
+  }
+
+  /** Whether there are other regions, and none of them is within reach. */
+  public boolean cutOff(int shard) {
+    List<Topology.Region> others = others();
+    return !others.isEmpty() && others.stream().noneMatch(it -> reachable(it.id(), shard));
+  }
+
+  /** The other regions that have neither left nor been lost. */
+  public List<Topology.Region> others() {
+    return cluster.topology().regions().stream()
+        .filter(it -> it.id() != cluster.region() && !it.standing().gone())
+        .toList();
+  }
+
+  /** For how long a region has been out of reach, or 0 if it is within reach. */
+  public long outageMs(int region, int shard) {
+    if (region == cluster.region()) {
+      return 0;
+    }
+    long silenceMs = cluster.silenceMs(region, shard);
+    return silenceMs < Cluster.OUTAGE_MS ? 0 : silenceMs;
+  }
+
+  /** A running count of messages, by which background work paces itself. */
+  public long sent() {
+    return sent;
+  }
+}

@@ -1,0 +1,252 @@
+package dev.tern.core.ownership;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.port.Result;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.CircuitBreaker;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.Shard;
+
+/** Finds an actor that is not here, or claims it if it is nowhere, for those who wait on it. */
+final class ActorLocator {
+  private static final int PULL_AGAIN_MS = 600;
+
+  private final OwnershipRecord home;
+  private final Shard shard;
+  private final ActorId id;
+  private final LocatorQueue waiting;
+  private boolean asking;
+  private boolean lookedUp;
+  private boolean journalWaits;
+  private long nextPullMs = Long.MIN_VALUE;
+
+  ActorLocator(OwnershipRecord home, Shard shard, ActorId id) {
+    this.home = home;
+    this.shard = shard;
+    this.id = id;
+    this.waiting = new LocatorQueue(shard.site().loop());
+  }
+
+  boolean awaited() {
+    return !waiting.isEmpty();
+  }
+
+  /** Holds a call until more is known, unless that needs a directory which is out of reach. */
+  void await(CallAttempt attempt) {
+    await(() -> home.call(attempt));
+    if (home.region() == 0) {
+      refuseIfSilent(lookedUp ? shard.site().ofClaims() : shard.site().ofLookUps(), attempt);
+    }
+  }
+
+  private static void refuseIfSilent(CircuitBreaker directory, CallAttempt attempt) {
+    if (directory.isLong()) {
+      attempt.refuse(
+          Answer.Cause.REGION_UNREACHABLE,
+          "the directory, which a name's first use needs, cannot be reached; try again later");
+    }
+  }
+
+  /** Holds something until more is known, and sets about finding out. */
+  void await(Runnable again) {
+    waiting.add(again);
+    if (home.occupied()) {
+      waiting.wake();
+    } else if (orphaned() && mayCreate()) {
+      home.create(orphaned());
+    } else if (home.region() == 0 && !lookedUp) {
+      lookUp();
+    } else if (home.region() == 0 || (dueHere() && id.birthRegion() == 0)) {
+      claim();
+    } else if (dueHere() && mayCreate()) {
+      home.create(orphaned());
+    } else if (dueHere() && home.singleInstance() && pullDue()) {
+      leaveToHeir();
+    } else {
+      askHeirsOfLosses();
+    }
+  }
+
+  /**
+   * A hint may name a handover that a lost region never delivered. Its heir knows better. No actor
+   * is at generation 0, so the pull moves nothing, and is only answered.
+   */
+  private void askHeirsOfLosses() {
+    Topology topology = shard.site().cluster().topology();
+    if (topology.era() > home.location().era() && pullDue()) {
+      topology.regions().stream()
+          .filter(region -> region.standing() == Topology.Standing.RECOVERED)
+          .mapToInt(region -> topology.successor(region.id()))
+          .distinct()
+          .forEach(heir -> shard.send(heir, new ShardMessage.Pull(id, 0)));
+    }
+  }
+
+  /**
+   * Looks into a handover that does not come. This region may have heard the same hint, which no
+   * restore saw, since hints are not stored. So the trail is taken up where it begins.
+   */
+  void createIfHandoverWasLost() {
+    if (home.recorded()) {
+      return;
+    }
+    if (id.birthRegion() != 0) {
+      createIfOrphanOf(id.birthRegion());
+      return;
+    }
+    shard
+        .site()
+        .directory()
+        .lookUp(
+            id,
+            home.<Result<Location>>pinned(
+                result -> {
+                  if (result instanceof Result.Ok<Location>(Location noted)) {
+                    createIfOrphanOf(noted.region());
+                  }
+                }));
+  }
+
+  private void createIfOrphanOf(int region) {
+    if (!home.recorded()
+        && leadsHereThroughLoss(region)
+        && !shard.site().cluster().topology().recovering()
+        && mayCreate()) {
+      home.create(true);
+    }
+  }
+
+  /**
+   * Whether the actor's trail leads here through a lost region. A restore leaves the heir a record
+   * of every actor that it found, so this one was neither alive elsewhere nor in a backup. A mere
+   * hint does not count: no restore saw it, so another heir may have created the actor. Nor does a
+   * record that names a leaver whose heir was lost, to which a survivor may still be sending it.
+   */
+  private boolean orphaned() {
+    Location at = home.location();
+    return leadsHereThroughLoss(at.region())
+        && (at.generation() == 1
+            || (home.recorded() && shard.site().cluster().topology().lost(at.region())));
+  }
+
+  private boolean leadsHereThroughLoss(int region) {
+    Topology topology = shard.site().cluster().topology();
+    return topology.passesLoss(region)
+        && topology.successor(region) == shard.site().cluster().region();
+  }
+
+  /** Through the gate, because only a seal that is durable binds the shard's later owners. */
+  private void leaveToHeir() {
+    int heir = shard.site().cluster().topology().successor(shard.heir());
+    shard.witnesses().afterWitnessed(() -> shard.send(heir, new ShardMessage.Unborn(id)));
+  }
+
+  /** The hint may be old, and the actor somewhere within reach, so the directory is asked once. */
+  void lookElsewhere(CallAttempt attempt) {
+    if (lookedUp || id.birthRegion() != 0) {
+      attempt.refuse(
+          Answer.Cause.REGION_UNREACHABLE,
+          "the actor's region cannot be reached from this one; try again later");
+    } else {
+      lookUp();
+      await(() -> home.call(attempt));
+      refuseIfSilent(shard.site().ofLookUps(), attempt);
+    }
+  }
+
+  /** Says that this region's own copy has journaled updates, and found no sequencer for them. */
+  void noteWaitingJournal() {
+    journalWaits = true;
+  }
+
+  /** Whether to ask the owner for the actor now. If so, the wait for the next time has begun. */
+  boolean pullDue() {
+    long nowMs = shard.site().loop().millis();
+    boolean due = nowMs >= nextPullMs;
+    nextPullMs = due ? nowMs + PULL_AGAIN_MS : nextPullMs;
+    return due;
+  }
+
+  /** Says that the actor is here, or that there is news of it. */
+  void found() {
+    nextPullMs = Long.MIN_VALUE;
+    waiting.wake();
+  }
+
+  /** The topology may have changed, a pull been lost, or the directory come back. */
+  void pursue(long nowMs) {
+    if (!asking && waiting.due(nowMs)) {
+      waiting.wake();
+    }
+  }
+
+  private void lookUp() {
+    if (asking) {
+      return;
+    }
+    asking = true;
+    shard
+        .site()
+        .directory()
+        .lookUp(id, shard.site().ofLookUps().watch(home.<Result<Location>>pinned(this::lookedUp)));
+  }
+
+  private void lookedUp(Result<Location> result) {
+    asking = false;
+    lookedUp = true;
+    if (result instanceof Result.Ok<Location> ok) {
+      home.learn(ok.value());
+    }
+    waiting.wake();
+  }
+
+  private void claim() {
+    if (asking
+        || (!mayCreate() && home.region() != 0)
+        || shard.site().cluster().topology().awaitsDirectory()) {
+      return;
+    }
+    asking = true;
+    shard.site().stats().add(HostStats.Event.CLAIM);
+    int claimant = shard.sealed() ? shard.heir() : shard.site().cluster().region();
+    shard
+        .site()
+        .directory()
+        .claim(
+            id,
+            claimant,
+            shard.site().ofClaims().watch(home.<Result<Location>>pinned(this::claimed)));
+  }
+
+  private void claimed(Result<Location> result) {
+    if (result instanceof Result.Ok<Location> ok) {
+      home.learn(ok.value());
+      if (ok.value().generation() == 1 && dueHere() && mayCreate()) {
+        home.create(orphaned());
+      }
+    }
+    asking = false;
+  }
+
+  /** Whether, for all that is known, the actor is this region's to create. */
+  private boolean dueHere() {
+    return home.region() == shard.site().cluster().region() && home.location().generation() == 1;
+  }
+
+  /**
+   * A sealed shard leaves an unused claim to its heir, which may use it once the region has left.
+   * But the region cannot leave while its own journal waits for that very actor. The same journal
+   * then keeps the shard from counting as empty until the heir has taken the actor. While a restore
+   * is under way nothing can be handed on, and no actor is known to be an orphan.
+   */
+  private boolean mayCreate() {
+    if ((shard.sealed() || orphaned()) && shard.site().cluster().topology().recovering()) {
+      return false;
+    }
+    return !shard.sealed() || journalWaits;
+  }
+}

@@ -1,0 +1,154 @@
+package dev.tern.core.ownership;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.directory.Location;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.port.Peer;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.Shard;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's calls for actors that are not in this region, until each is answered. */
+final class CallForwarder {
+  private record Forwarded(
+      CallAttempt attempt, int region, @Nullable Peer host, Location believed) {}
+
+  private final Shard shard;
+  private final Ownership ownership;
+  private final HandoverProtocol transfers;
+  private final Long2ObjectLinkedOpenHashMap<Forwarded> forwarded =
+      new Long2ObjectLinkedOpenHashMap<>(2);
+
+  CallForwarder(Shard shard, Ownership ownership, HandoverProtocol transfers) {
+    this.shard = shard;
+    this.ownership = ownership;
+    this.transfers = transfers;
+  }
+
+  /** Sees a call on its way, or has it wait for its actor to be found or brought. */
+  void route(OwnershipRecord home, CallAttempt attempt) {
+    int region = home.region();
+    Location known = home.location();
+    if (home.occupied() || region == 0 || region == shard.site().cluster().region()) {
+      home.search().await(attempt);
+    } else if (attempt.forwarded()) {
+      if (mayAwaitStore(attempt)) {
+        shard.afterCommit(() -> attempt.redirect(known));
+      }
+    } else if (!shard.reaches(region)) {
+      home.search().lookElsewhere(attempt);
+    } else if (attempt.call().moveHere() && home.singleInstance() && transfers.takesActors()) {
+      transfers.pull(home, region);
+      home.search().await(() -> home.call(attempt));
+    } else if (home.standing() == OwnershipHeader.Standing.MOVING) {
+      // The hint that goes with the call must be durable, and the actor should get there first.
+      if (mayAwaitStore(attempt)) {
+        shard.afterCommit(() -> forward(attempt, region, known));
+      }
+    } else {
+      forward(attempt, region, known);
+    }
+  }
+
+  /** Starts each call afresh whose host abroad has been replaced, and so may never answer. */
+  void followOwners() {
+    if (forwarded.isEmpty()) {
+      return;
+    }
+    for (long ticket : forwarded.keySet().toLongArray()) {
+      Forwarded sent = forwarded.get(ticket);
+      if (sent != null && replaced(sent)) {
+        forwarded.remove(ticket);
+        CallAttempt attempt = sent.attempt();
+        attempt.exposeForGood();
+        ownership.visit(attempt.call().actor(), home -> home.call(attempt));
+      }
+    }
+  }
+
+  void returned(ShardMessage.Returned returned) {
+    Forwarded sent = forwarded.remove(returned.ticket());
+    if (sent == null) {
+      return;
+    }
+    sent.attempt().shelter();
+    // The caller's own route is right, so it must not be told to look for another owner.
+    if (returned.answer() instanceof Answer.Refused it && it.cause() == Answer.Cause.NOT_OWNER) {
+      sent.attempt()
+          .refuse(
+              Answer.Cause.REGION_UNREACHABLE,
+              "the actor is changing hosts in another region; try again");
+    } else {
+      sent.attempt().answer(returned.answer());
+    }
+  }
+
+  void redirected(ShardMessage.Redirect redirect) {
+    Forwarded sent = forwarded.remove(redirect.ticket());
+    if (sent == null) {
+      return;
+    }
+    CallAttempt attempt = sent.attempt();
+    attempt.shelter();
+    shard.site().stats().add(HostStats.Event.CALL_REDIRECTED);
+    if (redirect.location().generation() <= sent.believed().generation()) {
+      attempt.refuse(
+          Answer.Cause.REGION_LEAVING,
+          "the actor's region has left, and its heir does not know yet; try again");
+      return;
+    }
+    ownership.visit(
+        attempt.call().actor(),
+        home -> {
+          home.learn(redirect.location());
+          home.call(attempt);
+        });
+  }
+
+  private void forward(CallAttempt attempt, int region, Location believed) {
+    while (!forwarded.isEmpty() && forwarded.get(forwarded.firstLongKey()).attempt().answered()) {
+      forwarded.removeFirst();
+    }
+    if (!attempt.stillWanted()) {
+      return;
+    }
+    if (shard.clock().longUnconfirmed()) {
+      if (mayAwaitStore(attempt)) {
+        shard.confirmClock(() -> forward(attempt, region, believed));
+      }
+      return;
+    }
+    long ticket = shard.nextTicket();
+    if (shard.send(
+        region,
+        new ShardMessage.Forward(
+            attempt.call().withTicket(ticket).withCaller(attempt.caller()), believed))) {
+      shard.site().stats().add(HostStats.Event.CALL_FORWARDED);
+      attempt.expose();
+      forwarded.put(ticket, new Forwarded(attempt, region, hostIn(region), believed));
+    } else {
+      attempt.refuse(
+          Answer.Cause.REGION_UNREACHABLE,
+          "the actor's host in another region cannot be reached; try again");
+    }
+  }
+
+  /** If not, it has been refused. The gate would hold it until the store is back, uncounted. */
+  private boolean mayAwaitStore(CallAttempt attempt) {
+    if (shard.storeTrouble() instanceof Answer.Refused trouble) {
+      attempt.answer(trouble);
+    }
+    return !attempt.answered();
+  }
+
+  private boolean replaced(Forwarded sent) {
+    Peer now = hostIn(shard.site().cluster().topology().successor(sent.region()));
+    return now != null && !now.equals(sent.host()) && !sent.attempt().answered();
+  }
+
+  private @Nullable Peer hostIn(int region) {
+    return shard.site().cluster().owner(region, shard.number());
+  }
+}

@@ -1,0 +1,145 @@
+package dev.tern.core.ownership;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.Limits;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.state.ClientOutcomes;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a resident remembers of the clients that number their calls. The first of them are in its
+ * header, which every update writes. Any more go to an {@link ClientTableOverflow}, so that an
+ * update costs no more however many clients, or tasks, have called.
+ */
+final class ClientTable {
+  /** Going through this many in a header costs about a tenth of one read of the store. */
+  private static final int MOST_IN_HEADER = 128;
+
+  /** A host with little room for idle actors keeps fewer, and at least one. */
+  private static final int SHELF_BYTES_A_CLIENT = 512 << 10;
+
+  /** Outcomes above one client's floor. A header full of such clients still fits a batch. */
+  private static final int MOST_OF_A_CLIENT = 32_768;
+
+  private static final Answer FLOOR_TOO_LOW =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "the actor keeps too many outcomes for this client; let its oldest call end first");
+
+  private final OwnershipRecord home;
+  private final Shard shard;
+  private final ActorId id;
+
+  /** The header's part, until it is needed. A query never needs it. */
+  private @Nullable Input unread;
+
+  private @Nullable ClientOutcomes inHeader;
+  private @Nullable ClientTableOverflow annex;
+
+  ClientTable(OwnershipRecord home, Shard shard, ActorId id) {
+    this.id = id;
+    this.home = home;
+    this.shard = shard;
+  }
+
+  /** Takes the rest of a header. {@code shiftS} restates its times on this shard's clock. */
+  void readHeader(Input in, long shiftS) {
+    if (in.readBoolean()) {
+      annex().readHeader(in, shiftS);
+    }
+    unread = in;
+    if (shiftS != 0) {
+      inHeader().shiftClock(shiftS);
+    }
+  }
+
+  void writeHeader(Output out) {
+    long nowS = shard.clockS();
+    if (annex != null && annex.expire(nowS)) {
+      annex = null;
+    }
+    out.writeBoolean(annex != null);
+    if (annex != null) {
+      annex.writeHeader(out);
+    }
+    inHeader().forgetExpired(nowS, _ -> false);
+    inHeader().shedResults(Limits.RESULT_BYTES);
+    inHeader().write(out);
+  }
+
+  /** Whether the store may hold some of this under keys that a handover must take along. */
+  boolean hasAnnex() {
+    return annex != null;
+  }
+
+  /** Whether all that is known of a client is in memory. If not, {@link #fetch} it. */
+  boolean atHand(long client) {
+    return annex == null || annex.holds(client) || inHeader().knows(client);
+  }
+
+  /** Reads a client. It stays at hand until the next {@link #save}. */
+  void fetch(long client, Runnable then) {
+    annex().fetch(client, then);
+  }
+
+  /** What a call that has been seen before is told, or null if it should run. */
+  @Nullable Answer recall(CallId call) {
+    return Objects.requireNonNullElse(annexed(call.client()), inHeader()).recall(call);
+  }
+
+  /** Why a new call may not run, or null. A client's oldest always may, so its floor can rise. */
+  @Nullable Answer refusal(CallMessage.Call call) {
+    long client = call.id().client();
+    ClientOutcomes outcomes = Objects.requireNonNullElse(annexed(client), inHeader());
+    return call.id().sequence() > call.floor()
+            && outcomes.countFrom(client, call.floor()) >= MOST_OF_A_CLIENT
+        ? FLOOR_TOO_LOW
+        : null;
+  }
+
+  void add(CallMessage.Call call, Answer outcome, long nowS) {
+    long client = call.id().client();
+    boolean annexed =
+        annexed(client) != null
+            || (inHeader().clientCount() >= mostInHeader() && !inHeader().knows(client));
+    ClientOutcomes outcomes = annexed ? annex().toChange(client, nowS) : inHeader();
+    outcomes.raiseFloor(client, call.floor(), nowS);
+    outcomes.add(call.id(), outcome, nowS);
+  }
+
+  /** Ends a run of calls, none of which may still be queued. The header must be saved with it. */
+  void save() {
+    if (annex != null) {
+      annex.save();
+    }
+  }
+
+  private @Nullable ClientOutcomes annexed(long client) {
+    return annex == null ? null : annex.of(client);
+  }
+
+  private long mostInHeader() {
+    return Math.clamp(
+        shard.site().resting().limitBytes() / SHELF_BYTES_A_CLIENT, 1, MOST_IN_HEADER);
+  }
+
+  private ClientOutcomes inHeader() {
+    if (inHeader == null) {
+      inHeader = unread == null ? new ClientOutcomes() : ClientOutcomes.read(unread);
+    }
+    return inHeader;
+  }
+
+  private ClientTableOverflow annex() {
+    if (annex == null) {
+      annex = new ClientTableOverflow(home, shard, id);
+    }
+    return annex;
+  }
+}

@@ -1,0 +1,455 @@
+package dev.tern.core.ownership;
+
+import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.Check;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.directory.Location;
+import dev.tern.core.effects.ActorEffects;
+import dev.tern.core.effects.DeliveryProgress;
+import dev.tern.core.effects.LetterBatch;
+import dev.tern.core.sequencer.Sequencer;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.ReplayingRunner;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.SlowCalls;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.state.StopCause;
+import dev.tern.core.state.StoredState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An actor that this region owns: its state, its outcomes, and the calls about to run on it. */
+final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
+  /** Flags for the parts that a header may have. */
+  private static final int HAS_SEQUENCER = 1;
+
+  static final int HAS_AFFAIRS = 2;
+
+  /**
+   * Calls that would take longer together run as they arrive, where the host's intake sees what
+   * they cost. Otherwise, under overload, each run would be twice as long as the last.
+   */
+  private static final long LONGEST_RUN_NANOS = 10_000_000;
+
+  /** That is a guess from earlier calls. This bounds a run of calls that prove much slower. */
+  private static final long LONGEST_PASS_NANOS = 100_000_000;
+
+  private final OwnershipRecord home;
+  private final Shard shard;
+  private final ActorType<?> type;
+  private final ActorId id;
+  private final ClientTable clientele;
+
+  /** A build in which the actor is single-instance keeps the sequencer that it finds stored. */
+  private @Nullable Sequencer sequencer;
+
+  /** Null until the actor first sends, is sent to or has a reminder. */
+  private @Nullable ActorEffects affairs;
+
+  private long version;
+
+  /** Until when the store may hold named outcomes, which a handover must then take along. */
+  private long memoriesUntilS;
+
+  private @Nullable LiveState live;
+  private List<CallAttempt> queued = new ArrayList<>(1);
+  private long savedInCommit = -1;
+
+  /** Whether the queued calls wait for {@link SlowCalls}. */
+  private boolean delayed;
+
+  /** What the calls of the last run of several took, without the encoding that they shared. */
+  private long nanosACall;
+
+  OwnedActor(OwnershipRecord home, Shard shard, ActorType<?> type, ActorId id) {
+    this.home = home;
+    this.shard = shard;
+    this.type = type;
+    this.id = id;
+    this.clientele = new ClientTable(home, shard, id);
+    this.sequencer =
+        type.instances() == Instances.MULTI ? new Sequencer(shard, id, home, this) : null;
+  }
+
+  /** {@code shiftS} restates times from the clock of the shard that wrote the header. */
+  void readHeader(Input in, long shiftS) {
+    version = in.readVarLong();
+    long untilS = in.readVarLong();
+    memoriesUntilS = untilS == 0 ? 0 : Math.max(0, untilS + shiftS);
+    int parts = in.readByte();
+    if ((parts & HAS_SEQUENCER) != 0) {
+      sequencer = sequencer != null ? sequencer : new Sequencer(shard, id, home, this);
+      sequencer.feed().readHeader(in);
+    }
+    if ((parts & HAS_AFFAIRS) != 0) {
+      openAffairs().readHeader(in);
+    }
+    clientele.readHeader(in, shiftS);
+  }
+
+  void writeHeader(Output out) {
+    out.writeVarLong(version).writeVarLong(memoriesUntilS);
+    out.writeByte((sequencer == null ? 0 : HAS_SEQUENCER) | (affairs == null ? 0 : HAS_AFFAIRS));
+    if (sequencer != null) {
+      sequencer.feed().writeHeader(out);
+    }
+    if (affairs != null) {
+      affairs.writeHeader(out);
+    }
+    clientele.writeHeader(out);
+  }
+
+  @Nullable Sequencer sequencer() {
+    return sequencer;
+  }
+
+  @Nullable ActorEffects affairs() {
+    return affairs;
+  }
+
+  boolean hasMemories() {
+    return memoriesUntilS >= shard.clockS() || clientele.hasAnnex() || sequencer != null;
+  }
+
+  void hasMemoriesUntil(long untilS) {
+    memoriesUntilS = Math.max(memoriesUntilS, untilS);
+  }
+
+  /**
+   * Says that a task has kept a memory. A sequencer's header may be saved only with its state, so
+   * such an actor is always taken to have some.
+   */
+  void noteMemory(StoredOutcome memory) {
+    long untilS = shard.clockS() + memory.termS();
+    if (sequencer == null && memoriesUntilS < untilS) {
+      memoriesUntilS = untilS;
+      home.write(savedState(), StoredState.NO_BYTES);
+    }
+  }
+
+  /** Runs a call of a single-instance actor, or a linearizable query of a multi-instance one. */
+  void call(CallAttempt attempt) {
+    if (shard.storeTrouble() instanceof Answer.Refused trouble) {
+      attempt.answer(trouble);
+      return;
+    }
+    if (sequencer != null && type.instances() == Instances.SINGLE) {
+      attempt.refuse(
+          Answer.Cause.STORE_UNAVAILABLE,
+          type.name()
+              + " is stored as multi-instance, and may have copies; deploy it as that again");
+      return;
+    }
+    if (attempt.call().method() == LetterBatch.METHOD) {
+      openAffairs().receive(attempt);
+      return;
+    }
+    CallId call = attempt.call().id();
+    if (attempt.isQuery() || (!call.named() && clientele.atHand(call.client()))) {
+      enqueue(attempt);
+      return;
+    }
+    if (!call.named()) {
+      clientele.fetch(call.client(), () -> home.call(attempt));
+      return;
+    }
+    shard
+        .memories()
+        .recall(
+            outcomeKey(call),
+            home.<@Nullable StoredOutcome>pinned(
+                memory -> {
+                  if (!home.houses(this)) {
+                    home.call(attempt);
+                  } else if (memory == null) {
+                    enqueue(attempt);
+                  } else {
+                    shard.site().stats().add(HostStats.Event.CALL_REPEATED);
+                    attempt.answerAfterCommit(memory.answerTo(attempt.call()));
+                  }
+                }));
+  }
+
+  boolean hasQueued(CallId call) {
+    return queued.stream().anyMatch(it -> it.call().id().equals(call));
+  }
+
+  /** Finishes what has been accepted, because the actor is being handed over. */
+  void retire() {
+    if (sequencer != null) {
+      sequencer.retire();
+    }
+    runQueued();
+    refuseQueued();
+    // An accepted loss may have taken its first letters, whose numbers it must skip all the same.
+    if (affairs != null || shard.acceptedLosses() > 0) {
+      openAffairs().retire();
+    }
+  }
+
+  @Override
+  public LiveState live() {
+    Check.that(
+        sequencer == null || !sequencer.stateIsLent(),
+        "the loop touched a state that another thread is ordering");
+    if (live == null) {
+      live = shard.site().instantiate(type, id, savedState(), version);
+    }
+    if (affairs == null) {
+      live.keepEffects(ActorEffects.ROOM_BYTES);
+    } else {
+      affairs.limitEffects(live);
+    }
+    return live;
+  }
+
+  @Override
+  public void revert() {
+    live = null;
+  }
+
+  @Override
+  public byte[] savedState() {
+    return home.state();
+  }
+
+  @Override
+  public long savedVersion() {
+    return version;
+  }
+
+  @Override
+  public Location location() {
+    return home.location();
+  }
+
+  @Override
+  public void saveLive(byte[] state, byte @Nullable [] change) {
+    Check.that(home.houses(this), "an actor was saved after it had been given up");
+    if (live != null && live.version() != version) {
+      Check.that(live.version() > version, "the version of an actor fell");
+      version = live.version();
+      if (live.hasEffects() || type.expiryMs() > 0) {
+        openAffairs().updated(live);
+      }
+    }
+    savedInCommit = shard.openCommit();
+    home.write(state, change);
+  }
+
+  @Override
+  public DeliveryProgress departures(long returnedAtMs) {
+    return affairs == null ? DeliveryProgress.NONE : affairs.departures(returnedAtMs);
+  }
+
+  @Override
+  public void published() {
+    runQueued();
+    if (affairs != null) {
+      affairs.attend();
+    }
+  }
+
+  @Override
+  public void requestAttention() {
+    if (sequencer != null) {
+      sequencer.requestPublication();
+    } else {
+      shard.beforeCommit(home.pinned(this::published));
+    }
+  }
+
+  @Override
+  public void saveAside(byte[] state) {
+    long versionBefore = version;
+    byte[] change = StoredState.change(savedState(), state);
+    saveLive(state, change);
+    if (sequencer != null) {
+      sequencer.savedAside(versionBefore, change);
+    }
+  }
+
+  @Override
+  public byte[] outcomeKey(CallId call) {
+    return StoreKeys.outcome(id, home.location().era(), call);
+  }
+
+  ActorEffects openAffairs() {
+    if (affairs == null) {
+      affairs = new ActorEffects(home.post(), type, id, home, this);
+    }
+    return affairs;
+  }
+
+  /**
+   * The first update of a commit runs at once. Later ones, and all those of a large actor, run
+   * together just before the commit leaves, so that a hot actor is encoded once or twice a commit.
+   */
+  private void enqueue(CallAttempt attempt) {
+    if (shard.stoppedRuns().pauseMs(id, false) > 0 && sequencer == null) {
+      attempt.answer(StopCause.REFUSAL);
+      return;
+    }
+    SlowCalls slow = shard.site().slowCalls();
+    if (attempt.isQuery() && queued.isEmpty() && sequencer == null && !slow.delays(attempt)) {
+      long beganNanos = shard.site().loop().nanos();
+      if (live().unreadable() instanceof Answer refusal) {
+        decodingStopped();
+        attempt.answer(refusal);
+      } else {
+        queryAtOnce(attempt);
+      }
+      slow.ran(attempt, beganNanos);
+      return;
+    }
+    if (sequencer == null && decodingStopped()) {
+      attempt.answer(StopCause.REFUSAL);
+      return;
+    }
+    queued.add(attempt);
+    if (sequencer != null) {
+      sequencer.requestPublication();
+    } else if (queued.size() * nanosACall > LONGEST_RUN_NANOS) {
+      runQueued();
+    } else if (queued.size() > 1) {
+      return;
+    } else if (savedInCommit != shard.openCommit() && !home.large()) {
+      runQueued();
+    } else {
+      shard.beforeCommit(home.pinned(this::runQueued));
+    }
+  }
+
+  private void queryAtOnce(CallAttempt attempt) {
+    CallMessage.Call call = attempt.call();
+    if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
+      attempt.answer(banned);
+      return;
+    }
+    Answer answer = query(call, shard.site().actorClock().nowMs());
+    if (live().stop() instanceof StopCause stop) {
+      revert();
+      shard.stoppedRuns().pause(id, false, stop.during() == StopCause.During.METHOD);
+      boolean guilty = shard.stoppedRuns().convicts(stop, attempt);
+      attempt.answerAfterCommit(guilty ? answer : StopCause.REFUSAL);
+    } else if (!home.settled()) {
+      attempt.answerAfterCommit(answer);
+    } else if (shard.tenure().leased()) {
+      attempt.answer(answer);
+    } else {
+      attempt.answerAfterCheck(answer);
+    }
+  }
+
+  /** A caller that is told what a query threw must not then be shown an older copy. */
+  Answer query(CallMessage.Call call, long wallMs) {
+    LiveState state = live();
+    Answer answer = state.query(call.method(), call.arguments(), wallMs);
+    return answer instanceof Answer.Rejected it
+            && type.instances() == Instances.MULTI
+            && state.stop() == null
+        ? new Answer.Rejected(it.reason(), false, new Answer.Basis(state.version(), false, 0))
+        : answer;
+  }
+
+  /** If the saved state was being decoded and that was stopped, drops it and pauses. */
+  @Override
+  public boolean decodingStopped() {
+    if (live == null || live.stop() == null) {
+      return false;
+    }
+    revert();
+    shard.stoppedRuns().pause(id, false, false);
+    return true;
+  }
+
+  private void runQueued() {
+    if (delayed) {
+      return;
+    }
+    for (CallAttempt attempt : queued) {
+      if (shard.site().slowCalls().delays(attempt)) {
+        delayed = true;
+        shard.site().slowCalls().await(attempt, home.<Boolean>pinned(this::delayEnded));
+        return;
+      }
+    }
+    runTimed();
+  }
+
+  private void delayEnded(boolean mayRun) {
+    delayed = false;
+    if (!mayRun) {
+      refuseQueued();
+    } else if (sequencer == null) {
+      runTimed();
+    } else if (!queued.isEmpty()) {
+      sequencer.requestPublication();
+    }
+  }
+
+  private void refuseQueued() {
+    takeQueued().forEach(attempt -> attempt.answer(SlowCalls.TOO_MANY));
+  }
+
+  private List<CallAttempt> takeQueued() {
+    List<CallAttempt> attempts = queued;
+    queued = new ArrayList<>(1);
+    attempts.removeIf(CallAttempt::answered);
+    return attempts;
+  }
+
+  private void runTimed() {
+    List<CallAttempt> attempts = queued.isEmpty() ? List.of() : takeQueued();
+    if (!attempts.isEmpty()) {
+      long beganNanos = shard.site().loop().nanos();
+      ReplayingRunner passes = new ReplayingRunner(shard, id, LONGEST_PASS_NANOS);
+      run(attempts, passes);
+      shard.site().slowCalls().ran(attempts.get(passes.latest()), beganNanos);
+    }
+  }
+
+  private void run(List<CallAttempt> attempts, ReplayingRunner passes) {
+    boolean paused = shard.stoppedRuns().pauseMs(id, false) > 0;
+    Answer refusal =
+        shard.batchFull() ? shard.backlog() : paused ? StopCause.REFUSAL : live().unreadable();
+    if (refusal != null) {
+      decodingStopped();
+      attempts.forEach(attempt -> attempt.answer(refusal));
+      return;
+    }
+    long beganNanos = attempts.size() > 1 ? shard.site().loop().nanos() : 0;
+    CallRun run = new CallRun(this, shard, clientele, attempts, passes);
+    if (attempts.size() > 1) {
+      nanosACall = (shard.site().loop().nanos() - beganNanos) / attempts.size();
+    }
+    while (passes.again(live(), i -> attempts.get(i).caller())) {
+      revert();
+      run = new CallRun(this, shard, clientele, attempts, passes);
+    }
+    if (passes.culprit() >= 0) {
+      passes.convict(attempts.get(passes.culprit()).caller());
+    }
+    byte[] state = Objects.requireNonNull(live().encode());
+    if (run.remember()) {
+      saveLive(state, StoredState.change(savedState(), state));
+    }
+    for (int i = 0; i < attempts.size(); i++) {
+      if (!(run.answers[i] instanceof Answer.Refused)) {
+        attempts.get(i).expose();
+      }
+      attempts.get(i).answerAfterCommit(run.answers[i]);
+    }
+  }
+}

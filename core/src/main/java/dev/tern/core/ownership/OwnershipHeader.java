@@ -1,0 +1,76 @@
+package dev.tern.core.ownership;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.directory.Location;
+import dev.tern.core.state.StoredState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How every stored {@link OwnershipRecord}'s header begins. Unless it is a pointer's, the {@link
+ * OwnedActor}'s part follows.
+ */
+public record OwnershipHeader(Standing standing, Location location) {
+  /** Ordinals are on disk. */
+  public enum Standing {
+    /** Not here. The location is the best that is known. */
+    POINTER,
+    RESIDENT,
+    /** Given up for good, and held only until the location's region has taken it. */
+    MOVING;
+
+    private static final Standing[] ALL = values();
+  }
+
+  public static OwnershipHeader read(Input in) {
+    return new OwnershipHeader(in.readEnum(Standing.ALL), Location.read(in));
+  }
+
+  /** A stored actor's header, as it would be if the actor had been given up to a location. */
+  public static byte[] readdress(byte[] header, Location to) {
+    Input in = new Input(header);
+    read(in);
+    Output out = new OwnershipHeader(Standing.MOVING, to).write(new Output());
+    return out.writeRaw(in.readRaw(in.remaining())).toBytes();
+  }
+
+  /** The version of a stored actor, with which the resident's part begins. */
+  public static long versionIn(byte[] stored) {
+    Input in = new Input(StoredState.load(stored).header());
+    read(in);
+    return in.readVarLong();
+  }
+
+  /** Whether a stored actor has ever had a letter, a reminder or a timer. */
+  public static boolean hasAffairs(byte[] stored) {
+    Input in = new Input(StoredState.load(stored).header());
+    if (read(in).standing == Standing.POINTER) {
+      return false;
+    }
+    in.readVarLong();
+    in.readVarLong();
+    return (in.readByte() & OwnedActor.HAS_AFFAIRS) != 0;
+  }
+
+  /** Where a stored actor went, or null if it is still held here. */
+  static @Nullable Location pointerIn(byte[] stored) {
+    OwnershipHeader header = read(new Input(StoredState.load(stored).header()));
+    return header.standing == Standing.POINTER ? header.location : null;
+  }
+
+  /** A pointer as it is kept in memory, where one more byte marks it if the store has none. */
+  byte[] asCached(boolean recorded) {
+    Output out = write(new Output());
+    return (recorded ? out : out.writeByte(0)).toBytes();
+  }
+
+  /** Given what follows this header, whether it is that of a record in the store. */
+  boolean recorded(Input rest) {
+    return standing != Standing.POINTER || rest.remaining() == 0;
+  }
+
+  Output write(Output out) {
+    location.write(out.writeByte(standing.ordinal()));
+    return out;
+  }
+}

@@ -1,0 +1,406 @@
+package dev.tern.core.ownership;
+
+import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.Check;
+import dev.tern.core.activation.Activation;
+import dev.tern.core.activation.Activations;
+import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.effects.ActorEffects;
+import dev.tern.core.effects.EffectsContext;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.link.ShardMessage.Taken;
+import dev.tern.core.ownership.OwnershipHeader.Standing;
+import dev.tern.core.sequencer.Sequencer;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.TaskKeyStamp;
+import dev.tern.core.sight.ActorInspection;
+import dev.tern.core.state.StoredState;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this region holds of one actor: the actor itself, the actor on its way out, or a pointer.
+ * {@link HandoverProtocol} decides when another region may change that.
+ */
+public final class OwnershipRecord extends Activation {
+  private final Ownership ownership;
+  private final ActorLocator search;
+  private final LargeUpdates largeUpdates;
+  private Standing standing = Standing.POINTER;
+  private Location location = Location.UNKNOWN;
+
+  /** Null exactly while the standing is a pointer. */
+  private @Nullable OwnedActor resident;
+
+  private @Nullable Handover handover;
+  private @Nullable MoveDelay moveDelay;
+
+  /** Whether the store has a record of the actor. If not, the location is only a hint. */
+  private boolean recorded;
+
+  OwnershipRecord(Ownership ownership, Activations<?> among, ActorType<?> type, ActorId id) {
+    super(among, type, id);
+    this.ownership = ownership;
+    this.largeUpdates = new LargeUpdates(this, shard);
+    this.search = new ActorLocator(this, shard, id);
+  }
+
+  /** Runs a call here, or sees it on its way. */
+  public void call(CallAttempt attempt) {
+    if (standing == Standing.RESIDENT && TaskKeyStamp.isOn(attempt)) {
+      new OwnedTaskStorage(shard, this, resident()).checkPostmark(attempt, () -> take(attempt));
+    } else {
+      take(attempt);
+    }
+  }
+
+  private void take(CallAttempt attempt) {
+    if (!attempt.stillWanted()) {
+      return;
+    }
+    if (standing != Standing.RESIDENT) {
+      learn(attempt.believed());
+      ownership.forwarding().route(this, attempt);
+    } else if (attempt.method().kind() == ActorMethod.Kind.TASK) {
+      ownership.startTask(attempt, this, resident());
+    } else if (largeUpdates.admits(attempt)) {
+      resident().call(attempt);
+    }
+  }
+
+  /** Makes this the home of an actor that no other region holds any more, unless it has been. */
+  public void install(ShardMessage.Handover arrival) {
+    Input header = new Input(arrival.header());
+    long generation = OwnershipHeader.read(header).location().generation();
+    if (hasHad(generation)) {
+      return;
+    }
+    clearOutbox();
+    settle(new Location(ownRegion(), generation));
+    long shiftS = shard.clockS() - arrival.clockS();
+    resident().readHeader(header, shiftS);
+    shard.memories().inherit(arrival.memories());
+    if (affairs() instanceof ActorEffects affairs) {
+      affairs.arrived(shiftS);
+    }
+    write(arrival.state(), null);
+    Sequencer sequencer = resident().sequencer();
+    if (sequencer != null) {
+      sequencer.feed().adopt(arrival.verdicts());
+    }
+    site.stats().add(HostStats.Event.HANDOVER_TAKEN);
+    announce();
+    search.found();
+  }
+
+  /** A generation is installed once, so one that is only pointed at here has not arrived before. */
+  boolean hasHad(long generation) {
+    return generation < location.generation()
+        || (generation == location.generation() && standing == Standing.RESIDENT);
+  }
+
+  private void announce() {
+    Location here = location;
+    shard.afterCommit(() -> site.directory().follow(id, here));
+  }
+
+  void receive(Taken taken) {
+    if (standing == Standing.MOVING && taken.generation() == location.generation()) {
+      leavePointer();
+    }
+  }
+
+  /**
+   * Takes a hint. Hints are only ever given out once they are durable, so a later one ends a
+   * handover.
+   */
+  void learn(Location hint) {
+    if (standing == Standing.RESIDENT || hint.generation() <= location.generation()) {
+      return;
+    }
+    location = hint;
+    if (standing == Standing.MOVING) {
+      leavePointer();
+    } else {
+      cache(new OwnershipHeader(standing, location).asCached(recorded));
+    }
+    search.found();
+  }
+
+  /**
+   * Keeps a pointer from a region that is leaving, so that its claim can never be taken for unused.
+   */
+  public void inherit(Location pointer) {
+    learn(pointer);
+    if (standing == Standing.POINTER) {
+      site.stats().add(HostStats.Event.POINTER_INHERITED);
+      write(StoredState.NO_BYTES, null);
+    }
+  }
+
+  /**
+   * Gives the actor up, if it is here and fit to go. From this batch on, the region only forwards.
+   */
+  void moveTo(int region) {
+    Topology topology = site.cluster().topology();
+    if (topology.recovering()
+        || shard.meta().lostLately()
+        || standing != Standing.RESIDENT
+        || (moveDelay != null && moveDelay.putsOff())
+        || (resident().sequencer() instanceof Sequencer it && !it.fitToHandOver())) {
+      return;
+    }
+    site.stats().add(HostStats.Event.HANDOVER_STARTED);
+    resident().retire();
+    standing = Standing.MOVING;
+    location = new Location(topology.successor(region), location.generation() + 1);
+    write(state(), StoredState.NO_BYTES);
+    shard.put(StoreKeys.outbox(StoreKeys.Role.HOME, id), StoredState.NO_BYTES);
+    startHandover();
+  }
+
+  /**
+   * A first generation that is this region's, with no record of it here, has never been used. An
+   * orphan is gone for good, and starts afresh.
+   */
+  void create(boolean orphan) {
+    if (standing == Standing.POINTER) {
+      boolean forLeaver =
+          location.region() != ownRegion() && !site.cluster().topology().lost(location.region());
+      if (orphan) {
+        settle(location.restoredIn(ownRegion(), site.cluster().topology().era()));
+        announce();
+      } else {
+        settle(new Location(ownRegion(), 1));
+      }
+      if (forLeaver) {
+        resident().openAffairs().createdForLeaver();
+      }
+      write(StoredState.NO_BYTES, null);
+      if (shard.sealed()) {
+        moveTo(shard.heir());
+      }
+      search.found();
+    }
+  }
+
+  /**
+   * Creates an actor in the stead of a leaving region. It skips a generation, so that the news
+   * replaces every hint that names the leaver, and enters the latest era, because an earlier heir
+   * may have created it too, and been lost.
+   */
+  void createForLeaver() {
+    if (location.generation() == 1) {
+      create(true);
+    }
+  }
+
+  /** Has the actor fire its reminders. An alarm that is not its own is cleared. */
+  void ring(long alarmMs) {
+    if (!(affairs() instanceof ActorEffects affairs && affairs.ring(alarmMs))) {
+      post().alarms().clear(id, alarmMs);
+    }
+  }
+
+  MoveDelay moveDelay() {
+    if (moveDelay == null) {
+      moveDelay = new MoveDelay(shard, this);
+    }
+    return moveDelay;
+  }
+
+  EffectsContext post() {
+    return ownership.post();
+  }
+
+  boolean recorded() {
+    return recorded;
+  }
+
+  public ActorInspection.Seat describe() {
+    return new ActorInspection.Seat(
+        occupied(), region(), location.generation(), occupied() ? resident().savedVersion() : 0);
+  }
+
+  boolean singleInstance() {
+    return type.instances() == Instances.SINGLE;
+  }
+
+  /** The region that now answers for the location, or 0 if none is known. */
+  int region() {
+    return site.cluster().topology().successor(location.region());
+  }
+
+  boolean occupied() {
+    return standing == Standing.RESIDENT;
+  }
+
+  boolean handingOver() {
+    return standing == Standing.MOVING || !loaded();
+  }
+
+  boolean houses(OwnedActor candidate) {
+    return standing == Standing.RESIDENT && resident == candidate;
+  }
+
+  Standing standing() {
+    return standing;
+  }
+
+  ActorLocator search() {
+    return search;
+  }
+
+  /** Null unless the actor is here, and multi-instance. */
+  @Nullable Sequencer sequencer() {
+    return standing == Standing.RESIDENT ? resident().sequencer() : null;
+  }
+
+  Location location() {
+    return location;
+  }
+
+  byte[] state() {
+    return image().state();
+  }
+
+  boolean large() {
+    return state().length > LARGE_BYTES;
+  }
+
+  void write(byte[] state, byte @Nullable [] change) {
+    Check.that(
+        (resident == null) == (standing == Standing.POINTER),
+        "a pointer holds an actor, or an owner holds none");
+    recorded = true;
+    save(header(), state, change);
+  }
+
+  @Override
+  protected void restore(StoredState image) {
+    if (image.header().length == 0) {
+      location = id.birthRegion() == 0 ? Location.UNKNOWN : new Location(id.birthRegion(), 1);
+      return;
+    }
+    Input header = new Input(image.header());
+    OwnershipHeader stored = OwnershipHeader.read(header);
+    standing = stored.standing();
+    location = stored.location();
+    recorded = stored.recorded(header);
+    if (standing != Standing.POINTER) {
+      resident = new OwnedActor(this, shard, type, id);
+      resident.readHeader(header, 0);
+    }
+  }
+
+  @Override
+  protected void restoreEntry(byte[] entry) {
+    // The mark of undelivered letters is empty, for they themselves are in the header.
+    if (entry.length > 0) {
+      Objects.requireNonNull(resident().sequencer()).feed().restore(entry);
+    }
+  }
+
+  @Override
+  protected void resume() {
+    Sequencer sequencer = resident().sequencer();
+    if (standing == Standing.MOVING) {
+      startHandover();
+    } else if (sequencer != null) {
+      sequencer.feed().resume();
+    }
+    if (affairs() instanceof ActorEffects affairs) {
+      affairs.resumed();
+    }
+  }
+
+  @Override
+  protected boolean unfinished() {
+    return switch (standing) {
+      case POINTER -> search.awaited();
+      case RESIDENT ->
+          (resident().sequencer() instanceof Sequencer sequencer && sequencer.feed().unfinished())
+              || (affairs() instanceof ActorEffects affairs && affairs.unfinished());
+      case MOVING -> true;
+    };
+  }
+
+  @Override
+  protected void leave() {
+    super.leave();
+    largeUpdates.end();
+    if (sequencer() instanceof Sequencer sequencer) {
+      sequencer.discard();
+    }
+  }
+
+  @Override
+  protected void pursue(long nowMs) {
+    if (handover != null) {
+      handover.pursue(nowMs);
+    } else if (sequencer() instanceof Sequencer sequencer) {
+      sequencer.feed().pursue(nowMs);
+    }
+    if (affairs() instanceof ActorEffects affairs) {
+      affairs.pursue();
+    }
+    search.pursue(nowMs);
+  }
+
+  private void startHandover() {
+    Handover started = new Handover(shard, ownership, id, image(), location, resident());
+    handover = started;
+    shard.witnesses().afterWitnessed(started::start);
+  }
+
+  private void leavePointer() {
+    Check.that(standing == Standing.MOVING, "an actor was dropped that had not been given up");
+    clearOutbox();
+    standing = Standing.POINTER;
+    resident = null;
+    write(StoredState.NO_BYTES, null);
+  }
+
+  private void clearOutbox() {
+    if (handover != null) {
+      handover.end();
+      handover = null;
+      shard.delete(StoreKeys.outbox(StoreKeys.Role.HOME, id));
+    }
+  }
+
+  private void settle(Location here) {
+    Check.that(here.generation() >= location.generation(), "the generation of an actor fell");
+    standing = Standing.RESIDENT;
+    location = here;
+    resident = new OwnedActor(this, shard, type, id);
+  }
+
+  private int ownRegion() {
+    return site.cluster().region();
+  }
+
+  private @Nullable ActorEffects affairs() {
+    return standing == Standing.RESIDENT ? resident().affairs() : null;
+  }
+
+  private OwnedActor resident() {
+    return Objects.requireNonNull(resident);
+  }
+
+  private byte[] header() {
+    Output out = new OwnershipHeader(standing, location).write(site.scratch().truncate(0));
+    if (resident != null) {
+      resident.writeHeader(out);
+    }
+    return out.toBytes();
+  }
+}

@@ -1,0 +1,174 @@
+package dev.tern.core.recovery;
+
+import dev.tern.api.spi.Malformed;
+import dev.tern.core.Catalog;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Peer;
+import dev.tern.core.port.Result;
+import dev.tern.core.shard.HostContext;
+import dev.tern.core.shard.LetterHolds;
+import dev.tern.core.shard.Shard;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Where one host takes the errands of an operator's commands. It does nothing between them. */
+public final class RecoveryHandler {
+  /** A reader that has gone must not leave a shard recording its writes. */
+  private static final int CAPTURE_PATIENCE_MS = 60_000;
+
+  private static final RecoveryResponse ENDED =
+      new RecoveryResponse.Trouble(
+          "the shard has changed hosts, or another command is reading it", false);
+
+  private final HostContext site;
+  private final Catalog catalog;
+  private final IntFunction<@Nullable ShardContents> served;
+
+  private final Map<Integer, ShardCapture> captures = new HashMap<>();
+  private final Map<Integer, RestoreParticipant> surveys = new HashMap<>();
+
+  /**
+   * @param served gives a shard by its number, or null if it is not open on this host
+   */
+  public RecoveryHandler(
+      HostContext site, Catalog catalog, IntFunction<@Nullable ShardContents> served) {
+    this.site = site;
+    this.catalog = catalog;
+    this.served = served;
+  }
+
+  public void receive(Peer from, RecoveryMessage message) {
+    if (!(message instanceof RecoveryMessage.Request request)) {
+      throw new Malformed("a host asks for no findings");
+    }
+    Consumer<RecoveryResponse> answer =
+        finding -> from.send(new RecoveryMessage.Reply(request.ticket(), finding));
+    if (request.region() != RecoveryMessage.ANY_REGION
+        && request.region() != site.cluster().region()) {
+      answer.accept(new RecoveryResponse.Trouble("the host is not in that region", false));
+      return;
+    }
+    switch (request.errand()) {
+      case RecoveryRequest.Look _ -> look(answer);
+      case RecoveryRequest.Propose it -> propose(it.next(), answer);
+      case RecoveryRequest.Hold it ->
+          enter(request.shard(), answer, contents -> hold(contents.shard(), it, answer));
+      case RecoveryRequest.Capture _ ->
+          enter(request.shard(), answer, contents -> capture(contents.shard(), answer));
+      case RecoveryRequest.Survey it ->
+          enter(request.shard(), answer, contents -> survey(contents, it, answer));
+      case RecoveryRequest.Turn it ->
+          enter(request.shard(), answer, contents -> turn(contents.shard(), it, answer));
+      case RecoveryRequest.Install it ->
+          enter(request.shard(), answer, contents -> install(contents.shard(), it, answer));
+    }
+  }
+
+  /** A version that is already installed changes nothing, and is answered with the latest. */
+  private void look(Consumer<RecoveryResponse> answer) {
+    propose(
+        site.cluster().topology(),
+        finding ->
+            answer.accept(
+                finding instanceof RecoveryResponse.Outlook
+                    ? finding
+                    : new RecoveryResponse.Outlook(site.cluster().topology())));
+  }
+
+  private void propose(Topology next, Consumer<RecoveryResponse> answer) {
+    site.directory()
+        .propose(
+            next,
+            result ->
+                answer.accept(
+                    switch (result) {
+                      case Result.Ok<Topology> it -> new RecoveryResponse.Outlook(it.value());
+                      case Result.Failed<Topology> it ->
+                          new RecoveryResponse.Trouble(
+                              "the directory does not answer (" + it.reason() + ")", false);
+                    }));
+  }
+
+  private void enter(int shard, Consumer<RecoveryResponse> answer, Consumer<ShardContents> turn) {
+    if (served.apply(shard) instanceof ShardContents contents) {
+      contents.shard().run(() -> turn.accept(contents));
+    } else if (site.cluster().owner(shard) instanceof Address owner) {
+      answer.accept(new RecoveryResponse.Elsewhere(owner));
+    } else {
+      answer.accept(new RecoveryResponse.Trouble("the shard has no owner", false));
+    }
+  }
+
+  private static void hold(
+      Shard shard, RecoveryRequest.Hold hold, Consumer<RecoveryResponse> answer) {
+    LetterHolds holds = shard.meta().letterHolds();
+    boolean lapsed = hold.step() == RecoveryRequest.Hold.Step.RENEW && !holds.renew(hold.backup());
+    if (hold.step() == RecoveryRequest.Hold.Step.BEGIN) {
+      holds.begin(hold.backup());
+    } else if (hold.step() == RecoveryRequest.Hold.Step.END) {
+      holds.end(hold.backup());
+    }
+    shard.afterCommit(
+        () -> answer.accept(lapsed ? new RecoveryResponse.Lapsed() : new RecoveryResponse.Done()));
+  }
+
+  private void capture(Shard shard, Consumer<RecoveryResponse> answer) {
+    ShardCapture capture = new ShardCapture(shard);
+    if (captures.put(shard.number(), capture) instanceof ShardCapture earlier) {
+      earlier.abandon("another backup is reading the shard");
+    }
+    capture.start(answer);
+    site.loop().scheduleMs(CAPTURE_PATIENCE_MS, () -> expire(capture, 0));
+  }
+
+  private void expire(ShardCapture capture, int pagesBefore) {
+    int pages = capture.pagesAsked();
+    if (pages > pagesBefore) {
+      site.loop().scheduleMs(CAPTURE_PATIENCE_MS, () -> expire(capture, pages));
+    } else {
+      capture.abandon("the reader was away for too long");
+      captures.remove(capture.shard.number(), capture);
+    }
+  }
+
+  private void survey(
+      ShardContents contents, RecoveryRequest.Survey errand, Consumer<RecoveryResponse> answer) {
+    if (site.cluster().topology().version() < errand.topologyVersion()) {
+      answer.accept(
+          new RecoveryResponse.Trouble("the host has not yet heard of the restore", false));
+      return;
+    }
+    RestoreParticipant survey = new RestoreParticipant(contents, catalog, errand.era());
+    if (survey.overtaken()) {
+      answer.accept(RestoreParticipant.OVERTAKEN);
+      return;
+    }
+    surveys.put(contents.shard().number(), survey);
+    survey.start(answer);
+  }
+
+  private void turn(Shard shard, RecoveryRequest.Turn turn, Consumer<RecoveryResponse> answer) {
+    if (captures.get(shard.number()) instanceof ShardCapture it && it.is(shard, turn.session())) {
+      it.turn(turn.page(), answer);
+    } else if (surveys.get(shard.number()) instanceof RestoreParticipant it
+        && it.is(shard, turn.session())) {
+      it.turn(turn.page(), answer);
+    } else {
+      answer.accept(ENDED);
+    }
+  }
+
+  private void install(
+      Shard shard, RecoveryRequest.Install install, Consumer<RecoveryResponse> answer) {
+    if (surveys.get(shard.number()) instanceof RestoreParticipant it
+        && it.is(shard, install.session())) {
+      it.install(install.parcel(), answer);
+    } else {
+      answer.accept(ENDED);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.tern.core.recovery;
+
+import dev.tern.core.directory.Topology;
+import dev.tern.core.link.ShardMessage;
+
+/**
+ * What an operator's command asks of a host. Each is answered with one {@link RecoveryResponse}.
+ */
+public sealed interface RecoveryRequest {
+  /** Asks for the topology: the latest if the directory answers, and else the host's own. */
+  record Look() implements RecoveryRequest {}
+
+  /** Has the directory install a topology, if its version is the next. */
+  record Propose(Topology next) implements RecoveryRequest {}
+
+  /** Has a shard durably keep its letters with their senders, for one backup, or let them go. */
+  record Hold(long backup, Step step) implements RecoveryRequest {
+    /** Ordinals are on the wire. */
+    public enum Step {
+      BEGIN,
+      RENEW,
+      END
+    }
+  }
+
+  /** Begins to read a shard's actors as of one instant. */
+  record Capture() implements RecoveryRequest {}
+
+  /**
+   * Binds a shard to a topology in which a restore is under way, and begins to read its sightings.
+   * It ends the session of any earlier survey, and is refused once a later attempt has begun, so of
+   * two rival restores only the later can install.
+   *
+   * @param era that of the attempt
+   */
+  record Survey(long topologyVersion, int era) implements RecoveryRequest {}
+
+  /** Asks for a session's next page. The first, which came with the session, is page 0. */
+  record Turn(long session, int page) implements RecoveryRequest {}
+
+  /**
+   * Has a surveyed shard durably take what a restore found.
+   *
+   * @param parcel a handover, or a bequest of memories and pointers
+   */
+  record Install(long session, ShardMessage parcel) implements RecoveryRequest {}
+}

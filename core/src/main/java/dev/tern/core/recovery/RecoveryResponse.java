@@ -1,0 +1,42 @@
+package dev.tern.core.recovery;
+
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.core.store.Store;
+import java.util.List;
+
+/** A host's answer to an {@link RecoveryRequest}. */
+public sealed interface RecoveryResponse {
+  record Outlook(Topology topology) implements RecoveryResponse {}
+
+  /** One page of a session. */
+  sealed interface Page extends RecoveryResponse {
+    long session();
+
+    boolean more();
+  }
+
+  /**
+   * Keys and values, which replace those of earlier pages.
+   *
+   * @param clockS the shard's clock, on which the expiry times in the values are stated
+   */
+  record Rows(
+      long session, boolean more, long clockS, List<Store.Entry> present, List<byte[]> deleted)
+      implements Page {}
+
+  record Sightings(long session, boolean more, List<LocationReport> seen) implements Page {}
+
+  record Done() implements RecoveryResponse {}
+
+  /** The hold that was to be renewed is over, so letters may have passed. */
+  record Lapsed() implements RecoveryResponse {}
+
+  /** The shard is believed to be another host's. */
+  record Elsewhere(Address owner) implements RecoveryResponse {}
+
+  /**
+   * @param lasting whether an operator must act before it is worth asking again
+   */
+  record Trouble(String reason, boolean lasting) implements RecoveryResponse {}
+}

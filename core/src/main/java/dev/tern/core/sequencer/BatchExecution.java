@@ -1,0 +1,131 @@
+package dev.tern.core.sequencer;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.state.RecordedUpdate;
+import dev.tern.core.state.UpdateOrigin;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One batch being run for its verdicts, an update at a time. It touches only the state, its page
+ * and the judge of its keys, so it can be carried on by any thread that has those to itself.
+ */
+final class BatchExecution {
+  /** A copy ends a batch well before this, unless the results that it foresaw were far smaller. */
+  private static final int MAX_VERDICT_BYTES = 8 << 20;
+
+  private static final Answer TOO_MUCH_AT_ONCE =
+      new Answer.Rejected("the updates before this one returned too much; submit it again", false);
+
+  final CopyProgress from;
+  final UpdateBatch batch;
+
+  /** Whether its runs must have their full time, which they can only have beside the loop. */
+  final boolean retrial;
+
+  private final UpdateBatch.Cursor updates;
+
+  /** By position, the verdicts on updates that were stopped, and are not run again. */
+  private final Map<Long, Answer> stopped;
+
+  /** Whether to decline any update that leaves a state which cannot be saved. */
+  private final boolean checkingSize;
+
+  private VerdictPage.@Nullable Builder page;
+  private int bytesBefore;
+  private boolean metUnknownMethod;
+  private boolean lackedRoom;
+  private int index = -1;
+
+  BatchExecution(
+      CopyProgress from, UpdateBatch batch, SuspectUpdates suspects, boolean checkingSize) {
+    this.from = from;
+    this.batch = batch;
+    this.updates = batch.cursor();
+    this.stopped = suspects.of(from);
+    this.retrial = suspects.retries(from);
+    this.checkingSize = checkingSize;
+  }
+
+  /** Has the verdicts added to a page that ends just before the batch, and not to a new one. */
+  void continuePage(VerdictPage.Builder earlier) {
+    page = earlier;
+    bytesBefore = earlier.weightBytes();
+  }
+
+  /** If the state is spoiled by a stop, the page is worthless. */
+  VerdictPage.Builder page() {
+    return Objects.requireNonNull(page);
+  }
+
+  int verdictBytes() {
+    return page().weightBytes() - bytesBefore;
+  }
+
+  /**
+   * Whether an update was rejected because this build lacks its method, or a field of an argument.
+   */
+  boolean metUnknownMethod() {
+    return metUnknownMethod;
+  }
+
+  /** Whether an update was rejected because the actor has too many letters waiting. */
+  boolean lackedRoom() {
+    return lackedRoom;
+  }
+
+  /** The position of the update that was run last. */
+  long latestPosition() {
+    return batch.first() + index;
+  }
+
+  /** Gives the next update its verdict, and returns whether another should follow. */
+  boolean runNext(LiveState live, KeyVerdicts.Judge keys) {
+    if (page == null) {
+      page = new VerdictPage.Builder(live.id(), from.region, batch);
+    }
+    if (index < 0) {
+      page.countBatch();
+    }
+    RecordedUpdate update = updates.next();
+    index++;
+    boolean full = verdictBytes() > MAX_VERDICT_BYTES;
+    page.add(
+        update,
+        update.id().named() && batch.hasKeys()
+            ? keys.decide(update, full, () -> apply(live, update, full))
+            : apply(live, update, full));
+    return index + 1 < batch.count() && live.stop() == null;
+  }
+
+  private Answer apply(LiveState live, RecordedUpdate update, boolean full) {
+    if (!stopped.isEmpty() && stopped.get(latestPosition()) instanceof Answer verdict) {
+      return verdict;
+    }
+    if (full) {
+      return TOO_MUCH_AT_ONCE;
+    }
+    live.setOrigin(update);
+    Answer answer = checkingSize ? live.applyAndEncode(update) : live.apply(update, batch, index);
+    live.setOrigin(UpdateOrigin.UNKNOWN);
+    return verdict(live, update, answer);
+  }
+
+  private Answer verdict(LiveState live, RecordedUpdate update, Answer answer) {
+    return switch (answer) {
+      case Answer.Confirmed it -> it;
+      case Answer.Invalid it -> {
+        metUnknownMethod |= live.lacks(update);
+        yield new Answer.Rejected(it.reason(), false);
+      }
+      case Answer.Refused it -> {
+        metUnknownMethod |= it.equals(LiveState.NEWER_ARGUMENT);
+        lackedRoom |= it.equals(LiveState.TOO_MANY_EFFECTS);
+        yield new Answer.Rejected(it.reason(), false);
+      }
+      case Answer rejected -> rejected;
+    };
+  }
+}

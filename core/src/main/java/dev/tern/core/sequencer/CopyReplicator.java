@@ -1,0 +1,436 @@
+package dev.tern.core.sequencer;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.Check;
+import dev.tern.core.activation.SavePacer;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.link.SendPacer;
+import dev.tern.core.link.ShardMessage.Ahead;
+import dev.tern.core.link.ShardMessage.Cached;
+import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.link.ShardMessage.Step;
+import dev.tern.core.link.ShardMessage.Subscribe;
+import dev.tern.core.link.ShardMessage.ToCopy;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.state.StoredState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings a sequencer's confirmed states and verdicts to the copies, until each has acknowledged
+ * them.
+ */
+public final class CopyReplicator {
+  /**
+   * Shared evenly among the regions, so that one that is catching up cannot crowd out the rest. A
+   * far region gets its share through about once a second.
+   */
+  private static final int CREDIT_BYTES = 150 << 20;
+
+  /** A push is heavy if it has more verdicts than this, or more bytes than the next. */
+  private static final int LIGHT_VERDICTS = 64;
+
+  private static final int LIGHT_BYTES = 64 << 10;
+
+  private static final int SENT_BYTES_A_MS = 64 << 10;
+
+  private final Shard shard;
+  private final ActorId id;
+  private final Sequencer.Seat seat;
+  private final SavePacer pace;
+  private final List<CopyProgress> followers = new ArrayList<>(4);
+  private final RecentDeltas tail = new RecentDeltas();
+  private final SendPacer conveyor;
+  private boolean headerChanged;
+
+  /** Whether the outbox holds the mark that makes the shard's next owner resume this feed. */
+  private boolean marked;
+
+  CopyReplicator(Shard shard, ActorId id, Sequencer.Seat seat, SavePacer pace) {
+    this.shard = shard;
+    this.id = id;
+    this.seat = seat;
+    this.pace = pace;
+    this.conveyor = new SendPacer(shard, SENT_BYTES_A_MS);
+  }
+
+  public void readHeader(Input in) {
+    followers.addAll(in.readList(each -> CopyProgress.read(each, seat.savedVersion())));
+  }
+
+  public void writeHeader(Output out) {
+    out.writeList(followers, CopyProgress::write);
+  }
+
+  /** Takes up a page of verdicts that lies in the outbox, unless its state was never saved. */
+  public void restore(byte[] page) {
+    VerdictPage verdicts = VerdictPage.of(page);
+    CopyProgress follower = follower(verdicts.region());
+    if (verdicts.last() <= follower.position) {
+      follower.keep(verdicts);
+    } else {
+      shard.delete(key(verdicts));
+    }
+  }
+
+  /** Takes up the verdicts that came with a handover, and puts them in the outbox. */
+  public void adopt(List<byte[]> pages) {
+    for (byte[] page : pages) {
+      // Taking a page up deletes it if its state was never saved.
+      shard.put(key(VerdictPage.of(page)), page);
+      restore(page);
+    }
+    resume();
+  }
+
+  /**
+   * Carries on from another owner, who may have died before telling the copies of its last commit.
+   */
+  public void resume() {
+    // The actor may have been woken for another entry of the outbox, which can go before this.
+    mark();
+    for (CopyProgress follower : followers) {
+      follower.cachedVersion = CopyProgress.UNKNOWN;
+      follower.baseVersion = CopyProgress.UNKNOWN;
+      follower.catchingUp = true;
+      follower.awaitFrom(shard.site().loop().millis());
+    }
+    pace.request();
+  }
+
+  public boolean unfinished() {
+    return marked;
+  }
+
+  /** Pushes again to each copy that has been silent for too long. */
+  public void pursue(long nowMs) {
+    Topology topology = shard.site().cluster().topology();
+    for (CopyProgress follower : followers) {
+      if (!follower.behind(seat.savedVersion())) {
+        continue;
+      }
+      if (topology.gone(follower.region)) {
+        follower.following = false;
+        headerChanged = true;
+        take(follower, follower.position);
+      } else if (!shard.reaches(follower.region)) {
+        follower.retry.expedite();
+      } else if (follower.retry.fire(nowMs)) {
+        follower.baseVersion = follower.cachedVersion;
+        follower.catchingUp = true;
+        pace.request();
+      }
+    }
+    unmarkIfDone();
+  }
+
+  /** The verdicts that must go with a handover. */
+  public List<byte[]> untaken() {
+    return followers.stream()
+        .flatMap(follower -> follower.untaken.stream())
+        .map(VerdictPage::bytes)
+        .toList();
+  }
+
+  /** Deletes those verdicts here, once the next region has them. */
+  public void clearOutbox() {
+    followers.forEach(follower -> take(follower, Long.MAX_VALUE));
+  }
+
+  List<CopyProgress> followers() {
+    return followers;
+  }
+
+  CopyProgress follower(int region) {
+    for (CopyProgress follower : followers) {
+      if (follower.region == region) {
+        return follower;
+      }
+    }
+    followers.add(new CopyProgress(region, CopyProgress.UNKNOWN));
+    return followers.getLast();
+  }
+
+  boolean headerChanged() {
+    return headerChanged;
+  }
+
+  void subscribe(CopyProgress follower, Subscribe message) {
+    enrol(follower, message.subscription());
+    follower.cachedVersion = Math.min(follower.cachedVersion, message.version());
+    follower.baseVersion = message.version();
+    follower.awaitFrom(shard.site().loop().millis());
+    follower.catchingUp = true;
+    pace.request();
+  }
+
+  /**
+   * Runs {@code show} once a region is a follower in the open batch or an earlier one. It is then
+   * owed whatever it is shown, so its next owner hears of that if it is never saved there.
+   */
+  public void whenFollowing(int region, long subscription, Runnable show) {
+    CopyProgress follower = follower(region);
+    if (!follower.following) {
+      enrol(follower, subscription);
+      follower.awaitFrom(shard.site().loop().millis());
+      pace.request();
+    }
+    if (headerChanged) {
+      follower.afterSave = show;
+    } else {
+      show.run();
+    }
+  }
+
+  void enrol(CopyProgress follower, long subscription) {
+    if (!follower.following) {
+      follower.cachedVersion = CopyProgress.UNKNOWN;
+      follower.baseVersion = CopyProgress.UNKNOWN;
+    }
+    headerChanged |= !follower.following || subscription > follower.subscription;
+    follower.following = true;
+    follower.subscription = Math.max(follower.subscription, subscription);
+  }
+
+  /**
+   * A copy has verdicts that this sequencer never gave, so this one was restored from before them.
+   * Those updates are lost, and the region's order goes on after them.
+   */
+  private void skipTo(CopyProgress follower, long position) {
+    follower.position = position;
+    follower.received = position;
+    follower.baseVersion = CopyProgress.UNKNOWN;
+    follower.catchingUp = true;
+    headerChanged = true;
+    pace.request();
+  }
+
+  void cached(CopyProgress follower, Cached message) {
+    // Its deletions may be many. The copy says it again when the push is repeated.
+    if (shard.batchFull()) {
+      return;
+    }
+    if (message.position() > follower.received && follower.received == follower.position) {
+      skipTo(follower, message.position());
+    }
+    long untakenBefore = follower.untakenBytes;
+    take(follower, message.position());
+    if (message.version() > follower.cachedVersion || follower.untakenBytes < untakenBefore) {
+      follower.cachedVersion = Math.max(follower.cachedVersion, message.version());
+      follower.awaitFrom(shard.site().loop().millis());
+    }
+    if (!message.following()
+        && follower.following
+        && message.subscription() == follower.subscription) {
+      follower.following = false;
+      headerChanged = true;
+      pace.request();
+    }
+    unmarkIfDone();
+  }
+
+  /** A copy that owed nothing until now has its full time to answer the coming push. */
+  void restartWaits() {
+    for (CopyProgress follower : followers) {
+      if (!marked || !follower.behind(seat.savedVersion())) {
+        follower.awaitFrom(shard.site().loop().millis());
+      }
+    }
+  }
+
+  /** Makes a page the one that is being filled for a region. It follows on from the last. */
+  void fill(CopyProgress follower, VerdictPage.Builder page) {
+    closePage(follower);
+    follower.filling = page;
+    if (page.weightBytes() >= shard.site().thresholds().verdictPageBytes()) {
+      closePage(follower);
+    }
+  }
+
+  /**
+   * Writes a page ahead of the state that it belongs to, so that no one commit is large. It counts
+   * only once a saved header's position covers it.
+   */
+  private void closePage(CopyProgress follower) {
+    if (follower.filling != null) {
+      VerdictPage page = follower.filling.build();
+      follower.unsavedRuns += follower.filling.runs();
+      follower.filling = null;
+      follower.unsaved.add(page);
+      follower.unsavedBytes += page.weightBytes();
+      shard.put(key(page), page.bytes());
+    }
+  }
+
+  /** Takes back the verdicts given since the last save. */
+  void revertVerdicts() {
+    for (CopyProgress follower : followers) {
+      follower.unsaved.forEach(page -> shard.delete(key(page)));
+      follower.clearUnsaved();
+      follower.filling = null;
+    }
+  }
+
+  /** Makes the verdicts given since the last save count, along with the open batch. */
+  void saveVerdicts() {
+    for (CopyProgress follower : followers) {
+      closePage(follower);
+      if (!follower.unsaved.isEmpty()) {
+        follower.unpushed = List.copyOf(follower.unsaved);
+        follower.unsaved.forEach(follower::saved);
+        follower.clearUnsaved();
+      }
+    }
+  }
+
+  /** Says that the header and state are in the open batch. */
+  void saved(long versionBefore, byte @Nullable [] change) {
+    if (seat.savedVersion() != versionBefore) {
+      tail.add(versionBefore, change, seat.savedState().length);
+    }
+    headerChanged = false;
+  }
+
+  /** Holds at the gate a push for each copy that lacks something. */
+  void push() {
+    int checksum = Push.checksum(seat.savedState());
+    followers.forEach(follower -> push(follower, checksum));
+    if (!marked && anyBehind()) {
+      mark();
+    }
+    for (CopyProgress follower : followers) {
+      if (!headerChanged && follower.afterSave instanceof Runnable show) {
+        follower.afterSave = null;
+        show.run();
+      }
+    }
+  }
+
+  /** Tells each copy that has updates waiting for their turn that the sequencer is at work. */
+  void signalWork() {
+    for (CopyProgress follower : followers) {
+      if (follower.inbox.peek() instanceof UpdateBatch next
+          && next.first() < follower.awaitsBuildAt
+          && shard.reaches(follower.region)) {
+        send(follower, new Ahead(id, List.of()), 0);
+      }
+    }
+  }
+
+  /** Whether the last push to any copy that still follows was heavy. */
+  boolean lastPushHeavy() {
+    return followers.stream().anyMatch(follower -> follower.heavy && follower.following);
+  }
+
+  private void push(CopyProgress follower, int checksum) {
+    Check.that(
+        follower.unsaved.isEmpty() && follower.filling == null,
+        "a push left out verdicts that were given");
+    long version = seat.savedVersion();
+    List<VerdictPage> fresh = follower.unpushed;
+    follower.unpushed = List.of();
+    boolean news = follower.catchingUp || !fresh.isEmpty() || follower.baseVersion != version;
+    if (!news || (!follower.following && follower.untaken.isEmpty())) {
+      return;
+    }
+    if (!shard.reaches(follower.region)) {
+      follower.catchingUp = true;
+      return;
+    }
+    Collection<VerdictPage> pages = follower.catchingUp ? follower.untaken : fresh;
+    List<Step> steps = follower.baseVersion == version ? List.of() : stepsSince(follower);
+    long verdicts = 0;
+    int stepBytes = 0;
+    List<byte[]> lastPages = new ArrayList<>(1);
+    int lastBytes = 0;
+    for (VerdictPage page : pages) {
+      if (lastBytes >= shard.site().thresholds().pushBytes()) {
+        send(follower, new Ahead(id, lastPages), lastBytes);
+        lastPages = new ArrayList<>(2);
+        lastBytes = 0;
+      }
+      lastPages.add(page.bytes());
+      lastBytes += page.bytes().length;
+      verdicts += page.count();
+    }
+    for (Step step : steps) {
+      stepBytes += step.bytes().length;
+    }
+    boolean heavy = verdicts > LIGHT_VERDICTS || stepBytes > LIGHT_BYTES;
+    shard.site().stats().add(HostStats.Event.PUSH_HEAVY, heavy ? 1 : 0);
+    Push push =
+        new Push(
+            id,
+            seat.location(),
+            follower.subscription,
+            version,
+            checksum,
+            steps,
+            follower.position,
+            lastPages,
+            CREDIT_BYTES / Math.max(5, followers.size()),
+            heavy,
+            shard.lane().lagMs());
+    follower.pushing(version, heavy);
+    send(follower, push, lastBytes + stepBytes);
+  }
+
+  private void send(CopyProgress follower, ToCopy message, int bytes) {
+    Runnable send = () -> shard.send(follower.region, message);
+    boolean here = follower.region == shard.site().cluster().region();
+    shard.afterCommit(here ? send : () -> conveyor.add(bytes, send));
+  }
+
+  private List<Step> stepsSince(CopyProgress follower) {
+    List<Step> steps = tail.since(follower.baseVersion);
+    if (follower.catchingUp) {
+      shard
+          .site()
+          .stats()
+          .add(
+              steps.isEmpty()
+                  ? HostStats.Event.PUSH_FROM_SNAPSHOT
+                  : HostStats.Event.PUSH_FROM_TAIL);
+    }
+    return steps.isEmpty() ? List.of(new Step(Step.NO_BASE, seat.savedState())) : steps;
+  }
+
+  private void take(CopyProgress follower, long position) {
+    while (!follower.untaken.isEmpty() && follower.untaken.element().last() <= position) {
+      VerdictPage page = follower.untaken.remove();
+      follower.untakenBytes -= page.weightBytes();
+      shard.delete(key(page));
+    }
+  }
+
+  private void mark() {
+    marked = true;
+    shard.put(StoreKeys.outbox(StoreKeys.Role.HOME, id), StoredState.NO_BYTES);
+  }
+
+  private void unmarkIfDone() {
+    if (marked && !anyBehind()) {
+      marked = false;
+      shard.delete(StoreKeys.outbox(StoreKeys.Role.HOME, id));
+    }
+  }
+
+  private boolean anyBehind() {
+    for (CopyProgress follower : followers) {
+      if (follower.behind(seat.savedVersion())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private byte[] key(VerdictPage page) {
+    return StoreKeys.outbox(StoreKeys.Role.HOME, id, page.region(), page.first());
+  }
+}

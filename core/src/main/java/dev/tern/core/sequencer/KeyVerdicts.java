@@ -1,0 +1,170 @@
+package dev.tern.core.sequencer;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.CallId;
+import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.call.VerdictRun;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.OutcomeStore;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.state.RecordedUpdate;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sequencer's verdicts on idempotency keys, which any number of regions may submit. The first to
+ * arrive decides the key, be it the update or its {@link RecordedUpdate#withdrawal}, and any later
+ * one gets the same verdict.
+ *
+ * <p>The verdicts are saved with the state, and move and are restored with it.
+ */
+final class KeyVerdicts {
+  private static final Answer OTHER_METHOD =
+      new Answer.Rejected("this idempotency key was used for another method; use a new key", false);
+
+  /** The verdicts all go in one commit, beside the state. */
+  private static final int MAX_UNSAVED_BYTES = 2 << 20;
+
+  /** The keys of a batch that is soon to be ordered. */
+  private static final class Reading {
+    final Map<CallId, OutcomeStore.Lookup> lookups = new LinkedHashMap<>();
+    int unknown;
+
+    void close() {
+      lookups.values().forEach(OutcomeStore.Lookup::close);
+    }
+  }
+
+  /**
+   * Decides the keys of one stint. It shares nothing with the loop, so it can go with the state.
+   */
+  static final class Judge {
+    private final Map<CallId, StoredOutcome> earlier = new HashMap<>();
+    private final Map<CallId, StoredOutcome> decided = new LinkedHashMap<>();
+    private int repeats;
+
+    /**
+     * Gives a named update the verdict that its key has, or else has it run.
+     *
+     * @param full whether its page has no room for another result, so that a repeat gets none
+     */
+    Answer decide(RecordedUpdate update, boolean full, Supplier<Answer> run) {
+      StoredOutcome first = earlier.getOrDefault(update.id(), decided.get(update.id()));
+      if (first == null) {
+        Answer verdict = update.isWithdrawal() ? VerdictRun.LOST : run.get();
+        decided.put(update.id(), new StoredOutcome(0, update.method(), verdict));
+        return verdict;
+      }
+      repeats++;
+      if (first.method() != update.method()) {
+        return OTHER_METHOD;
+      }
+      return full && first.answer() instanceof Answer.Confirmed it
+          ? new Answer.Confirmed(it.version(), null)
+          : first.answer();
+    }
+  }
+
+  private final Shard shard;
+  private final Sequencer.Seat seat;
+  private final Supplier<Runnable> whenRead;
+  private final IdentityHashMap<UpdateBatch, Reading> readings = new IdentityHashMap<>(2);
+  private final Map<CallId, StoredOutcome> unsaved = new LinkedHashMap<>();
+  private long unsavedBytes;
+
+  /** {@code whenRead} supplies what to run after a key has been read from the store. */
+  KeyVerdicts(Shard shard, Sequencer.Seat seat, Supplier<Runnable> whenRead) {
+    this.shard = shard;
+    this.seat = seat;
+    this.whenRead = whenRead;
+  }
+
+  /** Whether all the keys of a batch have been looked up. If not, they are being read. */
+  boolean known(UpdateBatch batch) {
+    return !batch.hasKeys() || readings.computeIfAbsent(batch, this::read).unknown == 0;
+  }
+
+  /** Tells a judge the verdicts so far on a batch's keys, which are {@link #known}. */
+  void brief(Judge judge, UpdateBatch batch) {
+    if (readings.get(batch) instanceof Reading reading) {
+      reading.lookups.forEach(
+          (id, lookup) -> {
+            @Nullable StoredOutcome first =
+                lookup.memory() != null ? lookup.memory() : unsaved.get(id);
+            if (first != null) {
+              judge.earlier.put(id, first);
+            }
+          });
+    }
+  }
+
+  /** Ends the lookups for a batch that has been run. */
+  void ordered(UpdateBatch batch) {
+    if (readings.remove(batch) instanceof Reading reading) {
+      reading.close();
+    }
+  }
+
+  /** Takes up the verdicts of a stint that has ended. */
+  void adopt(Judge judge) {
+    unsaved.putAll(judge.decided);
+    for (StoredOutcome each : judge.decided.values()) {
+      unsavedBytes += AnswerCodec.payloadBytes(each.answer());
+    }
+    shard.site().stats().add(HostStats.Event.KEY_ORDERED_BEFORE, judge.repeats);
+  }
+
+  boolean saveIsDue() {
+    return unsavedBytes >= MAX_UNSAVED_BYTES;
+  }
+
+  /** Forgets the verdicts since the last save, which are about to be given again. */
+  void revert() {
+    unsaved.clear();
+    unsavedBytes = 0;
+  }
+
+  /** Adds the verdicts since the last save to the open batch, which must also hold the state. */
+  void save() {
+    unsaved.forEach((id, it) -> shard.memories().keep(key(id), it.method(), it.answer()));
+    revert();
+  }
+
+  /** Ends the lookups that are under way. */
+  void close() {
+    readings.values().forEach(Reading::close);
+    readings.clear();
+  }
+
+  private Reading read(UpdateBatch batch) {
+    Reading reading = new Reading();
+    batch.forEach(
+        (update, _) -> {
+          if (update.id().named()) {
+            reading.lookups.computeIfAbsent(update.id(), id -> shard.memories().lookUp(key(id)));
+          }
+        });
+    for (OutcomeStore.Lookup lookup : reading.lookups.values()) {
+      if (!lookup.known()) {
+        reading.unknown++;
+        Runnable then = whenRead.get();
+        lookup.whenKnown(
+            () -> {
+              reading.unknown--;
+              then.run();
+            });
+      }
+    }
+    return reading;
+  }
+
+  /** A task's records are among the same outcomes, so the id is changed to keep clear of them. */
+  private byte[] key(CallId id) {
+    return seat.outcomeKey(id.withClient(~id.client()));
+  }
+}

@@ -1,0 +1,343 @@
+package dev.tern.core.shard;
+
+import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.access.AuthorizedConnection;
+import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.directory.Location;
+import dev.tern.core.link.ShardEnvelope;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.port.Message;
+import dev.tern.core.port.Peer;
+import dev.tern.core.quarantine.CallerNames;
+import dev.tern.core.sight.CallMeters;
+import dev.tern.core.state.RecordedUpdate;
+import dev.tern.core.state.StoredState;
+import dev.tern.core.state.UpdateOrigin;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a call, from its arrival to its one answer. It may run out of time at any stage,
+ * so whatever holds it checks {@link #answered} before acting on it.
+ */
+public final class CallAttempt implements Runnable, UpdateOrigin {
+  /** The {@link #place} of a call that is no part of a backlog. */
+  public static final int NO_PLACE = 0;
+
+  private static final int OVERHEAD_BYTES = 300;
+  private static final int LARGE_RESULT_BYTES = 1024;
+
+  private CallMessage.Call call;
+  private final ActorMethod method;
+  private final Peer from;
+
+  /** For a call that another region forwarded, the envelope that it came in. */
+  private final @Nullable ShardEnvelope forwardedIn;
+
+  private @Nullable Shard shard;
+  private @Nullable Answer staged;
+  private CallMeters.@Nullable Probe probe;
+  private int place = NO_PLACE;
+  private boolean behindGate;
+  private boolean stripped;
+  private boolean exposed;
+  private boolean exposedForGood;
+
+  @Nullable OpenAttempts list;
+  @Nullable CallAttempt older;
+  @Nullable CallAttempt newer;
+  long deadlineMs;
+
+  public CallAttempt(
+      CallMessage.Call call, ActorMethod method, Peer from, @Nullable ShardEnvelope forwardedIn) {
+    this.call = call;
+    this.method = method;
+    this.from = from;
+    this.forwardedIn = forwardedIn;
+  }
+
+  /**
+   * An attempt at another call in the same epoch, or null if this one has been answered. Its answer
+   * does not wait at the gate, so whoever takes it must hold there all that comes of it.
+   */
+  public @Nullable CallAttempt nested(
+      CallMessage.Call other, ActorMethod ofOther, Consumer<Answer> listener) {
+    if (list == null || shard == null) {
+      return null;
+    }
+    Peer taker =
+        reply -> {
+          listener.accept(((CallMessage.Reply) reply).answer());
+          return true;
+        };
+    CallAttempt nested = new CallAttempt(other, ofOther, taker, null);
+    nested.behindGate = true;
+    nested.enter(shard);
+    list.open(nested, shard.site().loop().millis());
+    return nested;
+  }
+
+  public CallMessage.Call call() {
+    return call;
+  }
+
+  public ActorMethod method() {
+    return method;
+  }
+
+  /** Where the call stands in the backlog of a takeover, if its actor has to be loaded. */
+  public int place() {
+    return place;
+  }
+
+  public void queueAt(int placeInBacklog) {
+    place = placeInBacklog;
+  }
+
+  public Peer from() {
+    return from;
+  }
+
+  /** Whom the call is held against, if its run has to be stopped. */
+  public String caller() {
+    // A client's own word on that counts for nothing.
+    if (from instanceof AuthorizedConnection client) {
+      return client.callerOf(call);
+    }
+    return call.caller().isEmpty() ? CallerNames.UNNAMED : call.caller();
+  }
+
+  @Override
+  public String player() {
+    String caller = caller();
+    return CallerNames.isPlayer(caller) ? caller : "";
+  }
+
+  @Override
+  public @Nullable Answer objectionToEffects() {
+    return Objects.requireNonNull(shard).site().quarantine().objectionToEffects(this);
+  }
+
+  /** Whether it is an update whose letters, if it has any, will be sent when it is ordered. */
+  public boolean mayHaveSequencerSend() {
+    return method.kind() == ActorMethod.Kind.UPDATE
+        && method.type().instances() == Instances.MULTI
+        && method.type().hasEffects(call.method());
+  }
+
+  /** The update as a copy journals it. Only one that may send bears its player's name. */
+  public RecordedUpdate toJournal(long wallMs) {
+    RecordedUpdate update = RecordedUpdate.of(call, wallMs);
+    return mayHaveSequencerSend() ? update.by(player()) : update;
+  }
+
+  public boolean isQuery() {
+    return method.kind() == ActorMethod.Kind.QUERY;
+  }
+
+  public boolean forwarded() {
+    return forwardedIn != null;
+  }
+
+  /** Where the region that forwarded the call believes its actor to be. */
+  public Location believed() {
+    return forwardedIn != null && forwardedIn.body() instanceof ShardMessage.Forward it
+        ? it.believed()
+        : Location.UNKNOWN;
+  }
+
+  /** Has the answer reported to a probe, if there is one. */
+  public void report(CallMeters.@Nullable Probe to) {
+    probe = to;
+  }
+
+  public boolean answered() {
+    return list == null;
+  }
+
+  /**
+   * Whether it is still to be answered, and may be acted on. A write that may have waited through a
+   * suspension of the machine is refused here, since its time has not run out by the loop's clock.
+   */
+  public boolean stillWanted() {
+    if (!answered()) {
+      HostContext site = Objects.requireNonNull(shard).site();
+      if (site.slumber().objection(method, site.loop().millis()) instanceof Answer refusal) {
+        answer(refusal);
+      }
+    }
+    return !answered();
+  }
+
+  /** When it runs out of time, by the loop's clock. */
+  public long deadlineMs() {
+    return deadlineMs;
+  }
+
+  /** Ties the attempt to an epoch, with whose end it is cut short. */
+  public void enter(Shard owner) {
+    shard = owner;
+  }
+
+  /** From here on the call may take effect, so cutting it short leaves it in doubt. */
+  public void expose() {
+    exposed = !isQuery();
+  }
+
+  /** The call went somewhere that will never say whether it ran, so nothing can shelter it. */
+  public void exposeForGood() {
+    exposedForGood = exposed;
+  }
+
+  /** Takes back {@link #expose}: the region that the call went to says that it did not run. */
+  public void shelter() {
+    exposed = exposedForGood;
+  }
+
+  public void refuse(Answer.Cause cause, String reason) {
+    answer(new Answer.Refused(cause, reason));
+  }
+
+  /** Answers at once. Only what depends on no commit may leave this way. */
+  public void answer(Answer answer) {
+    answer(
+        switch (answer) {
+          case Answer.Refused it when exposed -> new Answer.InDoubt(it.reason());
+          case Answer.Invalid it when exposedForGood && AnswerCodec.turnedAway(it) ->
+              new Answer.InDoubt(it.reason());
+          default -> answer;
+        },
+        0);
+  }
+
+  /** As {@link #answer(Answer)}, for a tentative update, whose receipt bears the time of issue. */
+  public void answer(Answer answer, long issuedAtS) {
+    if (close(answer)) {
+      from.send(reply(call.ticket(), answer, issuedAtS, forwardedIn));
+    }
+  }
+
+  /** Answers through the shard's output gate. */
+  public void answerAfterCommit(Answer answer) {
+    if (stage(answer)) {
+      Objects.requireNonNull(shard).afterCommit(this);
+    }
+  }
+
+  /** Answers after a fence check alone. All that the answer shows must be durable already. */
+  public void answerAfterCheck(Answer answer) {
+    if (stage(answer)) {
+      Objects.requireNonNull(shard).afterCheck(this);
+    }
+  }
+
+  /** Keeps an answer for when a gate opens, or else answers now and returns false. */
+  private boolean stage(Answer answer) {
+    if (behindGate) {
+      answer(answer);
+      return false;
+    }
+    if (list != null) {
+      int bytes = AnswerCodec.payloadBytes(answer);
+      // Calls are let in before their results are known. A query can still be taken back.
+      if (bytes >= LARGE_RESULT_BYTES && isQuery() && list.full()) {
+        refuse(Answer.Cause.OVERLOADED, "this host holds too many large results; slow down");
+        return false;
+      }
+      list.hold(bytes);
+    }
+    staged = answer;
+    return true;
+  }
+
+  /**
+   * Lets go of the call's arguments and its own copy of the key, since the update has run and only
+   * its answer waits. So a burst of such answers takes little room.
+   */
+  public void keepOnly(Answer answer, ActorId sameActor) {
+    if (list == null) {
+      return;
+    }
+    int bytesBefore = weightBytes();
+    call =
+        new CallMessage.Call(
+            call.ticket(),
+            sameActor,
+            call.method(),
+            call.id(),
+            call.floor(),
+            call.view(),
+            call.ifVersion(),
+            call.moveHere(),
+            StoredState.NO_BYTES,
+            call.trace(),
+            call.region(),
+            call.position(),
+            call.repeated(),
+            call.era(),
+            call.caller());
+    stripped = true;
+    staged = answer;
+    list.hold(weightBytes() - bytesBefore);
+  }
+
+  /** Tells the region that forwarded the call to try elsewhere. */
+  public void redirect(Location location) {
+    ShardEnvelope in = Objects.requireNonNull(forwardedIn);
+    if (close(null)) {
+      from.send(
+          new ShardEnvelope(
+              in.to(),
+              in.from(),
+              in.shard(),
+              Objects.requireNonNull(shard).witnesses().postmark(),
+              new ShardMessage.Redirect(call.ticket(), location)));
+    }
+  }
+
+  /** The message that carries an answer back the way its call came. */
+  public static Message reply(
+      long ticket, Answer answer, long issuedAtS, @Nullable ShardEnvelope forwardedIn) {
+    return forwardedIn == null
+        ? new CallMessage.Reply(ticket, answer, issuedAtS)
+        : new ShardEnvelope(
+            forwardedIn.to(),
+            forwardedIn.from(),
+            forwardedIn.shard(),
+            new ShardMessage.Returned(ticket, answer));
+  }
+
+  /** The gate has opened. */
+  @Override
+  public void run() {
+    answer(Objects.requireNonNull(staged));
+  }
+
+  boolean orphaned() {
+    return shard != null && shard.closed();
+  }
+
+  int weightBytes() {
+    return OVERHEAD_BYTES
+        + (stripped ? call.caller().length() : call.weightBytes())
+        + (staged == null ? 0 : AnswerCodec.payloadBytes(staged));
+  }
+
+  private boolean close(@Nullable Answer answer) {
+    OpenAttempts open = list;
+    if (open == null) {
+      return false;
+    }
+    list = null;
+    open.close(this, answer);
+    if (probe != null) {
+      probe.end(answer);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,29 @@
+package dev.tern.core.shard;
+
+/**
+ * The sizes at which a host splits its work or moves it to another thread. No answer may depend on
+ * them. A real host has the {@link #DEFAULTS}; the simulator also draws tiny ones, so that its
+ * small actors take the paths that only large and busy ones take in production.
+ *
+ * @param commitBytes a commit this large leaves even if the pipeline is full, and the batches of
+ *     further shards go in another, so that each stays fit for one message
+ * @param verdictPageBytes a sequencer stores verdicts in pages of about this size
+ * @param pushBytes verdicts beyond this go ahead of their push, in messages of about this size
+ * @param offloadedUpdates a sequencer with so many waiting orders them beside the loop. Fewer take
+ *     less time than handing them over and back.
+ * @param stagedPieceBytes a multi-instance state of more than twice this is written ahead of its
+ *     save, in pieces of this size
+ */
+public record HostThresholds(
+    int commitBytes,
+    int verdictPageBytes,
+    int pushBytes,
+    int offloadedUpdates,
+    int stagedPieceBytes) {
+  public static final HostThresholds DEFAULTS =
+      new HostThresholds(4 << 20, 32 << 10, 60 << 10, 512, 128 << 10);
+
+  public HostThresholds withOffloadedUpdates(int updates) {
+    return new HostThresholds(commitBytes, verdictPageBytes, pushBytes, updates, stagedPieceBytes);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.tern.core.shard;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.port.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts that a host has yet to answer, oldest first. It answers any that runs out of time.
+ */
+public final class OpenAttempts {
+  private static final int CHECK_EVERY_MS = 50;
+
+  private final Loop loop;
+  private final HostStats stats;
+  private final long patienceMs;
+  private final ByteBudget held;
+  private @Nullable CallAttempt oldest;
+  private @Nullable CallAttempt newest;
+  private boolean checkScheduled;
+
+  public OpenAttempts(Loop loop, HostStats stats, long patienceMs, ByteBudget held) {
+    this.loop = loop;
+    this.stats = stats;
+    this.patienceMs = patienceMs - CHECK_EVERY_MS;
+    this.held = held;
+  }
+
+  /** Starts the clock on an attempt. */
+  public void open(CallAttempt attempt, long nowMs) {
+    attempt.list = this;
+    attempt.deadlineMs = nowMs + patienceMs;
+    attempt.older = newest;
+    if (newest == null) {
+      oldest = attempt;
+    } else {
+      newest.newer = attempt;
+    }
+    newest = attempt;
+    held.take(attempt.weightBytes());
+    scheduleCheck();
+  }
+
+  /** Whether so much is waiting that more should be refused. */
+  public boolean full() {
+    return held.exceeded();
+  }
+
+  /** Answers every attempt whose shard has been lost, so that its caller can try the next owner. */
+  public void cutOrphans() {
+    for (CallAttempt attempt = oldest; attempt != null; ) {
+      CallAttempt next = attempt.newer;
+      if (attempt.orphaned()) {
+        attempt.refuse(Answer.Cause.NOT_OWNER, "the shard moved to another host");
+      }
+      attempt = next;
+    }
+  }
+
+  /** Counts a result that waits at the gate. */
+  void hold(int resultBytes) {
+    held.take(resultBytes);
+  }
+
+  void close(CallAttempt attempt, @Nullable Answer answer) {
+    if (attempt.older == null) {
+      oldest = attempt.newer;
+    } else {
+      attempt.older.newer = attempt.newer;
+    }
+    if (attempt.newer == null) {
+      newest = attempt.older;
+    } else {
+      attempt.newer.older = attempt.older;
+    }
+    attempt.older = null;
+    attempt.newer = null;
+    held.take(-attempt.weightBytes());
+    if (answer instanceof Answer.Refused refused) {
+      stats.refused(refused.cause());
+    } else if (answer instanceof Answer.InDoubt) {
+      stats.add(HostStats.Event.CALL_IN_DOUBT);
+    }
+  }
+
+  private void scheduleCheck() {
+    if (!checkScheduled && oldest != null) {
+      checkScheduled = true;
+      loop.scheduleMs(Math.max(CHECK_EVERY_MS, oldest.deadlineMs - loop.millis()), this::check);
+    }
+  }
+
+  private void check() {
+    checkScheduled = false;
+    long nowMs = loop.millis();
+    while (oldest != null && oldest.deadlineMs <= nowMs) {
+      oldest.refuse(Answer.Cause.TIMED_OUT, AnswerCodec.OUT_OF_TIME);
+    }
+    scheduleCheck();
+  }
+}

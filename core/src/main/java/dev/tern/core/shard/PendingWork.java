@@ -1,0 +1,104 @@
+package dev.tern.core.shard;
+
+import dev.tern.core.port.Loop;
+import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
+
+/**
+ * Unfinished business, visited in turn at a bounded rate. Only an actor with something undelivered
+ * is here, so millions of idle ones cost nothing, and a healed partition brings no stampede.
+ */
+public final class PendingWork {
+  /** Something to look at now and then. */
+  public interface Chore {
+    /** Does whatever is due, and returns whether to come back. */
+    boolean attend(long nowMs);
+  }
+
+  private static final int PERIOD_MS = 25;
+  private static final int VISITS_A_ROUND = 3000;
+
+  /** A visit that sends or reads something weighs as much as this many that only look. */
+  private static final int VISITS_AN_ACTION = 20;
+
+  /** All the slices of one turn, unless a single one takes longer. */
+  private static final long SLICES_NANOS = 1_000_000;
+
+  private final Loop loop;
+  private final LongSupplier actions;
+  private final ArrayDeque<Chore> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> slices = new ArrayDeque<>();
+  private boolean scheduled;
+  private boolean slicing;
+
+  /** {@code actions} is a running count of the host's messages and reads. */
+  public PendingWork(Loop loop, LongSupplier actions) {
+    this.loop = loop;
+    this.actions = actions;
+  }
+
+  public void add(Chore chore) {
+    waiting.add(chore);
+    schedule();
+  }
+
+  /**
+   * Runs a short piece of some long work in a later turn. However many actors have such work, they
+   * take turns, and the network is read in between.
+   */
+  public void addSlice(Runnable slice) {
+    slices.add(slice);
+    scheduleSlices();
+  }
+
+  public int size() {
+    return waiting.size();
+  }
+
+  private void schedule() {
+    if (!scheduled && !waiting.isEmpty()) {
+      scheduled = true;
+      loop.scheduleMs(PERIOD_MS, this::round);
+    }
+  }
+
+  private void scheduleSlices() {
+    if (!slicing && !slices.isEmpty()) {
+      slicing = true;
+      loop.schedule(0, this::runSlices);
+    }
+  }
+
+  private void runSlices() {
+    long endNanos = loop.nanos() + SLICES_NANOS;
+    int due = slices.size();
+    try {
+      do {
+        slices.remove().run();
+      } while (--due > 0 && loop.nanos() < endNanos);
+    } finally {
+      slicing = false;
+      scheduleSlices();
+    }
+  }
+
+  private void round() {
+    long nowMs = loop.millis();
+    long actionsBefore = actions.getAsLong();
+    int due = waiting.size();
+    try {
+      for (int visits = 0; visits < due; visits++) {
+        if (visits + VISITS_AN_ACTION * (actions.getAsLong() - actionsBefore) >= VISITS_A_ROUND) {
+          break;
+        }
+        Chore chore = waiting.remove();
+        if (chore.attend(nowMs)) {
+          waiting.add(chore);
+        }
+      }
+    } finally {
+      scheduled = false;
+      schedule();
+    }
+  }
+}

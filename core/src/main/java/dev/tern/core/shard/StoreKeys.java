@@ -1,0 +1,278 @@
+package dev.tern.core.shard;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import java.util.Arrays;
+
+/**
+ * The layout of a shard's keys in the store. The first byte says what a key holds. One more is
+ * {@link dev.tern.core.store.Commit#stagingKey}.
+ */
+public final class StoreKeys {
+  /** The two things that a region may hold of an actor. */
+  public enum Role {
+    /** The actor itself, or a pointer to where it went. */
+    HOME('a'),
+    /** The region's copy of a multi-instance actor. */
+    COPY('c');
+
+    private static final Role[] ALL = values();
+    private final char letter;
+
+    Role(char letter) {
+      this.letter = letter;
+    }
+  }
+
+  private static final char MEMORY = 'o';
+  private static final char ALARM = 'r';
+  private static final char ARCHIVE = 'v';
+  private static final char OUTBOX = 'x';
+
+  /** Sorts just before the outbox, so that opening a shard takes one scan. */
+  static final byte[] META = {'w'};
+
+  static final byte[] OUTBOX_END = {OUTBOX + 1};
+
+  private StoreKeys() {}
+
+  public static byte[] images(Role role) {
+    return new byte[] {(byte) role.letter};
+  }
+
+  public static byte[] image(Role role, ActorId actor) {
+    return start(role.letter, actor).toBytes();
+  }
+
+  /** The actor that an image's or an outbox entry's key names. */
+  public static ActorId actorOf(byte[] key) {
+    return ActorId.read(new Input(key, 1, key.length - 1));
+  }
+
+  /** Whether a key holds an actor, a pointer, or something else that a handover takes along. */
+  public static boolean ofHome(byte[] key) {
+    return key[0] == Role.HOME.letter
+        || key[0] == MEMORY
+        || (key[0] == OUTBOX && roleOf(key) == Role.HOME);
+  }
+
+  /** Only in a backup: how many losses the shard had accepted, if any. */
+  public static byte[] acceptedLosses() {
+    return new byte[] {'!'};
+  }
+
+  /** In one shard, the key of the region's bans. A backup leaves it out. */
+  public static byte[] quarantine() {
+    return new byte[] {'q'};
+  }
+
+  /** The mark of the shard's last batch. The scan that opens it finds this, and the next two. */
+  public static byte[] lastMark() {
+    return new byte[] {'w', 'm'};
+  }
+
+  /** The marks at which the epochs before that one ended. */
+  public static byte[] earlierMarks() {
+    return new byte[] {'w', 'e'};
+  }
+
+  /** The marks that other regions have left with the shard. */
+  public static byte[] othersMarks() {
+    return new byte[] {'w', 'o'};
+  }
+
+  /** The names of the nodes that witness a shard of a database, which that scan finds too. */
+  public static byte[] witnessNames() {
+    return new byte[] {'w', 'n'};
+  }
+
+  /** The note of {@link UnsavedViews}, which that scan finds too. */
+  static byte[] unsavedViews() {
+    return new byte[] {'w', 'u'};
+  }
+
+  /** A page of {@link StoredCopies}, which that scan finds too. */
+  static byte[] copyList(int page) {
+    return new byte[] {'w', 'l', (byte) page};
+  }
+
+  static boolean isCopyList(byte[] key) {
+    return key.length == 3 && Arrays.equals(key, copyList(key[2]));
+  }
+
+  public static byte[] outboxes() {
+    return new byte[] {OUTBOX};
+  }
+
+  public static byte[] memories() {
+    return new byte[] {MEMORY};
+  }
+
+  public static byte[] memories(ActorId actor) {
+    return start(MEMORY, actor).toBytes();
+  }
+
+  /**
+   * The key of an outcome that belongs to the actor's state, and so holds in every region. It names
+   * the era, because every region that the actor has left keeps such outcomes for a while, and a
+   * restore may have taken the actor back to before them.
+   */
+  public static byte[] outcome(ActorId actor, int era, CallId id) {
+    Output key = startOutcome(actor, era);
+    id.write(key);
+    return key.toBytes();
+  }
+
+  public static byte[] outcomes(ActorId actor, int era) {
+    return startOutcome(actor, era).toBytes();
+  }
+
+  /** The key of the outcome of a call whose id holds in one region alone. */
+  public static byte[] memory(ActorId actor, int region, CallId id) {
+    Output key = start(MEMORY, actor).writeVarLong(region);
+    id.write(key);
+    return key.toBytes();
+  }
+
+  /** Whether a memory's key is of an id that holds in one region only, as those of a copy do. */
+  static boolean regional(byte[] memoryKey) {
+    Input in = new Input(memoryKey, 1, memoryKey.length - 1);
+    in.skip(in.readCount());
+    return in.readVarLong() != 0;
+  }
+
+  /** The key of what an heir knows of a region that left. It sorts before every other memory. */
+  public static byte[] memoryOfRegion(int region) {
+    return new Output().writeByte(MEMORY).writeByte(0).writeVarLong(region).toBytes();
+  }
+
+  /** Whether a memory's key is one of {@link #memoryOfRegion}. */
+  public static boolean isMemoryOfRegion(byte[] key) {
+    return key[1] == 0;
+  }
+
+  /** Whether a memory's key is that of an {@link #outcome}. */
+  public static boolean isOutcome(byte[] key) {
+    return !isMemoryOfRegion(key) && regionOfMemory(key) == 0;
+  }
+
+  /** The region that a memory's key names. */
+  public static int regionOfMemory(byte[] key) {
+    return afterActor(key).readVarInt();
+  }
+
+  /** The id in the key of a {@link #memory} whose region is not 0. */
+  public static CallId callOfMemory(byte[] key) {
+    Input in = afterActor(key);
+    in.readVarInt();
+    return CallId.read(in);
+  }
+
+  /** Where the id begins, in the key of a {@link #memory} or an {@link #outcome}. */
+  static int startOfCall(byte[] key) {
+    Input in = afterActor(key);
+    if (in.readVarInt() == 0) {
+      in.readVarInt();
+    }
+    return in.position();
+  }
+
+  public static byte[] archives() {
+    return new byte[] {ARCHIVE};
+  }
+
+  public static byte[] archives(ActorId actor) {
+    return start(ARCHIVE, actor).toBytes();
+  }
+
+  /** The key of a page of a copy's verdicts on one client's updates, from a number on. */
+  public static byte[] archive(ActorId actor, long client, boolean confirmations, long span) {
+    return start(ARCHIVE, actor)
+        .writeLong(client)
+        .writeBoolean(confirmations)
+        .writeLong(span)
+        .toBytes();
+  }
+
+  /** The number at which such a page begins. */
+  public static long archivedSpan(byte[] key) {
+    return new Input(key, key.length - Long.BYTES, Long.BYTES).readLong();
+  }
+
+  /** The key that marks an actor as having something undelivered, and the prefix of its entries. */
+  public static byte[] outbox(Role role, ActorId actor) {
+    return start(OUTBOX, actor).writeByte(role.ordinal()).toBytes();
+  }
+
+  /** An outbox entry that concerns a region's updates from a position on. */
+  public static byte[] outbox(Role role, ActorId actor, int region, long position) {
+    return start(OUTBOX, actor)
+        .writeByte(role.ordinal())
+        .writeVarLong(region)
+        .writeLong(position)
+        .toBytes();
+  }
+
+  /** The outbox entry, with no value, that marks an actor as having letters undelivered. */
+  public static byte[] mail(ActorId actor) {
+    return outbox(Role.HOME, actor, 0, 0);
+  }
+
+  /** The first key of the alarms that are set for a time on the wall clock, or later. */
+  public static byte[] alarms(long fromMs) {
+    return new Output().writeByte(ALARM).writeLong(fromMs).toBytes();
+  }
+
+  public static byte[] alarm(long wallMs, ActorId actor) {
+    Output key = new Output().writeRaw(alarms(wallMs));
+    actor.write(key);
+    return key.toBytes();
+  }
+
+  public static long timeOfAlarm(byte[] key) {
+    return new Input(key, 1, Long.BYTES).readLong();
+  }
+
+  public static ActorId actorOfAlarm(byte[] key) {
+    return ActorId.read(new Input(key, 1 + Long.BYTES, key.length - 1 - Long.BYTES));
+  }
+
+  static Role roleOf(byte[] outboxKey) {
+    return afterActor(outboxKey).readEnum(Role.ALL);
+  }
+
+  private static Input afterActor(byte[] key) {
+    Input in = new Input(key, 1, key.length - 1);
+    in.skip(in.readCount());
+    return in;
+  }
+
+  /** The first key that follows this one. */
+  public static byte[] after(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  /** The first key that follows all keys with this prefix. */
+  public static byte[] beyond(byte[] prefix) {
+    int last = prefix.length - 1;
+    while (prefix[last] == (byte) 0xFF) {
+      last--;
+    }
+    byte[] end = Arrays.copyOf(prefix, last + 1);
+    end[last]++;
+    return end;
+  }
+
+  /** No region has the id 0. */
+  private static Output startOutcome(ActorId actor, int era) {
+    return start(MEMORY, actor).writeVarLong(0).writeVarLong(era);
+  }
+
+  private static Output start(char letter, ActorId actor) {
+    Output key = new Output(actor.bytes().length + 32).writeByte(letter);
+    actor.write(key);
+    return key;
+  }
+}

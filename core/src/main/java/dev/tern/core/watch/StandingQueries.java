@@ -1,0 +1,175 @@
+package dev.tern.core.watch;
+
+import dev.tern.api.Instances;
+import dev.tern.api.View;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.Catalog;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.CallMessage.Await;
+import dev.tern.core.call.CallMessage.Change;
+import dev.tern.core.call.WatchCursor;
+import dev.tern.core.call.WatchKey;
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.ownership.Ownership;
+import dev.tern.core.port.Peer;
+import dev.tern.core.shard.ByteBudget;
+import dev.tern.core.shard.Shard;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** What is being watched in one shard, under one epoch. */
+public final class StandingQueries {
+  /** What a watcher is told when it must look for the shard elsewhere. */
+  public static final Answer NOT_HERE =
+      new Answer.Refused(Answer.Cause.NOT_OWNER, "this host does not own the actor's shard");
+
+  /** Each costs an evaluation at every change, so their number bounds what an actor pays. */
+  private static final int MOST_FOR_AN_ACTOR = 256;
+
+  static final Answer NO_ROOM =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "too many different queries are being watched; close some watches, or watch fewer"
+              + " different arguments");
+  private static final Answer NOT_A_QUERY =
+      new Answer.Invalid(
+          Answer.Flaw.NOT_FOUND,
+          "this cluster hosts no such query; only a method marked @Query can be watched");
+
+  /** What all the topics of one host share. */
+  public static final class Desk {
+    final Catalog catalog;
+    final BiConsumer<Peer, CallMessage.Call> door;
+    final ByteBudget budget;
+    final LargeValues<StandingQuery> large = new LargeValues<>(topic -> topic.end(NO_ROOM));
+
+    /**
+     * @param door takes a call as if it had come from the peer, and answers that peer exactly once
+     * @param budget bounds the topics, their values and their waiters
+     */
+    public Desk(Catalog catalog, BiConsumer<Peer, CallMessage.Call> door, ByteBudget budget) {
+      this.catalog = catalog;
+      this.door = door;
+      this.budget = budget;
+    }
+  }
+
+  final Shard shard;
+  final Desk desk;
+  final Ownership ownership;
+  private final Map<ActorId, Map<WatchKey, StandingQuery>> byActor = new LinkedHashMap<>();
+  private long lastSerial;
+
+  public StandingQueries(Shard shard, Desk desk, Ownership ownership) {
+    this.shard = shard;
+    this.desk = desk;
+    this.ownership = ownership;
+    shard.onChange(this::changed);
+  }
+
+  /** Sends at most one change to the watcher, now or when there is one. */
+  public void await(Await await, Consumer<Change> watcher) {
+    WatchKey question = await.question();
+    Map<WatchKey, StandingQuery> ofActor = byActor.getOrDefault(question.actor(), Map.of());
+    StandingQuery topic = ofActor.get(question);
+    boolean known = topic != null && topic.knows(await.watch());
+    // A query with no arguments always has room, so nobody can crowd out what most players watch.
+    boolean crowded =
+        topic == null && question.arguments().length > 0 && ofActor.size() >= MOST_FOR_AN_ACTOR;
+    // Large values do not count here, for they give way if this one turns out to be small.
+    boolean full = desk.budget.usedBytes() - desk.large.totalBytes() > desk.budget.limitBytes();
+    if (crowded || (!known && full)) {
+      watcher.accept(Change.ending(await.watch(), NO_ROOM));
+      return;
+    }
+    if (topic == null) {
+      ActorMethod method = desk.catalog.method(question.actor(), question.method());
+      if (method == null || method.kind() != ActorMethod.Kind.QUERY) {
+        Answer failure = method == null ? desk.catalog.lacking(question.actor()) : NOT_A_QUERY;
+        watcher.accept(Change.ending(await.watch(), failure));
+        return;
+      }
+      boolean ofHome =
+          method.type().instances() == Instances.SINGLE || question.view() == View.LATEST;
+      topic = new StandingQuery(this, question, ofHome);
+      byActor.computeIfAbsent(question.actor(), _ -> new LinkedHashMap<>(2)).put(question, topic);
+    }
+    topic.await(await, watcher);
+  }
+
+  /** Takes a message from this shard's topics in another region. */
+  public void receive(int from, ShardMessage.Watching watching) {
+    switch (watching.message()) {
+      case Await it ->
+          await(
+              it, change -> shard.send(from, new ShardMessage.Watching(watching.actor(), change)));
+      case Change it -> {
+        for (StandingQuery topic :
+            List.copyOf(byActor.getOrDefault(watching.actor(), Map.of()).values())) {
+          topic.relayed(it);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** Has each topic that is fed from abroad check that the host there is still the same. */
+  public void followOwners() {
+    all().forEach(StandingQuery::followOwner);
+  }
+
+  /** Sends every watcher away, because the shard is closed. */
+  public void discard() {
+    all().forEach(topic -> topic.end(NOT_HERE));
+  }
+
+  /** The mark of a value that is later than all before it in this epoch. */
+  WatchCursor mark(long version, long digest) {
+    Cluster cluster = shard.site().cluster();
+    return new WatchCursor(
+        version,
+        cluster.region(),
+        shard.epoch(),
+        ++lastSerial,
+        cluster.topology().recovered(),
+        digest);
+  }
+
+  /**
+   * Whether no value may grow. Those that were let in have a quarter more room than new watches.
+   */
+  boolean overdrawn() {
+    return desk.budget.usedBytes() > desk.budget.limitBytes() / 4 * 5;
+  }
+
+  void remove(WatchKey question) {
+    byActor.computeIfPresent(
+        question.actor(),
+        (_, ofActor) -> ofActor.remove(question) != null && ofActor.isEmpty() ? null : ofActor);
+  }
+
+  /** How many topics an actor has. */
+  int count(ActorId actor) {
+    return byActor.getOrDefault(actor, Map.of()).size();
+  }
+
+  private void changed(ActorId actor) {
+    Map<WatchKey, StandingQuery> ofActor = byActor.get(actor);
+    if (ofActor != null) {
+      ofActor.values().forEach(StandingQuery::outdate);
+    }
+  }
+
+  private List<StandingQuery> all() {
+    List<StandingQuery> all = new ArrayList<>();
+    byActor.values().forEach(ofActor -> all.addAll(ofActor.values()));
+    return all;
+  }
+}

@@ -1,0 +1,219 @@
+package dev.tern.core.witness;
+
+import dev.tern.core.Limits;
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.cluster.LocalWitness;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.link.ShardEnvelope;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import dev.tern.core.shard.Shard;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries the notes of all a host's shards, in one message for each other host, and remembers the
+ * marks of its own region.
+ */
+public final class CommitMarkGossip {
+  private static final int ROUND_MS = 100;
+
+  private record Destination(int region, Peer host) {}
+
+  private final Loop loop;
+  private final Network network;
+  private final Cluster cluster;
+  private final BooleanSupplier ofDatabase;
+  private final @Nullable RollbackDetector[] shards = new RollbackDetector[Limits.SHARDS];
+  private final Set<RollbackDetector> unfinished = new LinkedHashSet<>();
+  private final Map<Destination, List<CommitMarkMessage>> outgoing = new LinkedHashMap<>();
+
+  /** For each shard, the last epoch in which this host has had a write confirmed. */
+  private final long[] writtenIn = new long[Limits.SHARDS];
+
+  private final LatestCommitMarks remembered;
+  private List<LocalWitness> neighbours = List.of();
+  private Map<LocalWitness, String> nodes = Map.of();
+  private int[] others = {};
+  private long lastRun;
+  private boolean roundScheduled;
+
+  public CommitMarkGossip(Loop loop, Network network, Cluster cluster, BooleanSupplier ofDatabase) {
+    this.loop = loop;
+    this.network = network;
+    this.cluster = cluster;
+    this.ofDatabase = ofDatabase;
+    this.remembered = new LatestCommitMarks(loop, cluster);
+    this.lastRun = loop.random().nextLong() | 1;
+    cluster.onChange(this::clusterChanged);
+  }
+
+  /** Has the marks of this region outlast the process. Call it before the host starts. */
+  public void keepOn(CommitMarkStorage disk) {
+    remembered.keepOn(disk);
+  }
+
+  /** Answers down the connection, since a region that has gone back may be at unknown hosts. */
+  public void receive(Peer from, int region, List<CommitMarkMessage> notes) {
+    List<CommitMarkMessage> answers = new ArrayList<>();
+    for (CommitMarkMessage note : notes) {
+      if (region == cluster.region() && note.question() != 0) {
+        answers.add(witness(from, note));
+      } else if (shards[note.shard()] instanceof RollbackDetector witnesses
+          && witnesses.receive(region, note) instanceof CommitMarkMessage answer) {
+        answers.add(answer);
+      }
+    }
+    if (!answers.isEmpty()) {
+      send(new Destination(region, from), answers);
+    }
+  }
+
+  /** Takes the mark of a shard of this region, and returns the first answer. */
+  private CommitMarkMessage witness(Peer from, CommitMarkMessage note) {
+    CommitMark held = remembered(note.shard());
+    if (note.mayReplace(held)) {
+      remember(note.shard(), note.sender().committed());
+      if (note.trusted()) {
+        cluster.storeTrust().holdsMarkOf(note.shard());
+      }
+      if (note.onDisk()) {
+        Destination asker = new Destination(cluster.region(), from);
+        remembered.afterSave(note.question(), () -> queue(asker, note.answer(held, true)));
+      }
+    }
+    return note.answer(held, false);
+  }
+
+  /** Lets go of a shard that has been closed. */
+  public void remove(Shard shard) {
+    if (shards[shard.number()] instanceof RollbackDetector witnesses) {
+      witnesses.finish();
+    }
+    shards[shard.number()] = null;
+  }
+
+  void add(Shard shard, RollbackDetector witnesses) {
+    shards[shard.number()] = witnesses;
+    watch(witnesses);
+  }
+
+  void wrote(Shard shard) {
+    writtenIn[shard.number()] = shard.epoch();
+  }
+
+  CommitMark remembered(int shard) {
+    return remembered.of(shard);
+  }
+
+  void remember(int shard, CommitMark mark) {
+    remembered.add(shard, mark);
+  }
+
+  /** Whether a shard that is being opened has an epoch which only an old store could grant. */
+  boolean repeatsEpoch(Shard shard) {
+    return shard.epoch() <= writtenIn[shard.number()];
+  }
+
+  /** Never 0. */
+  long nextRun() {
+    lastRun += 2;
+    return lastRun;
+  }
+
+  /** The other regions that take part. */
+  int[] others() {
+    return others;
+  }
+
+  /** The other hosts of this region that take part. */
+  List<LocalWitness> neighbours() {
+    return neighbours;
+  }
+
+  /** Beside a database, the first host of every node, with the node's name. */
+  Map<LocalWitness, String> nodes() {
+    return nodes;
+  }
+
+  String nameOf(int region) {
+    return cluster.topology().region(region) instanceof Topology.Region it
+        ? it.name()
+        : "region " + region;
+  }
+
+  void watch(RollbackDetector witnesses) {
+    if (others.length == 0 && neighbours.isEmpty() && !ofDatabase.getAsBoolean()) {
+      return;
+    }
+    unfinished.add(witnesses);
+    if (!roundScheduled) {
+      roundScheduled = true;
+      loop.scheduleMs(ROUND_MS, this::round);
+    }
+  }
+
+  /** Returns false if the shard has no known owner there. */
+  boolean send(int region, CommitMarkMessage note) {
+    if (!(cluster.owner(region, note.shard()) instanceof Peer host)) {
+      return false;
+    }
+    queue(new Destination(region, host), note);
+    return true;
+  }
+
+  void send(LocalWitness host, CommitMarkMessage note) {
+    queue(new Destination(cluster.region(), network.peer(host.address())), note);
+  }
+
+  private void queue(Destination to, CommitMarkMessage note) {
+    if (outgoing.isEmpty()) {
+      loop.execute(this::flush);
+    }
+    outgoing.computeIfAbsent(to, _ -> new ArrayList<>()).add(note);
+  }
+
+  private void flush() {
+    outgoing.forEach(this::send);
+    outgoing.clear();
+  }
+
+  private void send(Destination to, List<CommitMarkMessage> notes) {
+    to.host()
+        .send(new ShardEnvelope(cluster.region(), to.region(), 0, new ShardMessage.Marks(notes)));
+  }
+
+  private void round() {
+    roundScheduled = false;
+    List<RollbackDetector> due = List.copyOf(unfinished);
+    unfinished.clear();
+    due.stream().filter(RollbackDetector::attend).forEach(this::watch);
+  }
+
+  private void clusterChanged() {
+    int[] now = cluster.topology().othersThan(cluster.region());
+    List<LocalWitness> near = cluster.storeTrust().otherWitnesses();
+    Map<LocalWitness, String> all =
+        ofDatabase.getAsBoolean() ? cluster.storeTrust().databaseWitnesses().nodes() : Map.of();
+    if (!all.equals(nodes)
+        || !Arrays.equals(now, others)
+        || !near.equals(neighbours)
+        || !cluster.storeTrust().vouchedForAll()) {
+      nodes = all;
+      others = now;
+      neighbours = near;
+      Arrays.stream(shards).filter(Objects::nonNull).forEach(unfinished::add);
+      loop.execute(this::round);
+    }
+  }
+}

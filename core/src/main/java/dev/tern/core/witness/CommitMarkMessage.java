@@ -1,0 +1,97 @@
+package dev.tern.core.witness;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.Limits;
+import dev.tern.core.shard.OwedPushes;
+
+/**
+ * What a shard tells the same shard of another region about the marks of both. A host of its own
+ * region answers with the {@code sender} that it took, and as {@code receiver} with the mark that
+ * it held until then.
+ *
+ * @param sender has no mark until the sender knows that it reaches the one which the receiver holds
+ * @param receiver the latest epoch and mark of the receiver's that the sender has heard of
+ * @param question the sender's run if it wants an answer, or else 0
+ * @param answers the question that this follows, or 0
+ * @param trusted within a region: whether the sender's mark is known to cover every handover
+ * @param onDisk within a region: asks for a second answer once the mark is saved, or is that answer
+ * @param round within a region: counts the questions of a shard of a database, and is sent back
+ * @param owedPushes for a shard that is opening; see {@link OwedPushes}
+ */
+public record CommitMarkMessage(
+    int shard,
+    CommitStamp sender,
+    CommitStamp receiver,
+    long question,
+    long answers,
+    boolean trusted,
+    boolean onDisk,
+    long round,
+    long owedPushes) {
+  /** A question to a local witness, which has last shown the mark {@code shown}. */
+  static CommitMarkMessage toLocalWitness(
+      int shard,
+      CommitStamp sender,
+      CommitMark shown,
+      long question,
+      long round,
+      boolean trusted,
+      boolean onDisk) {
+    CommitStamp receiver = new CommitStamp(0, shown);
+    return new CommitMarkMessage(
+        shard, sender, receiver, question, 0, trusted, onDisk, round, OwedPushes.ANY_ACTOR);
+  }
+
+  /**
+   * Whether a local witness may give up its mark for the sender's. That of another run may be all
+   * that shows a database to be old, so the sender must have seen it.
+   */
+  boolean mayReplace(CommitMark held) {
+    return round == 0 || held.sameRun(sender.committed()) || held.equals(receiver.committed());
+  }
+
+  /** The answer of a local witness, which held this mark before. */
+  CommitMarkMessage answer(CommitMark held, boolean saved) {
+    boolean taken = mayReplace(held);
+    return new CommitMarkMessage(
+        shard,
+        taken ? sender : CommitStamp.NONE,
+        new CommitStamp(0, held),
+        0,
+        question,
+        trusted && taken,
+        saved,
+        round,
+        OwedPushes.ANY_ACTOR);
+  }
+
+  public static CommitMarkMessage read(Input in) {
+    int shard = in.readVarInt();
+    if (shard >= Limits.SHARDS) {
+      throw new Malformed("there is no shard " + shard);
+    }
+    return new CommitMarkMessage(
+        shard,
+        CommitStamp.read(in),
+        CommitStamp.read(in),
+        in.readLong(),
+        in.readLong(),
+        in.readBoolean(),
+        in.readBoolean(),
+        in.readVarLong(),
+        in.readLong());
+  }
+
+  public void write(Output out) {
+    sender.write(out.writeVarLong(shard));
+    receiver.write(out);
+    out.writeLong(question)
+        .writeLong(answers)
+        .writeBoolean(trusted)
+        .writeBoolean(onDisk)
+        .writeVarLong(round)
+        .writeLong(owedPushes);
+  }
+}

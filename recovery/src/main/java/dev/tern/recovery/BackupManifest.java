@@ -1,0 +1,93 @@
+package dev.tern.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.directory.Topology;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * What a backup holds.
+ *
+ * @param startedAt all that the regions had confirmed by then is in it
+ * @param topology the directory's, when the backup ended; the directory's claims follow from the
+ *     actors
+ * @param regions the ids of those that were read
+ * @param inTransit how many actors were found in no region, because they kept moving
+ * @param digests the SHA-256 of each shard's file
+ * @param stopped whether it was read from what was left of a stopped region. Then it may lack any
+ *     update, whenever it was started, and its topology is the last that the region had saved.
+ */
+public record BackupManifest(
+    String cluster,
+    Instant startedAt,
+    Topology topology,
+    List<Integer> regions,
+    long actors,
+    long inTransit,
+    List<String> digests,
+    boolean stopped) {
+
+  public List<String> regionNames() {
+    return regions.stream().map(id -> region(id).name()).toList();
+  }
+
+  /** The names of the regions that had actors of their own, lost or not, and were not read. */
+  public List<String> omitted() {
+    return topology.regions().stream()
+        .filter(it -> topology.successor(it.id()) == it.id() && !regions.contains(it.id()))
+        .map(it -> it.standing().lost() ? it.name() + " (lost)" : it.name())
+        .toList();
+  }
+
+  /** Whether it has every region, as of a time at which no letter passed. */
+  boolean isWhole() {
+    return !stopped && omitted().isEmpty();
+  }
+
+  /** Whether it has every actor of a region, from that region or from its heir. */
+  boolean holds(int region) {
+    return !stopped
+        && inTransit == 0
+        && (regions.contains(region) || regions.contains(topology.successor(region)));
+  }
+
+  /** Tells one backup from another by what it holds. */
+  long id() {
+    return digests.stream()
+        .mapToLong(digest -> HexFormat.fromHexDigitsToLong(digest, 0, 16))
+        .reduce(0, (sum, next) -> 31 * sum + next);
+  }
+
+  /** The first region that was the cluster's own. It has a higher id in each successor. */
+  Topology.Region founder() {
+    return topology.regions().stream().filter(it -> !it.former()).findFirst().orElseThrow();
+  }
+
+  Topology.Region region(int id) {
+    return requireNonNull(topology.region(id));
+  }
+
+  static BackupManifest read(Input in) {
+    return new BackupManifest(
+        in.readString(),
+        Instant.ofEpochMilli(in.readLong()),
+        Topology.read(in),
+        in.readList(Input::readVarInt),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readList(Input::readString),
+        in.remaining() > 0 && in.readBoolean()); // Backup format 2 has no such field.
+  }
+
+  void write(Output out) {
+    topology.write(out.writeString(cluster).writeLong(startedAt.toEpochMilli()));
+    out.writeList(regions, (id, to) -> to.writeVarLong(id))
+        .writeVarLong(actors)
+        .writeVarLong(inTransit);
+    out.writeList(digests, (digest, to) -> to.writeString(digest)).writeBoolean(stopped);
+  }
+}

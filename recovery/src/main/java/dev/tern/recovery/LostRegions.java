@@ -1,0 +1,83 @@
+package dev.tern.recovery;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.core.directory.Topology;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** The changes of topology by which regions are lost, and then recovered. */
+public final class LostRegions {
+  private LostRegions() {}
+
+  /** Declares a region lost, which cannot be undone. Repeating it changes nothing. */
+  public static CompletableFuture<Topology> declare(RecoveryClient envoy, String name) {
+    return RetryPolicy.retry(envoy.loop(), "reach the cluster", envoy::look)
+        .thenCompose(
+            topology -> {
+              List<Topology.Region> named =
+                  topology.regions().stream().filter(it -> it.name().equals(name)).toList();
+              if (!named.isEmpty() && named.getLast().standing().lost()) {
+                return completedFuture(topology);
+              }
+              Topology.Region region = member(topology, name);
+              return envoy
+                  .reaches(region)
+                  .thenCompose(
+                      alive -> {
+                        // This also spares a new region of the name, if the command is repeated
+                        // after it has joined.
+                        if (alive) {
+                          throw new RecoveryFailed(
+                              name
+                                  + " answers, so it is not lost. Have it leave, which loses nothing, or else stop its nodes first.");
+                        }
+                        return envoy.amend(latest -> lose(latest, region.id()));
+                      });
+            });
+  }
+
+  private static List<Topology.Region> lose(Topology topology, int id) {
+    Topology.Region region = requireNonNull(topology.region(id));
+    if (region.standing().gone()) {
+      return topology.regions();
+    }
+    if (topology.regions().stream()
+        .allMatch(it -> it.id() == id || it.standing() != Topology.Standing.ACTIVE)) {
+      throw new RecoveryFailed(
+          region.name()
+              + " is the last active region. Restore its backup into a new cluster instead.");
+    }
+    return topology.with(region.with(Topology.Standing.LOST, 0)).regions();
+  }
+
+  /** The regions that are lost and not yet recovered. */
+  static List<Topology.Region> open(Topology topology) {
+    return topology.regions().stream()
+        .filter(it -> it.standing().lost() && it.standing() != Topology.Standing.RECOVERED)
+        .toList();
+  }
+
+  /** The topology's regions, with the same change made to every open loss. */
+  static List<Topology.Region> advance(Topology topology, UnaryOperator<Topology.Region> change) {
+    List<Topology.Region> open = open(topology);
+    return topology.regions().stream()
+        .map(it -> open.contains(it) ? change.apply(it) : it)
+        .toList();
+  }
+
+  static Topology.Region member(Topology topology, String name) {
+    List<Topology.Region> members =
+        topology.regions().stream().filter(it -> !it.standing().gone()).toList();
+    return members.stream()
+        .filter(it -> it.name().equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new RecoveryFailed(
+                    "The cluster has no region named %s. Its regions are %s."
+                        .formatted(name, members.stream().map(Topology.Region::name).toList())));
+  }
+}

@@ -1,0 +1,166 @@
+package dev.tern.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.ownership.OwnershipHeader;
+import dev.tern.core.recovery.LocationReport;
+import dev.tern.core.recovery.RecoveryRequest;
+import dev.tern.core.recovery.RecoveryResponse;
+import dev.tern.core.shard.ShardMeta;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.state.StoredState;
+import dev.tern.core.store.Store;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** One shard of one region as of one instant: its actors, their outcomes, and its pointers. */
+final class ShardBackup {
+
+  private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+  private long clockS;
+
+  private ShardBackup() {}
+
+  static CompletableFuture<ShardBackup> take(
+      RecoveryClient envoy, Topology.Region region, int shard) {
+    ShardBackup snapshot = new ShardBackup();
+    return envoy
+        .read(
+            region,
+            shard,
+            new RecoveryRequest.Capture(),
+            RecoveryResponse.Rows.class,
+            snapshot::add)
+        .thenApply(_ -> snapshot);
+  }
+
+  /** Of a shard that has no owner, from all that its store holds. */
+  static ShardBackup ofStored(List<Store.Entry> entries) {
+    ShardBackup snapshot = new ShardBackup();
+    snapshot.clockS = ShardMeta.clockIn(entries);
+    entries.stream().filter(it -> StoreKeys.ofHome(it.key())).forEach(snapshot::put);
+    ShardMeta.rowsOf(ShardMeta.lossesIn(entries)).forEach(snapshot::put);
+    return snapshot;
+  }
+
+  private void add(RecoveryResponse.Rows page) {
+    clockS = page.clockS();
+    page.present().forEach(this::put);
+    page.deleted().forEach(rows::remove);
+  }
+
+  private void put(Store.Entry entry) {
+    rows.put(entry.key(), entry.value());
+  }
+
+  Stream<LocationReport> sightings() {
+    return under(StoreKeys.images(StoreKeys.Role.HOME)).map(LocationReport::ofHome);
+  }
+
+  boolean anyHasAffairs() {
+    return under(StoreKeys.images(StoreKeys.Role.HOME))
+        .anyMatch(it -> OwnershipHeader.hasAffairs(it.value()));
+  }
+
+  /** The part that concerns some actors. */
+  ShardBackup of(Collection<ActorId> actors) {
+    ShardBackup part = new ShardBackup();
+    part.clockS = clockS;
+    under(StoreKeys.acceptedLosses()).forEach(part::put);
+    actors.stream()
+        .flatMap(
+            actor ->
+                Stream.of(
+                    StoreKeys.image(StoreKeys.Role.HOME, actor),
+                    StoreKeys.memories(actor),
+                    StoreKeys.outbox(StoreKeys.Role.HOME, actor)))
+        .flatMap(this::under)
+        .forEach(part::put);
+    return part;
+  }
+
+  /** The handover, less its memories, that would have taken an actor from here to a location. */
+  ShardMessage.Handover handover(ActorId actor, Location to) {
+    StoredState image =
+        StoredState.load(requireNonNull(rows.get(StoreKeys.image(StoreKeys.Role.HOME, actor))));
+    // Entries with no value are only marks, which the actor's next home makes for itself.
+    List<byte[]> verdicts =
+        under(StoreKeys.outbox(StoreKeys.Role.HOME, actor))
+            .map(Store.Entry::value)
+            .filter(value -> value.length > 0)
+            .toList();
+    return new ShardMessage.Handover(
+        actor,
+        clockS,
+        OwnershipHeader.readdress(image.header(), to),
+        image.state(),
+        verdicts,
+        List.of());
+  }
+
+  long acceptedLosses() {
+    return rows.get(StoreKeys.acceptedLosses()) instanceof byte[] it
+        ? new Input(it).readVarLong()
+        : 0;
+  }
+
+  long version(ActorId held) {
+    return OwnershipHeader.versionIn(
+        requireNonNull(rows.get(StoreKeys.image(StoreKeys.Role.HOME, held))));
+  }
+
+  /**
+   * The outcomes that belong to an actor's state here, as it is to have them in a later era. Those
+   * of a later version have come ahead of the actor, on its way back to a region that still held
+   * it.
+   */
+  Stream<Store.Entry> outcomes(LocationReport held, int era) {
+    byte[] prefix = StoreKeys.outcomes(held.actor(), held.location().era());
+    long version = version(held.actor());
+    return under(prefix)
+        .filter(
+            it ->
+                !(StoredOutcome.read(it.value()).answer() instanceof Answer.Confirmed done
+                    && done.version() > version))
+        .map(
+            it -> {
+              CallId id =
+                  CallId.read(new Input(it.key(), prefix.length, it.key().length - prefix.length));
+              return new Store.Entry(StoreKeys.outcome(held.actor(), era, id), it.value());
+            });
+  }
+
+  private Stream<Store.Entry> under(byte[] prefix) {
+    return entries(rows.subMap(prefix, StoreKeys.beyond(prefix)));
+  }
+
+  private static Stream<Store.Entry> entries(Map<byte[], byte[]> rows) {
+    return rows.entrySet().stream().map(row -> new Store.Entry(row.getKey(), row.getValue()));
+  }
+
+  static ShardBackup read(Input in) {
+    ShardBackup snapshot = new ShardBackup();
+    snapshot.clockS = in.readVarLong();
+    in.readList(Store.Entry::read).forEach(snapshot::put);
+    return snapshot;
+  }
+
+  void write(Output out) {
+    out.writeVarLong(clockS).writeList(entries(rows).toList(), Store.Entry::write);
+  }
+}

@@ -1,0 +1,260 @@
+package dev.tern.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.core.ActorId;
+import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.recovery.LocationReport;
+import dev.tern.core.recovery.RecoveryRequest;
+import dev.tern.core.recovery.RecoveryResponse;
+import dev.tern.core.store.Store;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The restore of one shard: a survey of the survivors, a fate for each actor, and the writes. */
+final class ShardRestore {
+  private static final int MEMORIES_A_PARCEL_BYTES = 1 << 20;
+  private static final int POINTERS_A_PARCEL = 1000;
+  private static final int ACTORS_AT_ONCE = 256;
+  private static final int ACTORS_AT_ONCE_BYTES = 1 << 20;
+
+  /**
+   * Within a generation, an actor is first handed over and only then resident. Its version says
+   * more of which backup is the later than do the clocks of the machines that took them, unless an
+   * accepted loss has taken it back.
+   */
+  private static final Comparator<Relic> LATER =
+      Comparator.<Relic>comparingLong(it -> it.sighting().location().generation())
+          .thenComparing(it -> it.sighting().kind())
+          .thenComparingLong(it -> it.snapshot().acceptedLosses())
+          .thenComparingLong(it -> it.snapshot().version(it.sighting().actor()));
+
+  /** A state that an actor could go on from, and the name of the region that it belongs in. */
+  private record Relic(LocationReport sighting, ShardBackup snapshot, String regionName) {}
+
+  /** All that is known of one actor. */
+  private static final class Dossier {
+    final List<LocationReport> living = new ArrayList<>(2);
+    final List<Witness> witnesses = new ArrayList<>(2);
+    final List<LocationReport> past = new ArrayList<>(1);
+    @Nullable Relic relic;
+  }
+
+  /** A surviving region, and what it is to be sent. */
+  private static final class Witness {
+    final Topology.Region region;
+    final List<Store.Entry> memories = new ArrayList<>();
+    final List<ShardMessage.Handover> actors = new ArrayList<>();
+    final List<ShardMessage.Moved> pointers = new ArrayList<>();
+    long session;
+
+    Witness(Topology.Region region) {
+      this.region = region;
+    }
+  }
+
+  private final RecoveryClient envoy;
+  private final Topology topology;
+  private final int shard;
+  private final List<Witness> survivors;
+  private final Topology.Region lost;
+  private final Witness heir;
+  private final Map<ActorId, Dossier> dossiers = new LinkedHashMap<>();
+  private Restore.Tally tally = Restore.Tally.NONE;
+
+  ShardRestore(RecoveryClient envoy, Topology topology, int shard) {
+    this.envoy = envoy;
+    this.topology = topology;
+    this.shard = shard;
+    this.survivors =
+        topology.regions().stream().filter(it -> !it.standing().gone()).map(Witness::new).toList();
+    this.lost = LostRegions.open(topology).getFirst();
+    this.heir =
+        survivors.stream().filter(it -> it.region.id() == lost.heir()).findAny().orElseThrow();
+  }
+
+  /** Takes a backup's snapshot into account. Of two that are as good, the first is used. */
+  void consider(ShardBackup snapshot, Topology then) {
+    snapshot
+        .sightings()
+        .forEach(
+            sighting -> {
+              dossierOf(sighting).past.add(sighting);
+              offer(sighting, snapshot, then);
+            });
+  }
+
+  /** Actors go in before any pointer to them, so that a repeat finds whatever is pointed at. */
+  CompletableFuture<Restore.Tally> carryOut() {
+    return ShardSweep.together(survivors, this::survey)
+        .thenRun(() -> dossiers.forEach(this::decide))
+        .thenCompose(_ -> ShardSweep.together(survivors, this::installActors))
+        .thenCompose(_ -> ShardSweep.together(survivors, this::installPointers))
+        .thenApply(_ -> tally);
+  }
+
+  private CompletableFuture<Void> survey(Witness witness) {
+    List<LocationReport> seen = new ArrayList<>();
+    return envoy
+        .read(
+            witness.region,
+            shard,
+            new RecoveryRequest.Survey(topology.version(), topology.era()),
+            RecoveryResponse.Sightings.class,
+            page -> seen.addAll(page.seen()))
+        .thenCompose(
+            session -> {
+              witness.session = session;
+              for (LocationReport sighting : seen) {
+                dossierOf(sighting).living.add(sighting);
+                dossierOf(sighting).witnesses.add(witness);
+              }
+              return seen.stream().anyMatch(it -> it.kind() == LocationReport.Kind.MOVING)
+                  ? fetchUndelivered(witness)
+                  : completedFuture(null);
+            });
+  }
+
+  /** What a survivor was still handing to a lost region may be newer than any backup. */
+  private CompletableFuture<Void> fetchUndelivered(Witness witness) {
+    return ShardBackup.take(envoy, witness.region, shard)
+        .thenAccept(
+            snapshot ->
+                snapshot
+                    .sightings()
+                    .filter(
+                        it ->
+                            it.kind() == LocationReport.Kind.MOVING
+                                && dossiers.containsKey(it.actor()))
+                    .forEach(it -> offer(it, snapshot, topology)));
+  }
+
+  private void offer(LocationReport sighting, ShardBackup snapshot, Topology then) {
+    Dossier dossier = dossierOf(sighting);
+    String name =
+        then.region(sighting.location().region()) instanceof Topology.Region it ? it.name() : "";
+    Relic relic = new Relic(sighting, snapshot, name);
+    if (sighting.holdsState()
+        && (dossier.relic == null || LATER.compare(relic, dossier.relic) > 0)) {
+      dossier.relic = relic;
+    }
+  }
+
+  private void decide(ActorId actor, Dossier dossier) {
+    switch (RestoreDecision.of(topology, dossier.living, dossier.past)) {
+      case RestoreDecision.Untouched _ -> {}
+      case RestoreDecision.Orphaned(Location at) -> publish(actor, dossier, at);
+      case RestoreDecision.Alive(Location at) -> {
+        boolean escaped =
+            dossier.past.stream()
+                .anyMatch(it -> it.holdsState() && topology.lost(it.location().region()));
+        tally = tally.plus(new Restore.Tally(0, escaped ? 1 : 0, 0));
+        publish(actor, dossier, at);
+      }
+      case RestoreDecision.Stranded(Location lastKnown)
+          when dossier.relic instanceof Relic relic -> {
+        Witness home = homeFor(relic);
+        Location at = lastKnown.restoredIn(home.region.id(), topology.era());
+        relic.snapshot().outcomes(relic.sighting(), at.era()).forEach(home.memories::add);
+        home.actors.add(relic.snapshot().handover(actor, at));
+        tally = tally.plus(new Restore.Tally(1, 0, 0));
+        publish(actor, dossier, at);
+      }
+      case RestoreDecision.Stranded(Location lastKnown) -> {
+        // A trail that ends in a lost region lets the heir create the actor when it is called.
+        tally = tally.plus(new Restore.Tally(0, 0, 1));
+        publish(actor, dossier, lastKnown.restoredIn(lost.id(), topology.era()));
+      }
+    }
+  }
+
+  private Witness homeFor(Relic relic) {
+    return survivors.stream()
+        .filter(
+            it ->
+                it.region.name().equals(relic.regionName())
+                    && it.region.standing() == Topology.Standing.ACTIVE)
+        .findAny()
+        .orElse(heir);
+  }
+
+  /** The heir must know of every actor. Others must hear only if theirs has gone back in time. */
+  private void publish(ActorId actor, Dossier dossier, Location at) {
+    Set<Witness> audience = new LinkedHashSet<>(List.of(heir));
+    for (int i = 0; i < dossier.living.size(); i++) {
+      if (dossier.living.get(i).location().era() < at.era()) {
+        audience.add(dossier.witnesses.get(i));
+      }
+    }
+    audience.forEach(witness -> witness.pointers.add(new ShardMessage.Moved(actor, at)));
+  }
+
+  private CompletableFuture<Void> installActors(Witness witness) {
+    Stream<List<ShardMessage>> memories =
+        chunks(witness.memories, Store.Entry::sizeBytes, MEMORIES_A_PARCEL_BYTES).stream()
+            .map(some -> List.of(new ShardMessage.Bequest(0, some, List.of())));
+    Stream<List<ShardMessage>> actors =
+        chunks(
+                witness.actors,
+                it -> Math.max(it.state().length, ACTORS_AT_ONCE_BYTES / ACTORS_AT_ONCE),
+                ACTORS_AT_ONCE_BYTES)
+            .stream()
+            .map(List::<ShardMessage>copyOf);
+    return install(witness, Stream.concat(memories, actors).toList());
+  }
+
+  private CompletableFuture<Void> installPointers(Witness witness) {
+    return install(
+        witness,
+        chunks(witness.pointers, _ -> 1, POINTERS_A_PARCEL).stream()
+            .map(some -> List.<ShardMessage>of(new ShardMessage.Bequest(0, List.of(), some)))
+            .toList());
+  }
+
+  /** The parcels of a round go together, and each round waits for the one before. */
+  private CompletableFuture<Void> install(Witness witness, List<List<ShardMessage>> rounds) {
+    CompletableFuture<?> done = completedFuture(null);
+    for (List<ShardMessage> round : rounds) {
+      done =
+          done.thenCompose(
+              _ ->
+                  ShardSweep.together(
+                      round,
+                      parcel ->
+                          envoy.ask(
+                              witness.region,
+                              shard,
+                              new RecoveryRequest.Install(witness.session, parcel))));
+    }
+    return done.thenRun(() -> {});
+  }
+
+  private static <T> List<List<T>> chunks(List<T> all, ToIntFunction<T> weight, int limit) {
+    List<List<T>> chunks = new ArrayList<>();
+    long filled = limit;
+    for (T each : all) {
+      if (filled >= limit) {
+        chunks.add(new ArrayList<>());
+        filled = 0;
+      }
+      chunks.getLast().add(each);
+      filled += weight.applyAsInt(each);
+    }
+    return chunks;
+  }
+
+  private Dossier dossierOf(LocationReport sighting) {
+    return dossiers.computeIfAbsent(sighting.actor(), _ -> new Dossier());
+  }
+}

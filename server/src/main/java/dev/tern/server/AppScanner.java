@@ -1,0 +1,132 @@
+package dev.tern.server;
+
+import dev.tern.api.Interceptor;
+import dev.tern.api.Services;
+import dev.tern.api.spi.ActorType;
+import dev.tern.core.Catalog;
+import dev.tern.core.schema.Schema;
+import dev.tern.server.config.BadConfig;
+import dev.tern.server.guard.WeavingLoader;
+import java.io.IOException;
+import java.net.MalformedURLException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Enumeration;
+import java.util.List;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
+
+/** Finds the actor types and interceptors on the class path and in the configured jars. */
+public final class AppScanner {
+  private AppScanner() {}
+
+  /** For a program that may use the actors on its class path itself, so those get no checks. */
+  static Catalog load(List<Path> apps) {
+    return loadWoven(apps, List.of());
+  }
+
+  /** For a process that is only a node. */
+  static Catalog loadAllWoven(List<Path> apps) {
+    return loadWoven(apps, WeavingLoader.applicationOnClassPath());
+  }
+
+  private static Catalog loadWoven(List<Path> apps, List<URL> onClassPath) {
+    List<URL> jars = apps.stream().map(AppScanner::url).toList();
+    // Never closed: actors load classes from it for as long as the process runs.
+    return load(apps, new WeavingLoader(jars, onClassPath, AppScanner.class.getClassLoader()));
+  }
+
+  /** As a node would load these jars, but leaving out whatever actors the class path has. */
+  public static Catalog loadOnly(List<Path> apps) {
+    ClassLoader loader = new JarsFirst(apps);
+    return load(apps, loader);
+  }
+
+  /** What these jars store. None of their services or interceptors is started. */
+  static Schema schemaOf(List<Path> apps) {
+    try (URLClassLoader loader = new JarsFirst(apps)) {
+      return Schema.of(types(apps, loader));
+    } catch (ServiceConfigurationError | LinkageError | IOException e) {
+      throw new BadConfig("cannot load the actors in " + apps + " (" + e + ")", e);
+    }
+  }
+
+  /** Throws {@link BadConfig} if these jars lack a class that their actors need. */
+  static void requireComplete(List<Path> apps) {
+    try (URLClassLoader loader = new JarsFirst(apps)) {
+      MissingClasses.requireNone(loader);
+    } catch (ServiceConfigurationError | LinkageError | IOException e) {
+      throw new BadConfig("cannot load the classes in " + apps + " (" + e + ")", e);
+    }
+  }
+
+  private static List<ActorType<?>> types(List<Path> apps, ClassLoader loader) {
+    List<ActorType<?>> types = new ArrayList<>();
+    for (ActorType<?> type : ServiceLoader.load(ActorType.class, loader)) {
+      types.add(type);
+    }
+    if (types.isEmpty() && !apps.isEmpty()) {
+      throw new BadConfig(
+          "there are no actors in " + apps + "; compile them with the tern-codegen processor");
+    }
+    return types;
+  }
+
+  private static Catalog load(List<Path> apps, ClassLoader loader) {
+    try {
+      List<ActorType<?>> types = types(apps, loader);
+      List<Interceptor> interceptors =
+          ServiceLoader.load(Interceptor.class, loader).stream()
+              .sorted(Comparator.comparing(it -> it.type().getName()))
+              .map(ServiceLoader.Provider::get)
+              .toList();
+      return new Catalog(types, interceptors, Services.discoveredBy(loader));
+    } catch (ServiceConfigurationError | LinkageError | IllegalArgumentException e) {
+      throw new BadConfig(
+          "cannot load the actors ("
+              + e
+              + "); check host.apps, and that they were compiled against this release of Tern",
+          e);
+    }
+  }
+
+  private static URL url(Path app) {
+    if (!Files.isReadable(app)) {
+      throw new BadConfig("host.apps names " + app + ", which cannot be read; check the path");
+    }
+    try {
+      return app.toUri().toURL();
+    } catch (MalformedURLException e) {
+      throw new BadConfig("host.apps names " + app + ", which is not a local file", e);
+    }
+  }
+
+  /** The class path may hold another build of the same classes, as it does of the sample's. */
+  private static final class JarsFirst extends URLClassLoader {
+    JarsFirst(List<Path> apps) {
+      super(
+          apps.stream().map(AppScanner::url).toArray(URL[]::new),
+          AppScanner.class.getClassLoader());
+    }
+
+    @Override
+    public Enumeration<URL> getResources(String name) throws IOException {
+      return findResources(name);
+    }
+
+    @Override
+    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+      if (name.startsWith("dev.tern.api.")
+          || findResource(name.replace('.', '/') + ".class") == null) {
+        return super.loadClass(name, resolve);
+      }
+      synchronized (getClassLoadingLock(name)) {
+        return findLoadedClass(name) instanceof Class<?> loaded ? loaded : findClass(name);
+      }
+    }
+  }
+}

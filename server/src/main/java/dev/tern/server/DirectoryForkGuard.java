@@ -1,0 +1,37 @@
+package dev.tern.server;
+
+import dev.tern.core.cluster.RollbackState;
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.StoreNode;
+import dev.tern.transport.Endpoint;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops a region that has run a second directory. An actor never claims its name again, so those
+ * that were created meanwhile would live twice once the true directory granted their names.
+ */
+record DirectoryForkGuard(@Nullable StoreNode store) {
+  private static final int POLL_MS = 200;
+  private static final String EVIDENCE =
+      "it ran a second directory on old disks, whose names can be granted again, and the other regions hold the true history";
+
+  /** Call it on a host's loop, in the turn in which the host starts. */
+  void stopOnceFound(Endpoint loop, RollbackState trust) {
+    onceFound(loop, () -> trust.wentBack(EVIDENCE));
+  }
+
+  /** For a node that has no host. */
+  void tellOnceFound(Endpoint loop, List<Address> hosts) {
+    onceFound(loop, () -> RollbackState.tellWentBack(loop, loop.address(), hosts, EVIDENCE));
+  }
+
+  private void onceFound(Endpoint loop, Runnable repeated) {
+    if (store != null) {
+      if (store.ranSecondDirectory()) {
+        repeated.run();
+      }
+      loop.scheduleMs(POLL_MS, () -> onceFound(loop, repeated));
+    }
+  }
+}

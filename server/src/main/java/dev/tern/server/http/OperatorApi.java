@@ -1,0 +1,72 @@
+package dev.tern.server.http;
+
+import dev.tern.core.effects.DeadLetterOrder;
+import dev.tern.core.port.Address;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an operator may ask of a node. No method blocks. A future that fails with {@link
+ * IllegalArgumentException} means that the request is wrong; any other failure is worth a retry.
+ */
+public interface OperatorApi {
+  /** How far a long operation has come. Asking again is harmless, and is how one waits. */
+  record Progress(boolean done, String progress) {}
+
+  /** What keeps the node from serving even tentative calls, in words; nothing if it can. */
+  CompletableFuture<List<String>> waitingFor();
+
+  /** Whether the region's store can be reached from here. It may take 1.2 s. */
+  CompletableFuture<Boolean> storeAnswers();
+
+  /**
+   * What does not keep this node from serving, but makes it unsafe to restart another: a replica
+   * here that does not vote, whose group has no leader, or that cannot grow.
+   */
+  List<String> warnings();
+
+  /** A JSON object. */
+  CompletableFuture<byte[]> status();
+
+  /** The whole cluster as a JSON object, with so many seconds of history. It may take 4 s. */
+  CompletableFuture<byte[]> overview(int historyS);
+
+  /** Where one actor is, as a JSON object. It may take 4 s. */
+  CompletableFuture<byte[]> inspect(String type, String key);
+
+  /** The first actors after a name that hold dead letters, as a JSON object. It may take 4 s. */
+  CompletableFuture<byte[]> deadLetterSenders(String after);
+
+  /** Has an actor obey an order about its dead letters, and gives its report as a JSON object. */
+  CompletableFuture<byte[]> deadLetters(String type, String key, DeadLetterOrder order);
+
+  /** Counts a response of the HTTP port, which may have been refused before any host saw it. */
+  void responded(int code);
+
+  /** Prometheus text. */
+  CompletableFuture<String> metrics();
+
+  CompletableFuture<Progress> leaveRegion(@Nullable String heir);
+
+  CompletableFuture<Progress> drainNode();
+
+  CompletableFuture<Progress> evictIdle();
+
+  /** Lifts one of the region's bans by its id, or "all". */
+  CompletableFuture<Progress> releaseBan(String id);
+
+  CompletableFuture<Progress> declareGone(Address node);
+
+  /** Founds the region's store, unless it has one. */
+  CompletableFuture<Progress> init();
+
+  /** Has this node's groups go on without what only emptied or damaged disks held. */
+  CompletableFuture<Progress> acceptLoss();
+
+  /** An operator's word that the region's store is no old copy, while no other region can say. */
+  CompletableFuture<Progress> vouch();
+
+  /** False from the node's start until it is fit to answer calls in time. */
+  boolean warm();
+}

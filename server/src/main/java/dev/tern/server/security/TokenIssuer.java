@@ -1,0 +1,116 @@
+package dev.tern.server.security;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyUse;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import dev.tern.api.Identity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.text.ParseException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Date;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Signs tokens with a key kept in a folder, for development and for operators. Players of a real
+ * game get theirs from its login service. The key is RSA, whose signatures are the cheapest to
+ * check.
+ */
+public final class TokenIssuer {
+  private final Path folder;
+
+  public TokenIssuer(Path folder) {
+    this.folder = folder.toAbsolutePath();
+  }
+
+  /** The JWKS that nodes trust. It is no secret, unless somebody has added a shared one. */
+  public Path publicKeys() {
+    return folder.resolve("token-keys.json");
+  }
+
+  private Path signingKey() {
+    return folder.resolve("token-signing.key");
+  }
+
+  public boolean hasKey() {
+    return Files.exists(signingKey());
+  }
+
+  /** Makes a new key to sign with. Tokens of earlier keys stay good until {@link #retire}. */
+  public void rotate() {
+    try {
+      RSAKey key =
+          new RSAKeyGenerator(2048)
+              .keyIDFromThumbprint(true)
+              .keyUse(KeyUse.SIGNATURE)
+              .algorithm(JWSAlgorithm.RS256)
+              .generate();
+      List<JWK> trusted = new ArrayList<>(List.of(key.toPublicJWK()));
+      if (Files.exists(publicKeys())) {
+        for (JWK older : JWKSet.parse(Files.readString(publicKeys())).getKeys()) {
+          // A shared secret has no public half.
+          trusted.add(Objects.requireNonNullElse(older.toPublicJWK(), older));
+        }
+      }
+      publish(trusted);
+      SecretFiles.writePrivate(signingKey(), key.toJSONString());
+    } catch (IOException | ParseException | JOSEException e) {
+      throw new IllegalArgumentException(
+          "cannot add a key to " + publicKeys() + "; check the file");
+    }
+  }
+
+  /** Stops trusting every key but the one that now signs. */
+  public void retire() {
+    publish(List.of(key().toPublicJWK()));
+  }
+
+  public String token(Identity identity, String audience, Duration life) {
+    JWTClaimsSet.Builder claims = new JWTClaimsSet.Builder();
+    identity.claims().forEach(claims::claim);
+    claims
+        .subject(identity.subject())
+        .audience(audience)
+        .claim(TokenVerifier.ROLES, identity.roles().stream().sorted().toList())
+        .expirationTime(Date.from(Instant.now().plus(life)));
+    RSAKey key = key();
+    JWSHeader header = new JWSHeader.Builder(JWSAlgorithm.RS256).keyID(key.getKeyID()).build();
+    SignedJWT token = new SignedJWT(header, claims.build());
+    try {
+      token.sign(new RSASSASigner(key));
+    } catch (JOSEException e) {
+      throw new IllegalArgumentException(signingKey() + " cannot sign; make a new key");
+    }
+    return token.serialize();
+  }
+
+  private void publish(List<JWK> trusted) {
+    String text = new JWKSet(trusted).toString(false) + "\n";
+    if (trusted.stream().anyMatch(JWK::isPrivate)) {
+      SecretFiles.writePrivate(publicKeys(), text);
+    } else {
+      SecretFiles.writePublic(publicKeys(), text);
+    }
+  }
+
+  private RSAKey key() {
+    try {
+      return RSAKey.parse(Files.readString(signingKey()));
+    } catch (IOException | ParseException e) {
+      throw new IllegalArgumentException(
+          folder + " has no signing key; make one with `tern certs` or `tern up --secure`");
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package dev.tern.server.security;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import dev.tern.api.Identity;
+import dev.tern.api.Invalid;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Utf8;
+import dev.tern.core.access.AccessPolicy;
+import dev.tern.core.access.VerifiedToken;
+import java.text.ParseException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies JWTs, and remembers the good ones, because over HTTP every call brings one. */
+final class TokenVerifier {
+  static final String ROLES = "roles";
+
+  private static final int LONGEST_TOKEN_CHARS = 7000;
+  private static final long CACHED_CHARS = 16 << 20;
+
+  /** An issuer's clock may be ahead by this much. Expiry gets no such slack. */
+  private static final long EARLY_S = 60;
+
+  /** The last second of the year 9999. A later time is a mistake, such as milliseconds. */
+  private static final long LATEST_S = 253_402_300_799L;
+
+  private final Supplier<TokenKeys> keys;
+  private final @Nullable String issuer;
+  private final String audience;
+  private final Cache<String, VerifiedToken> verified =
+      Caffeine.newBuilder()
+          .maximumWeight(CACHED_CHARS)
+          .<String, VerifiedToken>weigher((token, _) -> token.length())
+          .executor(Runnable::run)
+          .build();
+
+  TokenVerifier(Supplier<TokenKeys> keys, @Nullable String issuer, String audience) {
+    this.keys = keys;
+    this.issuer = issuer;
+    this.audience = audience;
+  }
+
+  /** Throws {@link Invalid}, with no cause, which might quote the token. */
+  VerifiedToken verify(@Nullable String token) {
+    if (token == null) {
+      throw refusal("this cluster asks for a token; over HTTP, send Authorization: Bearer TOKEN");
+    }
+    if (token.length() > LONGEST_TOKEN_CHARS) {
+      throw refusal("a token may have at most " + LONGEST_TOKEN_CHARS + " characters");
+    }
+    VerifiedToken pass = verified.getIfPresent(token);
+    if (pass == null) {
+      pass = read(token);
+      verified.put(token, pass);
+    }
+    if (!pass.validAt(System.currentTimeMillis())) {
+      throw refusal(AccessPolicy.LAPSED.reason());
+    }
+    return pass;
+  }
+
+  /** The token's pass, if it is good and that can be told without checking a signature. */
+  @Nullable VerifiedToken recall(String token) {
+    VerifiedToken pass = verified.getIfPresent(token);
+    return pass != null && pass.validAt(System.currentTimeMillis()) ? pass : null;
+  }
+
+  private VerifiedToken read(String token) {
+    String signer;
+    JWTClaimsSet claims;
+    Map<String, Object> written;
+    List<String> roles;
+    try {
+      SignedJWT signed = SignedJWT.parse(token);
+      signer = keys.get().signerOf(signed);
+      written = signed.getPayload().toJSONObject();
+      claims = JWTClaimsSet.parse(written);
+      roles = claims.getStringListClaim(ROLES);
+      roles = roles == null ? List.of() : List.copyOf(roles);
+    } catch (ParseException | JOSEException | RuntimeException e) {
+      throw refusal("the token is not a signed JWT whose roles, if any, are a list of names");
+    }
+    if (signer == null) {
+      throw refusal("the token is not signed by a key that this cluster trusts");
+    }
+    List.of("exp", "nbf", "iat").forEach(name -> checkTime(name, written.get(name)));
+    check(claims);
+    return new VerifiedToken(
+        new Identity(claims.getSubject(), Set.copyOf(roles), plainClaims(claims)),
+        claims.getExpirationTime().toInstant().toEpochMilli(),
+        () -> keys.get().has(signer));
+  }
+
+  /** Judges the number as it was written: the library's milliseconds wrap around. */
+  private static void checkTime(String name, @Nullable Object value) {
+    if (value != null
+        && !(value instanceof Number it && it.doubleValue() >= 0 && it.doubleValue() <= LATEST_S)) {
+      throw refusal(
+          "the token's " + name + " must be in seconds since 1970, and before the year 10000");
+    }
+  }
+
+  private void check(JWTClaimsSet claims) {
+    String subject = claims.getSubject();
+    if (subject == null || subject.isEmpty() || claims.getExpirationTime() == null) {
+      throw refusal("the token needs a subject (sub) and an expiry (exp)");
+    }
+    if (!Utf8.canEncode(subject)) {
+      throw refusal("the token's subject (sub) has half of a surrogate pair");
+    }
+    if (!claims.getAudience().contains(audience)) {
+      throw refusal("the token's audience (aud) must include \"" + audience + "\"");
+    }
+    if (issuer != null && !issuer.equals(claims.getIssuer())) {
+      throw refusal("the token's issuer (iss) must be \"" + issuer + "\"");
+    }
+    if (claims.getNotBeforeTime() != null
+        && claims.getNotBeforeTime().toInstant().isAfter(Instant.now().plusSeconds(EARLY_S))) {
+      throw refusal("the token is not valid yet (nbf); check the clocks");
+    }
+  }
+
+  private static Map<String, String> plainClaims(JWTClaimsSet claims) {
+    Map<String, String> plain = new HashMap<>();
+    claims
+        .toJSONObject()
+        .forEach(
+            (name, value) -> {
+              if (value instanceof String || value instanceof Number || value instanceof Boolean) {
+                plain.put(name, value.toString());
+              }
+            });
+    return plain;
+  }
+
+  private static Invalid refusal(String reason) {
+    return new Invalid(Answer.Flaw.UNAUTHENTICATED, reason);
+  }
+}

@@ -1,0 +1,154 @@
+package dev.tern.server.sight;
+
+import dev.tern.core.cluster.MembershipStatus;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.state.ActorFailures;
+import dev.tern.store.raft.group.ReplicaHealth;
+import dev.tern.store.raft.node.DiskStatus;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code GET /v1/cluster}: the whole cluster, as far as one node can see it. The names
+ * here are the names in the JSON.
+ *
+ * @param problems the gravest first; none if all is well
+ */
+public record ClusterOverview(
+    String cluster,
+    String node,
+    String region,
+    long nowMs,
+    List<String> actorTypes,
+    List<Problem> problems,
+    List<Region> regions) {
+
+  /** How bad a problem is. */
+  public enum Severity {
+    /** Some calls cannot be served, or cannot be confirmed. */
+    CRITICAL,
+    WARNING
+  }
+
+  /** {@code runbook} is a heading in {@code docs/operating/runbooks.md}. */
+  public record Problem(Severity severity, String text, String runbook) {}
+
+  /** {@code report} is null if the region is gone, or did not answer this node. */
+  public record Region(String name, Topology.Standing standing, @Nullable Report report) {}
+
+  /** What a region says of itself. */
+  public record Report(
+      List<Node> nodes,
+      List<Link> links,
+      List<HotActor> hottest,
+      List<Point> history,
+      List<Quarantined> bans) {
+    /** Of a region that has quarantined nothing. */
+    public Report(List<Node> nodes, List<Link> links, List<HotActor> hottest, List<Point> history) {
+      this(nodes, links, hottest, history, List.of());
+    }
+  }
+
+  /** Calls that a region does not run, in words, with the id that releases them. */
+  public record Quarantined(String id, String text, long sinceMs) {}
+
+  /**
+   * One node of a region.
+   *
+   * @param waitingFor what keeps it from being ready or, if it is, what its region waits for
+   * @param latest null until it has run for a few seconds
+   * @param failing the methods that have thrown or been stopped in the last few minutes
+   */
+  public record Node(
+      String name,
+      String zone,
+      State state,
+      List<String> waitingFor,
+      int shards,
+      long actors,
+      long deadLetters,
+      @Nullable Point latest,
+      List<Replica> replicas,
+      DiskStatus disk,
+      List<ActorFailures.Count> failing) {
+
+    /** The worst comes first. */
+    public enum State {
+      SILENT,
+      NOT_READY,
+      READY
+    }
+
+    static Node silent(String name) {
+      return new Node(
+          name, "", State.SILENT, List.of(), 0, 0, 0, null, List.of(), DiskStatus.WELL, List.of());
+    }
+  }
+
+  /** A node's replica of a store group. */
+  public record Replica(String group, ReplicaHealth.Phase phase, long appliedIndex, String detail) {
+    boolean leads() {
+      return phase == ReplicaHealth.Phase.LEADING;
+    }
+
+    boolean caughtUp() {
+      return leads() || phase == ReplicaHealth.Phase.FOLLOWING;
+    }
+  }
+
+  /**
+   * How another region looks from this one.
+   *
+   * @param roundTripMs -1 until measured
+   * @param silenceMs since any host there last answered any host here
+   */
+  public record Link(String to, long roundTripMs, long silenceMs, boolean cut) {
+    /** Healthy links are never silent for more than 700 ms. */
+    private static final long CUT_AFTER_MS = 2000;
+
+    static Link of(MembershipStatus.Link link) {
+      return new Link(
+          link.name(), link.roundTripMs(), link.silenceMs(), link.silenceMs() > CUT_AFTER_MS);
+    }
+
+    /** Of the views of each region, the one that heard from it last. */
+    static List<Link> freshest(Stream<Link> views) {
+      return List.copyOf(
+          views
+              .collect(
+                  Collectors.toMap(
+                      Link::to,
+                      it -> it,
+                      BinaryOperator.minBy(Comparator.comparingLong(Link::silenceMs)),
+                      TreeMap::new))
+              .values());
+    }
+  }
+
+  /** An actor that is called often, and the node that takes those calls in one region. */
+  public record HotActor(String type, String key, String node, double callsPerSecond) {
+    private static final int SHOWN = 10;
+
+    static List<HotActor> hottest(Stream<HotActor> all) {
+      return all.sorted(Comparator.comparingDouble(HotActor::callsPerSecond).reversed())
+          .limit(SHOWN)
+          .toList();
+    }
+  }
+
+  /** The two seconds before {@code atMs}. A percentile is null if nothing was measured. */
+  public record Point(
+      long atMs,
+      double callsPerSecond,
+      double failuresPerSecond,
+      long backlog,
+      @Nullable Double p50Ms,
+      @Nullable Double p99Ms,
+      @Nullable Double commitP99Ms,
+      @Nullable Double confirmationP99Ms) {}
+}

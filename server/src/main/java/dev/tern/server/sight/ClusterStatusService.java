@@ -1,0 +1,163 @@
+package dev.tern.server.sight;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.core.ActorId;
+import dev.tern.core.Limits;
+import dev.tern.core.port.Address;
+import dev.tern.core.sight.ActorInspection;
+import dev.tern.server.config.NodeConfig;
+import dev.tern.transport.Endpoint;
+import dev.tern.transport.Transport;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Gathers what the console and {@code tern status} show, and answers other nodes that do. */
+public final class ClusterStatusService {
+  private static final int MOST_LOOKING = 64;
+
+  private record Named(String type, String key) {}
+
+  private static final StatusRpc.Topic<Integer, ClusterOverview.Report> REGION =
+      new StatusRpc.Topic<>(2, Integer.class, ClusterOverview.Report.class);
+
+  /** For any node of a region, which asks {@link #ACTOR_HERE} of the shard's host. */
+  private static final StatusRpc.Topic<Named, InspectionResponse.Sighting> ACTOR =
+      new StatusRpc.Topic<>(3, Named.class, InspectionResponse.Sighting.class);
+
+  private static final StatusRpc.Topic<Named, InspectionResponse.Sighting> ACTOR_HERE =
+      new StatusRpc.Topic<>(4, Named.class, InspectionResponse.Sighting.class);
+
+  private final Endpoint loop;
+  private final ObservedNode subject;
+  private final StatusRpc intercom;
+  private final RemoteRegionPoller envoys;
+  private final DeadLetterScan letters;
+  private final Semaphore seats = new Semaphore(MOST_LOOKING);
+
+  public static ClusterStatusService start(Transport transport, ObservedNode subject) {
+    Endpoint loop = transport.endpoint(StatusRpc.ENDPOINT);
+    return loop.submit(() -> new ClusterStatusService(loop, subject)).join();
+  }
+
+  private ClusterStatusService(Endpoint loop, ObservedNode subject) {
+    this.loop = loop;
+    this.subject = subject;
+    this.intercom = new StatusRpc(loop);
+    this.envoys = new RemoteRegionPoller(loop, intercom, subject);
+    this.letters = new DeadLetterScan(loop, intercom, envoys, subject);
+    intercom.serve(REGION, new RegionPoller(loop, intercom, subject)::take);
+    intercom.serve(ACTOR, this::askHost);
+    intercom.serve(ACTOR_HERE, this::inspectHere);
+  }
+
+  /** An {@link ClusterOverview} as JSON, with so many seconds of history. Any thread may ask. */
+  public CompletableFuture<byte[]> overview(int historyS) {
+    int periods = Math.clamp(historyS * 1000L / MetricsInterval.MS, 2, MetricsInterval.KEPT);
+    return render(() -> envoys.askAll(REGION, periods).thenApply(this::overview));
+  }
+
+  /** A {@link DeadLetterScan.Page} as JSON. Any thread may ask. */
+  public CompletableFuture<byte[]> deadLetterSenders(String after) {
+    return render(() -> letters.ofCluster(after));
+  }
+
+  /** An {@link InspectionResponse} as JSON. Any thread may ask. */
+  public CompletableFuture<byte[]> inspect(String typeName, String key) {
+    ActorType<?> type = subject.catalog().type(typeName);
+    if (type == null) {
+      return CompletableFuture.failedFuture(
+          new IllegalArgumentException(
+              "there is no actor type \"" + typeName + "\"; use one of " + typeNames()));
+    }
+    ActorId actor = ActorId.of(type.id(), key);
+    if (actor.keyBytes() == 0 || actor.keyBytes() > Limits.KEY_BYTES) {
+      return CompletableFuture.failedFuture(
+          new IllegalArgumentException("give a key of 1 to " + Limits.KEY_BYTES + " bytes"));
+    }
+    return render(
+        () ->
+            envoys
+                .askAll(ACTOR, new Named(typeName, key))
+                .thenApply(
+                    words ->
+                        words.stream()
+                            .map(
+                                it ->
+                                    new InspectionResponse.Region(
+                                        it.region(), it.answer().orElse(null)))
+                            .toList())
+                .thenCombine(
+                    subject.topology(),
+                    (regions, topology) -> InspectionResponse.of(type, actor, topology, regions)));
+  }
+
+  private CompletableFuture<byte[]> render(Supplier<CompletableFuture<?>> report) {
+    if (!seats.tryAcquire()) {
+      return CompletableFuture.failedFuture(new IllegalStateException("too many reports are due"));
+    }
+    return report
+        .get()
+        .thenApplyAsync(StatusJson::write, loop::execute)
+        .whenComplete((_, _) -> seats.release());
+  }
+
+  private ClusterOverview overview(List<RemoteRegionPoller.Word<ClusterOverview.Report>> words) {
+    NodeConfig config = subject.config();
+    List<ClusterOverview.Region> regions =
+        words.stream()
+            .map(
+                it ->
+                    new ClusterOverview.Region(
+                        it.region(), it.standing(), it.answer().orElse(null)))
+            .toList();
+    return new ClusterOverview(
+        config.cluster(),
+        config.name(),
+        config.region(),
+        loop.wallMs(),
+        typeNames(),
+        ClusterDiagnosis.of(config.region(), regions),
+        regions);
+  }
+
+  private List<String> typeNames() {
+    return subject.catalog().types().stream().map(ActorType::name).toList();
+  }
+
+  private CompletableFuture<InspectionResponse.Sighting> askHost(Named named) {
+    return hostOf(named)
+        .thenComposeAsync(
+            host -> intercom.ask(host, ACTOR_HERE, named, RegionPoller.PATIENCE_MS), loop::execute)
+        .thenApply(Optional::orElseThrow);
+  }
+
+  private CompletableFuture<InspectionResponse.Sighting> inspectHere(Named named) {
+    return hostOf(named)
+        .thenCompose(
+            host -> {
+              CompletableFuture<InspectionResponse.Sighting> found = new CompletableFuture<>();
+              Consumer<ActorInspection> tell =
+                  it ->
+                      found.complete(new InspectionResponse.Sighting(subject.config().name(), it));
+              MetricsHistory recorder = subject.recorders().get(host.endpoint());
+              recorder.loop().execute(() -> recorder.host().inspect(idOf(named), tell));
+              return found;
+            });
+  }
+
+  /** Fails if the shard has no owner just now, or this node's build lacks the type. */
+  private CompletableFuture<Address> hostOf(Named named) {
+    return subject
+        .routesLoop()
+        .submit(() -> Objects.requireNonNull(subject.routes().owner(idOf(named).shard())));
+  }
+
+  private ActorId idOf(Named named) {
+    return ActorId.of(Objects.requireNonNull(subject.catalog().type(named.type)).id(), named.key);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.tern.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.port.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+class LoadShedderTest {
+  private final SlowLoop loop = new SlowLoop();
+  private final List<Response> responses = new ArrayList<>();
+  private final LoadShedder punctuality = new LoadShedder(loop, () -> true);
+
+  @Test
+  void theWaitOfAConnectionToBeAdoptedIsTakenOffItsFirstCall() {
+    loop.turnAt(500);
+    punctuality.expect();
+    loop.nowMs = 600;
+
+    assertThat(punctuality.admit(punctuality.firstWaitMs(0, 500), responses::add)).isNotNull();
+    keepUpUntil(1550);
+    assertThat(responses).isEmpty();
+    loop.turnAt(1600);
+    assertThat(responses).extracting(Response::code).containsExactly(504);
+  }
+
+  @Test
+  void aCallWhoseConnectionWaitedTooLongIsRefused() {
+    loop.turnAt(500);
+    punctuality.expect();
+    loop.nowMs = 800;
+
+    assertThat(punctuality.admit(punctuality.firstWaitMs(0, 500), responses::add)).isNull();
+  }
+
+  @Test
+  void aConnectionThatWasOpenedInAdvanceIsNotChargedForItsSilence() {
+    punctuality.expect();
+    keepUpUntil(3000);
+
+    assertThat(punctuality.firstWaitMs(0, 0)).isZero();
+  }
+
+  @Test
+  void aCallIsGivenUpEarlyOnceItsLoopHasFallenBehind() {
+    assertThat(punctuality.admit(0, responses::add)).isNotNull();
+    keepUpUntil(400);
+    loop.turnAt(800);
+    assertThat(responses).isEmpty();
+
+    loop.turnAt(1200);
+
+    assertThat(responses).extracting(Response::code).containsExactly(504);
+  }
+
+  @Test
+  void aLoopThatHasCaughtUpGivesACallItsWholeTimeAgain() {
+    punctuality.expect();
+    loop.turnAt(700);
+    keepUpUntil(3000);
+
+    assertThat(punctuality.admit(0, responses::add)).isNotNull();
+    keepUpUntil(4500);
+
+    assertThat(responses).isEmpty();
+  }
+
+  @Test
+  void oldCallsAreGivenUpEvenWhileTheTimersAreHeldUp() {
+    assertThat(punctuality.admit(0, responses::add)).isNotNull();
+    keepUpUntil(600);
+    loop.nowMs = 1100;
+
+    assertThat(punctuality.admit(0, _ -> {})).isNotNull();
+
+    assertThat(responses).extracting(Response::code).containsExactly(504);
+  }
+
+  private void keepUpUntil(long endMs) {
+    while (loop.nowMs < endMs) {
+      loop.turnAt(loop.nowMs + 50);
+    }
+  }
+
+  /** Runs its timers only when it is told to. */
+  private static final class SlowLoop implements Loop {
+    private record Due(long atNanos, Runnable task) {}
+
+    private final List<Due> timers = new ArrayList<>();
+    long nowMs;
+
+    void turnAt(long ms) {
+      nowMs = ms;
+      List<Due> due = timers.stream().filter(it -> it.atNanos <= nanos()).toList();
+      timers.removeAll(due);
+      due.forEach(it -> it.task.run());
+    }
+
+    @Override
+    public long nanos() {
+      return nowMs * 1_000_000;
+    }
+
+    @Override
+    public long wallMs() {
+      return nowMs;
+    }
+
+    @Override
+    public RandomGenerator random() {
+      return RandomGenerator.getDefault();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      schedule(0, task);
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+      Due due = new Due(nanos() + delayNanos, task);
+      timers.add(due);
+      return () -> timers.remove(due);
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.tern.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.JWSSigner;
+import com.nimbusds.jose.Payload;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import dev.tern.api.Identity;
+import dev.tern.api.Invalid;
+import dev.tern.core.access.VerifiedToken;
+import dev.tern.transport.ReloadingFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tokens as a login service would make them, and as an attacker would. */
+class TokenVerifierTest {
+  private final ECKey key = new ECKeyGenerator(Curve.P_256).generate();
+  private final Path file;
+  private final ReloadingFiles<TokenKeys> keys;
+  private final TokenVerifier tokens;
+
+  TokenVerifierTest(@TempDir Path folder) throws JOSEException, IOException {
+    file = Files.writeString(folder.resolve("keys.json"), new JWKSet(key).toString());
+    keys = new ReloadingFiles<>(List.of(file), () -> TokenKeys.read(file));
+    tokens = new TokenVerifier(keys, "login", "game");
+  }
+
+  private static JWTClaimsSet.Builder claims() {
+    return new JWTClaimsSet.Builder()
+        .subject("ana")
+        .issuer("login")
+        .audience("game")
+        .expirationTime(inSeconds(600));
+  }
+
+  private static Date inSeconds(long seconds) {
+    return Date.from(Instant.now().plusSeconds(seconds));
+  }
+
+  private String signed(JWTClaimsSet.Builder claims) throws JOSEException {
+    return signed(claims, JWSAlgorithm.ES256, new ECDSASigner(key));
+  }
+
+  private static String signed(
+      JWTClaimsSet.Builder claims, JWSAlgorithm algorithm, JWSSigner signer) throws JOSEException {
+    SignedJWT token = new SignedJWT(new JWSHeader(algorithm), claims.build());
+    token.sign(signer);
+    return token.serialize();
+  }
+
+  private void assertRefused(String token, String hint) {
+    assertThatThrownBy(() -> tokens.verify(token))
+        .isInstanceOf(Invalid.class)
+        .hasMessageContaining(hint)
+        .hasMessageNotContaining("eyJ")
+        .hasNoCause();
+  }
+
+  @Test
+  void aTokenGivesItsSubjectRolesAndPlainClaims() throws JOSEException {
+    Identity ana =
+        tokens
+            .verify(signed(claims().claim("roles", List.of("judge")).claim("level", 7)))
+            .identity();
+
+    assertThat(ana.subject()).isEqualTo("ana");
+    assertThat(ana.roles()).containsExactly("judge");
+    assertThat(ana.claims()).containsEntry("level", "7").doesNotContainKey("roles");
+  }
+
+  @Test
+  void eachClaimIsChecked() throws JOSEException {
+    assertRefused(signed(claims().expirationTime(inSeconds(-1))), "expired");
+    assertRefused(signed(claims().expirationTime(null)), "exp");
+    assertRefused(signed(claims().notBeforeTime(inSeconds(300))), "nbf");
+    assertRefused(signed(claims().audience("another-game")), "aud");
+    assertRefused(signed(claims().issuer("someone")), "iss");
+    assertRefused(signed(claims().claim("roles", "admin")), "roles");
+    // An empty subject is the anonymous caller of an open cluster, who may do anything.
+    assertRefused(signed(claims().subject("")), "sub");
+    assertRefused(signed(claims().subject(null)), "sub");
+  }
+
+  @Test
+  void aSubjectWithHalfAnEmojiIsRefusedSinceItWouldShareAnothersScope() throws JOSEException {
+    String claims = claims().subject("HALF").build().toString().replace("HALF", "Ana\\ud83c");
+    JWSObject token = new JWSObject(new JWSHeader(JWSAlgorithm.ES256), new Payload(claims));
+    token.sign(new ECDSASigner(key));
+
+    assertRefused(token.serialize(), "surrogate");
+  }
+
+  @Test
+  void aTokenCannotChooseHowItIsVerified() throws JOSEException {
+    MACSigner publicKeyAsSecret = new MACSigner(key.toPublicKey().getEncoded());
+
+    assertRefused(new PlainJWT(claims().build()).serialize(), "not a signed JWT");
+    assertRefused(signed(claims(), JWSAlgorithm.HS256, publicKeyAsSecret), "not signed by a key");
+    assertRefused("eyJ.eyJ.eyJ", "not a signed JWT");
+  }
+
+  @Test
+  void aDamagedFileKeepsTheOldKeysAndAnEmptyOneEndsTheirPasses() throws Exception {
+    String token = signed(claims());
+    VerifiedToken pass = tokens.verify(token);
+
+    Files.writeString(file, "{\"keys\":");
+    keys.refresh();
+    assertThat(pass.validAt(0)).isTrue();
+
+    Files.writeString(file, "{\"keys\":[]}");
+    keys.refresh();
+    assertThat(pass.validAt(0)).isFalse();
+    assertRefused(token, "withdrawn");
+  }
+}

@@ -1,0 +1,181 @@
+package dev.tern.store.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tern.core.store.Store;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Objects;
+import java.util.Properties;
+import org.postgresql.Driver;
+
+/**
+ * Where one region's tables are.
+ *
+ * @param identity made with the tables, and checked by every statement
+ */
+public record PostgresDatabase(String url, String schema, String identity) {
+  /**
+   * A condition that every statement must have, for a schema can be replaced and {@code fsync}
+   * turned off under an open connection. It is judged before the statement does anything, and holds
+   * off a drop until that has ended. If it is false it divides by zero, and the next {@link
+   * #connect} says why.
+   */
+  static final String STILL_FIT =
+      """
+      (SELECT 1 / count(*) FROM identity
+        WHERE id::text = current_setting('tern.store') AND current_setting('fsync') = 'on') = 1""";
+
+  /** Seconds of silence after which a server is given up, and the URL is tried afresh. */
+  private static final String SILENCE_S = "10";
+
+  /** PostgreSQL cuts a longer one short, and two regions could then have the same. */
+  private static final int LONGEST_NAME = 63;
+
+  /**
+   * Makes the region's tables when its store is founded. It takes over tables that are there only
+   * if they have never been used, as when a founding is repeated.
+   */
+  public static PostgresDatabase provision(String url, String schema, long cluster)
+      throws SQLException {
+    require(
+        schema.length() <= LONGEST_NAME,
+        "the schema's name, " + schema + ", is too long; shorten the cluster's or the region's");
+    try (Connection connection = dial(url, schema);
+        Statement sql = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      sql.execute("SELECT pg_advisory_xact_lock(" + schema.hashCode() + ")");
+      if (value(sql, "SELECT to_regclass('identity') IS NULL").equals("t")) {
+        if (value(sql, "SELECT current_schema() IS NULL").equals("t")) {
+          sql.execute("CREATE SCHEMA " + quoted(schema));
+        }
+        sql.execute(script());
+        sql.execute("INSERT INTO shards SELECT generate_series(0, " + Store.SYSTEM_SHARD + ")");
+      }
+      requireUnused(sql, schema);
+      // The lock waits for a first fence that is under way. It would stall a store that is in use.
+      sql.execute("LOCK TABLE identity");
+      requireUnused(sql, schema);
+      sql.execute(
+          "UPDATE identity SET id = gen_random_uuid(), cluster = %s WHERE cluster IS DISTINCT FROM %s"
+              .formatted(cluster, cluster));
+      String identity = value(sql, "SELECT id FROM identity");
+      connection.commit();
+      return new PostgresDatabase(url, schema, identity);
+    }
+  }
+
+  private static void requireUnused(Statement sql, String schema) throws SQLException {
+    require(
+        value(sql, "SELECT count(*) FROM shards WHERE epoch > 0").equals("0"),
+        "the schema "
+            + schema
+            + " holds the data of another cluster, or of an earlier region of this name; name another database, or rename or drop the schema");
+  }
+
+  /** The name of a region's schema. */
+  public static String schemaOf(String cluster, String region) {
+    return cluster + "_" + region;
+  }
+
+  /** Deletes a region's tables, if it has any. */
+  public static void drop(String url, String schema) throws SQLException {
+    try (Connection connection = dial(url, schema);
+        Statement sql = connection.createStatement()) {
+      sql.execute("DROP SCHEMA IF EXISTS " + quoted(schema) + " CASCADE");
+    }
+  }
+
+  /**
+   * Whether the database holds exactly this store, and not another or none.
+   *
+   * @throws SQLException if it cannot say
+   */
+  public boolean holdsStore() throws SQLException {
+    try (Connection connection = dial(url, schema);
+        Statement sql = connection.createStatement()) {
+      return holdsStore(sql);
+    }
+  }
+
+  private boolean holdsStore(Statement sql) throws SQLException {
+    return value(sql, "SELECT to_regclass('identity') IS NULL").equals("f")
+        && value(sql, "SELECT id FROM identity").equals(identity);
+  }
+
+  /** A connection to exactly this store, whose commits are durable. */
+  Connection connect() throws SQLException {
+    Connection connection = dial(url, schema);
+    try (Statement sql = connection.createStatement()) {
+      require(
+          holdsStore(sql),
+          "the database holds another store than this node has been using, or none; check the URL");
+      require(
+          value(sql, "SELECT pg_is_in_recovery()").equals("f"),
+          "the server is a standby, which may be behind; name the primary");
+      require(value(sql, "SHOW fsync").equals("on"), "the server has fsync off; turn it on");
+      // Set even if it is right, or the session would follow the server when that is lowered.
+      boolean applies = value(sql, "SHOW synchronous_commit").equals("remote_apply");
+      sql.execute("SET synchronous_commit = " + (applies ? "remote_apply" : "on"));
+      sql.execute("SET tern.store = '" + identity + "'");
+      // A commit that is cancelled while it waits for standbys reports success, with a warning.
+      sql.execute("SET statement_timeout = 0; SET client_min_messages = warning");
+      sql.execute("SET default_transaction_isolation = 'read committed'; SET jit = off");
+      // A warning of the login would be taken for one of the first commit.
+      connection.clearWarnings();
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  private static Connection dial(String url, String schema) throws SQLException {
+    Properties options = new Properties();
+    options.setProperty("ApplicationName", "tern");
+
+    options.setProperty("connectTimeout", "2");
+    options.setProperty("socketTimeout", SILENCE_S);
+    options.setProperty("targetServerType", "primary");
+    Connection connection = new Driver().connect(url, options);
+    require(connection != null, "the URL must start with jdbc:postgresql:");
+    // Not as an option of the driver's, which the URL would override for all regions alike.
+    try (Statement sql = connection.createStatement()) {
+      sql.execute("SET search_path = " + quoted(schema));
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  private static String quoted(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  private static void require(boolean holds, String otherwise) throws SQLException {
+    if (!holds) {
+      throw new SQLException(otherwise);
+    }
+  }
+
+  private static String value(Statement sql, String query) throws SQLException {
+    try (ResultSet rows = sql.executeQuery(query)) {
+      return rows.next() ? rows.getString(1) : "";
+    }
+  }
+
+  private static String script() {
+    try (InputStream in =
+        Objects.requireNonNull(PostgresDatabase.class.getResourceAsStream("schema.sql"))) {
+      return new String(in.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,312 @@
+package dev.tern.store.raft.group;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.error.RaftError;
+import dev.tern.core.Check;
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.RaftEnvelope.Kind;
+import dev.tern.store.raft.group.guard.RejoinDecision;
+import dev.tern.store.raft.group.guard.RejoinGuard;
+import dev.tern.store.raft.group.log.DurableFolders;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The parts of a replica that exist only once the guard has admitted it and JRaft runs. */
+final class AdmittedReplica {
+  private static final Logger LOG = LoggerFactory.getLogger(AdmittedReplica.class);
+  private static final int SNAPSHOT_RETRY_MS = 5_000;
+
+  /** The log may take one part in this many of the free disk, for the sake of a follower. */
+  private static final int FREE_DISK_PARTS = 4;
+
+  private static final int LARGE_ENTRY_BYTES = 2 << 20;
+
+  final RaftEngine engine;
+  final PreVote elections;
+  final LeaderOperations leadership;
+  final SafeToStopCheck spareCheck;
+  private final Proposals proposals;
+  private final ProposalBatcher beat;
+  private final AdaptiveTimeout patience;
+  final ReadIndex barriers;
+  private final RaftRpcClient calls;
+  private final ReplicaContext wire;
+  private final ReplicaStorage disk;
+  private final RejoinProtocol admission;
+  private final RejoinDecision.Admit verdict;
+  private final LogApplier applier;
+  private final RaftRpcServer callee;
+  private long catchUpIndex = Long.MAX_VALUE;
+  private boolean caughtUp;
+  private final Runnable onOutdated;
+  private boolean outdated;
+  private final SnapshotSchedule schedule;
+  private long snapshotNotBeforeMs = Long.MIN_VALUE;
+  private boolean snapshotWanted;
+  private int failedSnapshots;
+  private String snapshotFailure = "";
+
+  AdmittedReplica(
+      String jraftId,
+      ReplicaContext wire,
+      ReplicaStorage disk,
+      RejoinProtocol admission,
+      RejoinDecision.Admit verdict,
+      Consumer<Exception> onFailure,
+      Runnable onProgress) {
+    this.wire = wire;
+    this.disk = disk;
+    this.admission = admission;
+    this.verdict = verdict;
+    onOutdated =
+        () -> onFailure.accept(new IOException("a loss was accepted while this replica ran"));
+    applier = new LogApplier(wire, disk, onFailure, onProgress);
+    engine = new RaftEngine(jraftId, wire, disk, applier);
+    patience = new AdaptiveTimeout(wire.loop(), wire.timeoutMs(), wire.tickMs());
+    elections =
+        new PreVote(wire, disk, engine, admission, patience, !verdict.leaderless(), this::mayEnter);
+    Consumer<LogDiverged> onDiverged =
+        cause -> {
+          outdated = true;
+          onFailure.accept(cause);
+        };
+    callee =
+        new RaftRpcServer(wire, disk, engine.node, admission, elections, this::outdate, onDiverged);
+    leadership = new LeaderOperations(wire, disk, engine);
+    spareCheck = new SafeToStopCheck(wire, disk);
+    proposals = new Proposals(wire.loop(), engine.node, elections::leader);
+    barriers =
+        new ReadIndex(
+            wire, engine::servingTerm, this::hasApplied, leadership::roster, this::announcedCommit);
+    calls = new RaftRpcClient(wire, disk, patience, barriers, onFailure::accept);
+    beat =
+        new ProposalBatcher(
+            wire.loop(), wire.settings().batchGapUs() * 1000L, proposals::underWay, this::flush);
+    schedule =
+        new SnapshotSchedule(
+            wire.settings().snapshotLogBytes(), wire.loop().random(), wire.nowMs());
+  }
+
+  /** Blocks. Nothing else may be called before it returns. */
+  void start() throws IOException {
+    engine.start(verdict, calls, patience);
+    patience.start();
+  }
+
+  void propose(byte[] entry, long term, Consumer<ReplicaResult> callback) {
+    proposals.add(entry, term, callback);
+    checkFitToLead();
+    calls.pacer.grew(entry.length);
+    if (entry.length < LARGE_ENTRY_BYTES) {
+      beat.request();
+    } else {
+      patience.expect(entry.length);
+      reassure(leadership.roster().everyone(), entry.length);
+      wire.loop().schedule(0, beat::request); // Once the warning has left.
+    }
+  }
+
+  /** After the request is taken on, so that closing answers it, and before anything is sent. */
+  private void checkFitToLead() {
+    Check.that(admission.isVoter(), "a replica leads without all that it may have acknowledged");
+  }
+
+  private void reassure(Collection<Address> members, int comingBytes) {
+    long term = disk.ballot.getTerm();
+    for (Address member : members) {
+      if (!member.equals(wire.self())) {
+        wire.send(
+            member, Kind.STILL_LEADING, 0, out -> out.writeVarLong(term).writeVarLong(comingBytes));
+      }
+    }
+  }
+
+  private boolean hasApplied(long index) {
+    return applier.appliedIndex() >= index || engine.appliedIndex() >= index;
+  }
+
+  private long announcedCommit() {
+    return calls.announcedCommit();
+  }
+
+  void barrier(long term, Consumer<ReplicaResult> callback) {
+    barriers.add(term, callback);
+    checkFitToLead();
+    beat.request();
+  }
+
+  /** The barriers' round begins first, so that the appends belong to it. */
+  private void flush() {
+    barriers.flush();
+    proposals.flush();
+  }
+
+  /**
+   * Whether this run may take part in a term. If a loss has been accepted since it was admitted,
+   * its log and its machine may hold what was given up, so it ends, and the next run asks the
+   * guard.
+   */
+  private boolean mayEnter(long term) {
+    if (!outdated && RejoinGuard.lossesBefore(term) > RejoinGuard.lossesBefore(verdict.term())) {
+      outdate();
+    }
+    return !outdated;
+  }
+
+  /** Ends the run, because a loss has been accepted since it was admitted. */
+  void outdate() {
+    outdated = true;
+    onOutdated.run();
+  }
+
+  void receive(RaftEnvelope envelope) {
+    if (!mayEnter(disk.ballot.getTerm())) {
+      return;
+    }
+    switch (envelope.kind()) {
+      case APPEND -> callee.append(envelope);
+      case VOTE -> callee.vote(envelope);
+      case TIMEOUT_NOW -> callee.timeoutNow(envelope);
+      case INSTALL_SNAPSHOT -> callee.installSnapshot(envelope);
+      case GET_FILE -> callee.getFile(envelope);
+      case RESPONSE, ERROR -> calls.take(envelope);
+      case ANSWERED_BELOW -> calls.answeredBelow(envelope.sender(), envelope.id());
+      case CONFIRM ->
+          wire.send(
+              envelope.replyTo(),
+              Kind.CONFIRMED,
+              envelope.id(),
+              out -> out.writeVarLong(disk.ballot.getTerm()));
+      case STILL_LEADING ->
+          elections.stillLeads(
+              envelope.sender(), envelope.body().readVarLong(), envelope.body().readVarInt());
+      case CONFIRMED -> {
+        calls.heardFrom(envelope.sender());
+        barriers.confirm(envelope.sender(), envelope.id(), envelope.body().readVarLong());
+      }
+      case ANSWER -> {
+        elections.take(envelope);
+        leadership.take(envelope);
+        spareCheck.take(envelope);
+      }
+      case QUESTION, SALVAGE, SALVAGED, NEEDED, REPLACED, OUTGROWN, PROBE -> {} // Not for JRaft.
+    }
+  }
+
+  void disconnected(Address peer) {
+    calls.lost(peer);
+    elections.disconnected(peer);
+  }
+
+  void tick() {
+    elections.tick(patience.tick());
+    calls.tick();
+    if (engine.holdsOffice()) {
+      // JRaft's heartbeats are far apart, and each waits for the answer to the last.
+      reassure(calls.neglected(leadership.roster().everyone()), 0);
+    }
+    leadership.tick();
+    barriers.tick();
+    if (wire.nowMs() >= snapshotNotBeforeMs
+        && (snapshotWanted || (snapshotDue() && !logStillNeeded()))) {
+      snapshot();
+    }
+  }
+
+  void snapshotSoon() {
+    snapshotWanted = true;
+  }
+
+  /** How many in a row the machine has failed to write. */
+  int failedSnapshots() {
+    return failedSnapshots;
+  }
+
+  String snapshotFailure() {
+    return snapshotFailure;
+  }
+
+  private boolean snapshotDue() {
+    SnapshotManifest last = disk.snapshot();
+    return schedule.isDue(disk.log.writtenBytes(), last == null ? 0 : last.bytes(), wire.nowMs());
+  }
+
+  /**
+   * The next snapshot drops the log up to this one. It waits for a member that is behind that, for
+   * as long as the log is the shorter way to catch up, and for one that has just had to fetch a
+   * snapshot. One that answers, and is only slow, is waited for longer: while data is being loaded,
+   * the log is as large as the data, and a snapshot would have the member start again from nothing.
+   */
+  private boolean logStillNeeded() {
+    SnapshotManifest last = disk.snapshot();
+    if (last == null || !engine.holdsOffice()) {
+      return false;
+    }
+    long logBytes = disk.log.sizeBytes();
+    boolean wanted =
+        calls.isSendingSnapshot()
+            || calls.laggards.need(last.position().index(), calls.recovering())
+            || (logBytes < 2 * Math.max(last.bytes(), disk.machine.sizeBytes())
+                && calls.laggards.need(last.position().index(), calls.following()))
+            || (logBytes < last.bytes() / 2
+                && calls.laggards.need(last.position().index(), leadership.roster().everyone()));
+    return wanted && logBytes < DurableFolders.usableBytes(disk.snapshots) / FREE_DISK_PARTS;
+  }
+
+  /** Whether a leader has had this replica apply all that its log held when it became a voter. */
+  boolean caughtUp() {
+    if (!caughtUp && admission.isVoter() && elections.leader() != null && disk.end().index() > 0) {
+      catchUpIndex = Math.min(catchUpIndex, disk.end().index());
+      caughtUp = engine.servingTerm() != 0 || engine.appliedIndex() >= catchUpIndex;
+    }
+    return caughtUp;
+  }
+
+  /**
+   * JRaft then drops the log up to the snapshot before this one, so a follower may lag by a whole
+   * interval and still catch up from the log.
+   */
+  private void snapshot() {
+    snapshotNotBeforeMs = Long.MAX_VALUE;
+    calls.snapshotting(true);
+    long writtenBytes = disk.log.writtenBytes();
+    wire.background()
+        .execute(
+            () ->
+                engine.node.snapshot(
+                    status -> {
+                      SnapshotManifest written = applier.written();
+                      if (!status.isOk()) {
+                        LOG.warn("No snapshot of group {} yet: {}", wire.settings().name(), status);
+                      } else if (written != null) {
+                        disk.adopt(written);
+                      }
+                      wire.loop().execute(() -> endSnapshot(status, writtenBytes));
+                    }));
+  }
+
+  private void endSnapshot(Status status, long writtenBytes) {
+    calls.snapshotting(false);
+    boolean saved = status.isOk();
+    if (saved) {
+      schedule.taken(writtenBytes, wire.nowMs());
+      snapshotWanted = false;
+      failedSnapshots = 0;
+    } else if (status.getRaftError() == RaftError.EAGAIN) {
+      failedSnapshots++;
+      snapshotFailure = status.getErrorMsg();
+    }
+    snapshotNotBeforeMs = wire.nowMs() + (saved ? 0 : SNAPSHOT_RETRY_MS);
+  }
+
+  /** Answers all who wait. The engine is stopped separately, as that blocks. */
+  void close() {
+    proposals.close();
+    barriers.close();
+    leadership.close();
+    calls.close();
+  }
+}

@@ -1,0 +1,86 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.guard.LogPosition;
+import dev.tern.store.raft.group.guard.RejoinDecision;
+import dev.tern.store.raft.group.guard.ReplicaStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members' histories, as a returning replica has heard them. The guard trusts the furthest log,
+ * which is right only if they are all one history.
+ */
+final class MemberHistories {
+  private final Address self;
+  private final ReplicaStorage disk;
+  private final StatusPoll poll;
+  private final Map<Address, ReplicaHistory> heard = new HashMap<>();
+
+  MemberHistories(Address self, ReplicaStorage disk, StatusPoll poll) {
+    this.self = self;
+    this.disk = disk;
+    this.poll = poll;
+  }
+
+  /** Notes what came with a member's answer to the poll. */
+  void note(Address member, ReplicaHistory history) {
+    heard.put(member, history);
+  }
+
+  /**
+   * Why the furthest log must not lead, or null if it may. One that runs has passed this check, and
+   * a leader has whoever differs from it kept aside.
+   */
+  @Nullable String conflict(RejoinDecision.Admit verdict) {
+    List<Address> members =
+        verdict.roster().everyone().stream()
+            .filter(it -> it.equals(self) || poll.answers().containsKey(it))
+            .toList();
+    List<Address> furthest =
+        members.stream().filter(it -> of(it).end().reaches(verdict.mark())).toList();
+    if (furthest.stream().anyMatch(this::runs)) {
+      return null;
+    }
+    for (Address best : furthest) {
+      for (Address other : members) {
+        if (of(best).wouldUndo(of(other), verdict.term())) {
+          return "%s is of another history than %s, and each may hold confirmed updates that the other lacks: save both with 'tern backup --stopped', or move the disks of one history away, keep them, start their nodes empty, and run 'tern accept-loss'"
+              .formatted(best, other);
+        }
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Whether a majority runs without this replica, whose log would win and is not theirs. A log's
+   * last term was known to a majority, so one that none of them has reached is not theirs either.
+   */
+  boolean isOutvoted(RejoinDecision.Admit verdict) {
+    LogPosition end = disk.end();
+    Predicate<Address> neverKnewItsTerm =
+        it ->
+            runs(it) && poll.answers().get(it) instanceof ReplicaStatus s && s.term() < end.term();
+    return end.reaches(verdict.mark())
+        && (verdict.roster().hasMajority(neverKnewItsTerm)
+            || (verdict.roster().hasMajority(this::runs) && conflict(verdict) != null));
+  }
+
+  private boolean runs(Address member) {
+    return poll.answers().get(member) instanceof ReplicaStatus it
+        && it.role() != ReplicaStatus.Role.RETURNING;
+  }
+
+  /** A leader's standing counts entries that its disk has yet to take. */
+  private ReplicaHistory of(Address member) {
+    if (poll.answers().get(member) instanceof ReplicaStatus standing
+        && heard.get(member) instanceof ReplicaHistory told) {
+      return new ReplicaHistory(standing.log(), told.committed(), told.lineage());
+    }
+    return ReplicaHistory.of(disk);
+  }
+}

@@ -1,0 +1,156 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.RaftEnvelope.Kind;
+import dev.tern.store.raft.group.guard.GroupMembers;
+import dev.tern.store.raft.group.guard.LogPosition;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a group that has spread over regions apart from what it was before. A region that once had
+ * all its members may come back on disks of that time, and they pass the guard by themselves. So a
+ * replica that knows only members of its own region says so on every message, and one that knows of
+ * the spread takes none of those. It answers with what the group has committed since. Whoever lacks
+ * that leaves its members, and tells them in turn. Use it on the loop.
+ */
+final class MultiRegionGuard {
+  private final ReplicaContext wire;
+  private final ReplicaRun.Owner owner;
+  private final Supplier<@Nullable ReplicaRun> current;
+
+  /** Up to an entry that was committed while the members were in several regions. */
+  private @Nullable ReplicaHistory known;
+
+  /** The last run whose disk was found to have gone on from there. */
+  private @Nullable ReplicaRun vouchedFor;
+
+  private boolean heardFromAbroad;
+
+  MultiRegionGuard(
+      ReplicaContext wire, ReplicaRun.Owner owner, Supplier<@Nullable ReplicaRun> current) {
+    this.wire = wire;
+    this.owner = owner;
+    this.current = current;
+  }
+
+  /** Whether a group that may spread has all these members in this replica's region. */
+  static boolean isHomebound(ReplicaContext wire, GroupMembers roster) {
+    return wire.settings().isWideArea()
+        && roster.everyone().stream().allMatch(it -> it.region().equals(wire.self().region()));
+  }
+
+  /** Whether the message has been dealt with, and must reach nothing else. */
+  boolean intercepts(RaftEnvelope message) {
+    heardFromAbroad |= !message.sender().region().equals(wire.self().region());
+    if (wire.settings().isWideArea()) {
+      review();
+    }
+    if (message.kind() == Kind.OUTGROWN) {
+      told(ReplicaHistory.read(message.body()), current.get());
+      return true;
+    }
+    if (message.stamp().homebound() && known instanceof ReplicaHistory since) {
+      wire.send(message.replyTo(), Kind.OUTGROWN, 0, since::write);
+      return true;
+    }
+    return message.kind() == Kind.PROBE;
+  }
+
+  /** A second group that has no member in common with the true one would never hear from it. */
+  void probe(List<Address> members) {
+    if (wire.occupants().isHomebound()) {
+      members.forEach(it -> wire.send(it, Kind.PROBE, 0, _ -> {}));
+    }
+  }
+
+  /** Whether the group has reached other regions, and the run's disk knows only of its own. */
+  boolean wasMissedBy(ReplicaRun run) {
+    return (known != null || heardFromAbroad)
+        && run.disk() instanceof ReplicaStorage disk
+        && disk.roster().isKnown()
+        && isHomebound(wire, disk.roster());
+  }
+
+  /** Compares what is known with the disk, as that is now. */
+  void review() {
+    ReplicaRun run = current.get();
+    if (run == null || !(run.disk() instanceof ReplicaStorage disk) || !disk.roster().isKnown()) {
+      return;
+    }
+    if (spansRegions(disk.roster())) {
+      wire.occupants().leaveHome();
+      ReplicaHistory own = ReplicaHistory.of(disk);
+      LogPosition committed = own.committed();
+      if (committed.index() >= disk.log.rosterIndex() && committed.index() > 0) {
+        // A loss may cost the true group its last entries, but old disks lack even the members.
+        LogPosition members = disk.log.positionAt(disk.log.rosterIndex());
+        LogPosition proof = members.equals(LogPosition.NONE) ? committed : members;
+        known = new ReplicaHistory(committed, proof, own.lineage().upTo(committed));
+      }
+    } else if (known instanceof ReplicaHistory since) {
+      ReplicaHistory own = ReplicaHistory.of(disk);
+      if (isPast(disk, since)) {
+        known = null;
+        vouchFor(run);
+      } else if (own.end().reaches(since.end()) || since.wouldUndo(own, since.end().term())) {
+        wire.occupants().startOver();
+        owner.failed(run, LogDiverged.fromOtherRegions(own.end()), ReplicaStorage.Doubt.DIVERGED);
+      }
+    } else if (run.member() == null
+        && !run.equals(vouchedFor)
+        && isHomebound(wire, disk.roster())) {
+      // The true members may be asking too, and their guard would trust the furthest log.
+      wire.occupants().stayHome();
+    }
+  }
+
+  private void vouchFor(ReplicaRun run) {
+    vouchedFor = run;
+    wire.occupants().leaveHome();
+  }
+
+  private void told(ReplicaHistory since, @Nullable ReplicaRun run) {
+    if (run != null && run.disk() instanceof ReplicaStorage disk && isPast(disk, since)) {
+      vouchFor(run);
+      return;
+    }
+    boolean news = known == null;
+    if (known == null || since.end().reaches(known.end())) {
+      known = since;
+    }
+    review();
+    if (wire.occupants().isHomebound() && (news || !followsNeighbour(run))) {
+      // It may only have fallen behind, which the guard will tell.
+      wire.occupants().startOver();
+      if (run != null) {
+        String cause = "the group has gained members in other regions, unknown to this replica";
+        owner.failed(run, new IOException(cause), ReplicaStorage.Doubt.NONE);
+      }
+    }
+  }
+
+  /** One that it still heeds holds what this replica was told of, and is bringing it up to date. */
+  private boolean followsNeighbour(@Nullable ReplicaRun run) {
+    return run != null
+        && run.member() instanceof AdmittedReplica member
+        && member.elections.leader() instanceof Address leader
+        && !leader.equals(wire.self())
+        && leader.region().equals(wire.self().region());
+  }
+
+  /**
+   * Whether the disk has gone on from there, so that the other regions have left or been lost. An
+   * accepted loss excuses nothing, for the operator's word was not about those regions.
+   */
+  private static boolean isPast(ReplicaStorage disk, ReplicaHistory since) {
+    ReplicaHistory own = ReplicaHistory.of(disk);
+    return own.end().reaches(since.end()) && !own.departsFrom(since.committed(), since.lineage());
+  }
+
+  private static boolean spansRegions(GroupMembers roster) {
+    return roster.everyone().stream().map(Address::region).distinct().count() > 1;
+  }
+}

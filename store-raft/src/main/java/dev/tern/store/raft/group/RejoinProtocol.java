@@ -1,0 +1,392 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.ReplicaIncarnations.Occupant;
+import dev.tern.store.raft.group.guard.GroupMembers;
+import dev.tern.store.raft.group.guard.LogPosition;
+import dev.tern.store.raft.group.guard.RejoinDecision;
+import dev.tern.store.raft.group.guard.RejoinGuard;
+import dev.tern.store.raft.group.guard.ReplicaStatus;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Puts the {@link RejoinGuard}'s questions, and remembers what its verdict allows. */
+final class RejoinProtocol {
+  private static final int MAX_CONTACTS = 64;
+  private static final int FULL_GROUP = 3;
+  private static final int NEEDED_GAP_MS = 500;
+
+  private static final LogPosition BEYOND_EVERY_LAYOUT = new LogPosition(Long.MAX_VALUE, 0);
+
+  final LogRepair mending;
+  private final ReplicaContext wire;
+  private final ReplicaStorage disk;
+  private final RejoinGuard guard;
+  private final Supplier<ReplicaStatus> own;
+  private final Consumer<RejoinDecision.Admit> onAdmit;
+  private final Runnable onOutdated;
+  private final Runnable onShownOld;
+  private final Consumer<LogDiverged> onDiverged;
+  private final StatusPoll poll;
+  private final MemberHistories histories;
+  private final Set<Address> contacts = new LinkedHashSet<>();
+
+  /** Where each contact's log ended when it last answered, in whichever round. */
+  private final Map<Address, LogPosition> logsHeard = new LinkedHashMap<>();
+
+  /** The members that have answered a round which has since been closed. */
+  private final Map<Address, Occupant> heardBefore = new HashMap<>();
+
+  private final long votesExpireMs;
+  private long listenUntilMs;
+  private long neededAtMs;
+  private boolean foundLeaderless;
+  private RejoinDecision.@Nullable Admit admitted;
+  private boolean newcomer;
+  private boolean mayElect;
+  private boolean reachedMark;
+  private volatile String waitingFor = "asking the other members for the term";
+
+  RejoinProtocol(
+      ReplicaContext wire,
+      ReplicaStorage disk,
+      boolean mayFound,
+      Supplier<ReplicaStatus> own,
+      Consumer<RejoinDecision.Admit> onAdmit,
+      Runnable onOutdated,
+      Runnable onShownOld,
+      Consumer<LogDiverged> onDiverged) {
+    this.wire = wire;
+    this.disk = disk;
+    this.own = own;
+    this.onAdmit = onAdmit;
+    this.onOutdated = onOutdated;
+    this.onShownOld = onShownOld;
+    this.onDiverged = onDiverged;
+    GroupSettings settings = wire.settings();
+    guard =
+        new RejoinGuard(
+            wire.self(), mayFound ? GroupMembers.of(settings.contacts()) : GroupMembers.UNKNOWN);
+    poll = new StatusPoll(wire);
+    histories = new MemberHistories(wire.self(), disk, poll);
+    mending = new LogRepair(wire, disk, poll);
+    contacts.addAll(settings.contacts());
+    contacts.addAll(disk.roster().everyone());
+    votesExpireMs = wire.nowMs() + RaftRpcClient.VOTE_LIFETIME_MS;
+    listenUntilMs = wire.nowMs() + wire.timeoutMs();
+    neededAtMs = wire.nowMs();
+  }
+
+  /** A returning replica also tells whom its node lists, so that one member's list is enough. */
+  void answer(RaftEnvelope question, ReplicaStatus own) {
+    ReplicaStatus told =
+        own.role() == ReplicaStatus.Role.RETURNING
+            ? own.listing(wire.owner().mayHaveTaken(wire.settings().name(), BEYOND_EVERY_LAYOUT))
+            : own;
+    ReplicaHistory history = ReplicaHistory.of(disk);
+    boolean salvaging = isSalvaging();
+    wire.send(
+        question.replyTo(),
+        RaftEnvelope.Kind.ANSWER,
+        question.id(),
+        out -> {
+          told.write(out);
+          history.write(out.writeBoolean(salvaging));
+        });
+  }
+
+  /** Lets the replica in on its disk's word alone, as plain Raft would. For tests to compare. */
+  void waive() {
+    GroupMembers roster = disk.roster().isKnown() ? disk.roster() : guard.founders();
+    admit(new RejoinDecision.Admit(disk.term(), LogPosition.NONE, roster, false));
+  }
+
+  /** Asks, for as long as the replica has neither caught up nor a leader to catch up from. */
+  void tick(boolean hasLeader) {
+    if (hasLeader) {
+      mayElect = false;
+      foundLeaderless = false;
+    } else if (wire.nowMs() >= neededAtMs) {
+      remindMembers();
+    }
+    if (hasLeader || isVoter()) {
+      poll.close();
+      return;
+    }
+    if (wire.nowMs() >= votesExpireMs && poll.openedMs() < votesExpireMs) {
+      poll.close();
+    }
+    poll.ask(contacts);
+    weigh();
+  }
+
+  /**
+   * With no leader there is no plan, so a member that lost its replica would never open another.
+   */
+  private void remindMembers() {
+    neededAtMs = wire.nowMs() + NEEDED_GAP_MS;
+    Set<Address> members = (roster().isKnown() ? roster() : guard.founders()).everyone();
+    for (Address member : members) {
+      if (!member.equals(wire.self())) {
+        wire.send(
+            member,
+            RaftEnvelope.Kind.NEEDED,
+            0,
+            out -> disk.end().write(out.writeList(members, Address::write)));
+      }
+    }
+  }
+
+  void askAfresh() {
+    heardBefore.clear();
+    foundLeaderless = false;
+    poll.close();
+    poll.ask(contacts);
+  }
+
+  /** Anyone who speaks for the group is worth asking: the members may have changed. */
+  void heardFrom(Address other) {
+    if (admitted == null && contacts.size() < MAX_CONTACTS && contacts.add(other)) {
+      listenUntilMs = wire.nowMs() + wire.timeoutMs();
+    }
+  }
+
+  void take(RaftEnvelope answer) {
+    if (poll.take(answer) && poll.answers().get(answer.sender()) instanceof ReplicaStatus told) {
+      boolean open = answer.body().remaining() > 0; // A closed replica tells only its standing.
+      mending.note(answer.sender(), open, open && answer.body().readBoolean());
+      histories.note(
+          answer.sender(),
+          open
+              ? ReplicaHistory.read(answer.body())
+              : new ReplicaHistory(told.log(), told.committed(), TermHistory.UNKNOWN));
+      poll.answers().forEach((node, standing) -> logsHeard.put(node, standing.log()));
+      for (ReplicaStatus standing : poll.answers().values()) {
+        if (contacts.size() < MAX_CONTACTS) {
+          contacts.addAll(standing.roster().everyone());
+        }
+      }
+      if (own.get().wentBack(wire.self(), poll.answers().values())) {
+        onShownOld.run();
+      }
+      weigh();
+    }
+  }
+
+  /** See {@link LogRepair#take}. */
+  void takeSalvaged(RaftEnvelope reply, Consumer<Runnable> beforeJRaft) {
+    if (admitted == null) {
+      mending.take(reply, beforeJRaft);
+    }
+  }
+
+  private void weigh() {
+    switch (guard.weigh(own.get(), poll.answers(), poll.openedMs() >= votesExpireMs)) {
+      case RejoinDecision.Wait wait -> waitingFor = wait.reason();
+      case RejoinDecision.Mend mend -> {
+        if (!salvages(mend.roster())) {
+          waitingFor = mend.reason();
+        }
+      }
+      case RejoinDecision.Admit verdict -> {
+        if (admitted == null && histories.isOutvoted(verdict)) {
+          onDiverged.accept(LogDiverged.fromMajority(disk.end()));
+        } else if (histories.conflict(verdict) instanceof String reason) {
+          waitingFor = reason;
+        } else if (!givesUpDamagedEntries(verdict) || !salvages(verdict.roster())) {
+          consider(verdict);
+        }
+      }
+    }
+  }
+
+  /** An operator's word covers only what cannot be salvaged, however early it is given. */
+  private boolean givesUpDamagedEntries(RejoinDecision.Admit verdict) {
+    return admitted == null
+        && verdict.leaderless()
+        && goesPastALoss(verdict)
+        && Stream.concat(Stream.of(own.get()), poll.answers().values().stream())
+            .anyMatch(it -> !verdict.mark().reaches(it.lost()));
+  }
+
+  private static boolean goesPastALoss(RejoinDecision.Admit verdict) {
+    return RejoinGuard.predatesLoss(verdict.mark(), new LogPosition(verdict.term(), 0));
+  }
+
+  /** Goes on with the salvage, and says whether any member has yet to finish it. */
+  private boolean salvages(GroupMembers roster) {
+    if (admitted == null && wire.nowMs() >= listenUntilMs) {
+      mending.ask(roster.everyone());
+    }
+    boolean unfinished = isSalvaging() || mending.othersSalvage(roster.everyone());
+    if (unfinished) {
+      LogPosition best =
+          poll.answers().values().stream()
+              .map(ReplicaStatus::log)
+              .reduce(disk.end(), LogPosition::max);
+      waitingFor =
+          "the members are salvaging each other's damaged logs, and have reached "
+              + best
+              + ": wait";
+    }
+    return unfinished;
+  }
+
+  /** Once it is admitted, only a leader adds to its log. */
+  private boolean isSalvaging() {
+    return admitted == null && !mending.isFinished();
+  }
+
+  private void consider(RejoinDecision.Admit verdict) {
+    boolean onOwnWord =
+        verdict.mark().equals(LogPosition.NONE) || verdict.roster().isOnly(wire.self());
+    List<Address> unheard = unheardOutsiders(verdict);
+    List<Occupant> members = poll.occupants(verdict.roster().everyone());
+    if (!unheard.isEmpty()) {
+      poll.ask(unheard.stream().filter(contacts::add).toList());
+      waitingFor =
+          "waiting for "
+              + unheard
+              + ", since the group may have grown or moved onto it: start it, or declare it gone and list only the others in store.seeds";
+    } else if (verdict.leaderless() && onOwnWord && wire.nowMs() < listenUntilMs) {
+      waitingFor = "listening for members that neither the disk nor the configuration names";
+    } else if ((verdict.leaderless() && !foundLeaderless)
+        || !heardBefore.values().containsAll(members)) {
+      // Between two of these answers a leader may have committed and then resigned, or a member may
+      // have restarted and forgotten this replica. Answers given after all of them were in cannot
+      // miss that, and the questions tell each member whom the others' addresses belong to.
+      foundLeaderless = verdict.leaderless();
+      members.forEach(it -> heardBefore.put(it.address(), it));
+      poll.close();
+      poll.ask(contacts);
+    } else {
+      foundLeaderless = false;
+      newcomer =
+          !verdict.leaderless()
+              && poll.answers().values().stream()
+                  .noneMatch(answer -> answer.roster().everyone().contains(wire.self()));
+      wire.occupants().admitted(members, MultiRegionGuard.isHomebound(wire, verdict.roster()));
+      poll.close();
+      admit(verdict);
+    }
+  }
+
+  /**
+   * A majority that has restarted may be on disks from before the group grew or moved, and so would
+   * never ask the member that came. One of them that had kept running would have seen it come.
+   */
+  private boolean mayHaveGrown(RejoinDecision.Admit verdict) {
+    Predicate<Address> remembers =
+        member ->
+            poll.answers().get(member) instanceof ReplicaStatus it
+                && it.role() != ReplicaStatus.Role.RETURNING;
+    return verdict.roster().everyone().contains(wire.self())
+        && !verdict.roster().meetsEveryMajority(remembers);
+  }
+
+  /** Who must answer this round too, whether or not the verdict's members include them. */
+  private List<Address> unheardOutsiders(RejoinDecision.Admit verdict) {
+    String group = wire.settings().name();
+    Set<Address> nodes = new LinkedHashSet<>();
+    if (mayHaveGrown(verdict)) {
+      nodes.addAll(
+          verdict.roster().everyone().size() < FULL_GROUP
+              ? wire.owner().mayHold(group)
+              : wire.owner().mayHaveTaken(group, verdict.mark()));
+      for (Address member : verdict.roster().everyone()) {
+        if (poll.answers().get(member) instanceof ReplicaStatus answer) {
+          nodes.addAll(answer.listed());
+        }
+      }
+      nodes.remove(wire.self());
+    }
+    if (goesPastALoss(verdict)) {
+      // What is given up may include a change of members. The logs that are left do not name those
+      // whom it brought in, who could go on as a second group.
+      nodes.addAll(wire.owner().holders(group));
+      logsHeard.forEach(
+          (node, log) -> {
+            if (!verdict.mark().reaches(log)) {
+              nodes.add(node);
+            }
+          });
+    }
+    nodes.removeAll(poll.answers().keySet());
+    if (!nodes.isEmpty()) {
+      own.get().gone().forEach(nodes::remove);
+    }
+    return List.copyOf(nodes);
+  }
+
+  private void admit(RejoinDecision.Admit verdict) {
+    if (admitted != null
+        && RejoinGuard.lossesBefore(verdict.term()) > RejoinGuard.lossesBefore(admitted.term())) {
+      // Only a run's first verdict sets its term, and this mark is safe only in the new one.
+      // But a leader that came of the loss which this run has passed is no cause to accept another.
+      if (verdict.leaderless()
+          || RejoinGuard.lossesBefore(verdict.mark().term())
+              > RejoinGuard.lossesBefore(admitted.term())) {
+        onOutdated.run();
+      }
+      return;
+    }
+    boolean first = admitted == null;
+    admitted = verdict;
+    mayElect = verdict.leaderless();
+    waitingFor = "catching up to " + verdict.mark();
+    if (first) {
+      onAdmit.accept(verdict);
+    }
+  }
+
+  /** Why JRaft must not start on this disk, or null if it may. */
+  @Nullable CorruptData outgrown(RejoinDecision.Admit verdict) {
+    if (disk.roster().isOnly(wire.self()) && !verdict.roster().isOnly(wire.self())) {
+      // JRaft would believe the disk, and elect itself.
+      return new CorruptData("the disk is from when the group had one member");
+    }
+    if (!disk.end().equals(LogPosition.NONE)
+        && RejoinGuard.predatesLoss(disk.end(), verdict.mark())) {
+      // Its machine may have applied entries that the group has given up.
+      return new CorruptData("the disk is from before a loss was accepted");
+    }
+    return null;
+  }
+
+  /** Whether the group has a leader and counted on this node for nothing when it was admitted. */
+  boolean isNewcomer() {
+    return newcomer;
+  }
+
+  /** Whether the log again holds all that the replica may once have acknowledged. */
+  boolean isVoter() {
+    reachedMark = reachedMark || (admitted != null && disk.end().reaches(admitted.mark()));
+    return reachedMark;
+  }
+
+  boolean mayVoteFor(LogPosition log) {
+    return admitted != null
+        && (isVoter() || mayElect)
+        && log.reaches(admitted.mark())
+        && log.reaches(disk.leastToVoteFor(wire.self()));
+  }
+
+  /** The members by the disk, or by the verdict while the disk names none. */
+  GroupMembers roster() {
+    GroupMembers stored = disk.roster();
+    return stored.isKnown() || admitted == null ? stored : admitted.roster();
+  }
+
+  String waitingFor() {
+    return waitingFor;
+  }
+}

@@ -1,0 +1,44 @@
+package dev.tern.store.raft.group;
+
+/**
+ * What a replica is doing, for operators and metrics.
+ *
+ * @param detail in words; when the replica is waiting, for what, and what an operator can do
+ */
+public record ReplicaHealth(
+    Phase phase,
+    long term,
+    long lastLogIndex,
+    long appliedIndex,
+    long logBytes,
+    String detail,
+    DiskHealth disk) {
+  /** The detail of a replica that has caught up, and knows of no leader. */
+  public static final String NO_LEADER = "waiting for a majority to elect a leader";
+
+  /** Whether the replica has caught up, and its group has a leader. */
+  public boolean serves() {
+    return phase == Phase.LEADING || (phase == Phase.FOLLOWING && !detail.equals(NO_LEADER));
+  }
+
+  ReplicaHealth(
+      Phase phase, long term, long lastLogIndex, long appliedIndex, long logBytes, String detail) {
+    this(phase, term, lastLogIndex, appliedIndex, logBytes, detail, DiskHealth.UNKNOWN);
+  }
+
+  ReplicaHealth with(DiskHealth newer) {
+    return new ReplicaHealth(phase, term, lastLogIndex, appliedIndex, logBytes, detail, newer);
+  }
+
+  public enum Phase {
+    /** Reading its disk, or waiting to try again after the disk failed. */
+    OPENING,
+    /** Asking the other members for the current term; it accepts nothing yet. */
+    ASKING,
+    /** Accepting entries, but neither voting nor answering. */
+    CATCHING_UP,
+    FOLLOWING,
+    LEADING,
+    STOPPED
+  }
+}

@@ -1,0 +1,191 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.store.raft.group.guard.GroupMembers;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Which replica has each address. A machine that is taken for dead may still run when another takes
+ * its place, so each replica numbers itself, and only the highest number heard at an address is
+ * heeded. The guard has a new one heard by every member, which shuts the old one out of every
+ * majority. Members forget the numbers when they restart, so one that finds an address taken by a
+ * replica which it had no part in admitting passes the guard anew. Use it on the loop.
+ */
+final class ReplicaIncarnations {
+  record Occupant(Address address, long number) {
+    static Occupant read(Input in) {
+      return new Occupant(Address.read(in), in.readLong());
+    }
+
+    void write(Output out) {
+      address.write(out);
+      out.writeLong(number);
+    }
+  }
+
+  /**
+   * What a message says of the occupants.
+   *
+   * @param sender the sender's own number
+   * @param known others that it has heard of, so that a member which restarts learns of them again
+   * @param admittedBy the numbers of those on whose answers it passed the guard, its own included;
+   *     none until it has
+   * @param homebound whether the members that it knows are all in its own region
+   */
+  record Stamp(long sender, List<Occupant> known, List<Long> admittedBy, boolean homebound) {
+    /** Of a node that has no replica, or is too old to number it. It is always heeded. */
+    static final Stamp NONE = new Stamp(0, List.of(), List.of(), false);
+
+    static Stamp read(Input in) {
+      return new Stamp(
+          in.readLong(),
+          in.readList(Occupant::read),
+          in.readList(Input::readLong),
+          in.readBoolean());
+    }
+
+    void write(Output out) {
+      out.writeLong(sender).writeList(known, Occupant::write);
+      out.writeList(admittedBy, (number, to) -> to.writeLong(number)).writeBoolean(homebound);
+    }
+  }
+
+  private static final int RANDOM_BITS = 20;
+  private static final int MAX_ADDRESSES = 64;
+
+  private final Address self;
+  private final Loop loop;
+  private final Map<Address, Long> highest = new LinkedHashMap<>();
+
+  /** At each address, the replica that this one has dealt with under its own present number. */
+  private final Map<Address, Long> met = new HashMap<>();
+
+  private List<Long> admittedBy = List.of();
+  private boolean homebound;
+  private long own;
+
+  ReplicaIncarnations(Address self, Loop loop) {
+    this.self = self;
+    this.loop = loop;
+    own = numberAfter(loop.wallMs()); // The clock only saves the round trip of being outnumbered.
+  }
+
+  private long numberAfter(long count) {
+    return (count + 1) << RANDOM_BITS | loop.random().nextInt(1 << RANDOM_BITS);
+  }
+
+  long own() {
+    return own;
+  }
+
+  /** Notes that this replica has passed the guard, on the answers of these. */
+  void admitted(Collection<Occupant> by, boolean atHome) {
+    admittedBy = Stream.concat(Stream.of(own), by.stream().map(Occupant::number)).toList();
+    homebound = atHome;
+  }
+
+  boolean isHomebound() {
+    return homebound;
+  }
+
+  /** Notes that this replica's disk names members of its own region alone. */
+  void stayHome() {
+    homebound = true;
+  }
+
+  /** Notes that this replica's history takes in the group's spread to other regions. */
+  void leaveHome() {
+    homebound = false;
+  }
+
+  /** Takes a new number, under which it has yet to pass the guard. */
+  void startOver() {
+    renumber(own);
+  }
+
+  Stamp stamp(RaftEnvelope.Kind kind) {
+    boolean tells =
+        kind == RaftEnvelope.Kind.ANSWER
+            || kind == RaftEnvelope.Kind.REPLACED
+            || (kind == RaftEnvelope.Kind.QUESTION && admittedBy.isEmpty());
+    List<Occupant> known =
+        tells
+            ? highest.entrySet().stream()
+                .map(it -> new Occupant(it.getKey(), it.getValue()))
+                .toList()
+            : List.of();
+    return new Stamp(own, known, admittedBy, homebound);
+  }
+
+  /**
+   * Notes the numbers in a message. If one is higher at this very address, or the sender was
+   * admitted unknown to this replica, that takes a higher number, and must have every member hear
+   * it before it takes part again.
+   *
+   * @return whether it has taken a new number
+   */
+  boolean hear(RaftEnvelope message, Supplier<GroupMembers> roster) {
+    long before = own;
+    note(message.sender(), message.stamp().sender());
+    message.stamp().known().forEach(it -> note(it.address(), it.number()));
+    if (highest.getOrDefault(message.sender(), -1L) == message.stamp().sender()) {
+      meet(message.sender(), message.stamp(), roster);
+    }
+    return own != before;
+  }
+
+  /**
+   * A replica that was admitted unknown to this one may lack what this one's partner at the same
+   * address has confirmed with the others, who may still heed that partner.
+   */
+  private void meet(Address address, Stamp stamp, Supplier<GroupMembers> roster) {
+    if (met.computeIfAbsent(address, _ -> stamp.sender()) == stamp.sender()) {
+      return;
+    }
+    // Only members are asked by every guard, and only they count towards a majority.
+    if (roster.get().everyone().containsAll(List.of(self, address))) {
+      if (stamp.admittedBy().isEmpty()) {
+        return;
+      }
+      if (!stamp.admittedBy().contains(own)) {
+        renumber(own);
+      }
+    }
+    met.put(address, stamp.sender());
+  }
+
+  private void renumber(long above) {
+    own = numberAfter(above >> RANDOM_BITS);
+    admittedBy = List.of();
+    homebound = false;
+    met.clear();
+  }
+
+  private void note(Address address, long number) {
+    if (address.equals(self)) {
+      if (number > own) {
+        renumber(number);
+      }
+    } else if (number > highest.getOrDefault(address, 0L)) {
+      highest.put(address, number);
+      if (highest.size() > MAX_ADDRESSES) {
+        highest.values().remove(Collections.min(highest.values()));
+        met.keySet().retainAll(highest.keySet());
+      }
+    }
+  }
+
+  boolean isReplaced(Address sender, Stamp stamp) {
+    return stamp.sender() != 0 && stamp.sender() < highest.getOrDefault(sender, 0L);
+  }
+}

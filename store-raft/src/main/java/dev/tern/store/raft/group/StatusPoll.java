@@ -1,0 +1,79 @@
+package dev.tern.store.raft.group;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.RaftEnvelope.Kind;
+import dev.tern.store.raft.group.ReplicaIncarnations.Occupant;
+import dev.tern.store.raft.group.guard.LogPosition;
+import dev.tern.store.raft.group.guard.ReplicaStatus;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A round of asking other replicas for their standing. It keeps the latest answer of each. */
+final class StatusPoll {
+  private final ReplicaContext wire;
+  private final Map<Address, ReplicaStatus> answers = new HashMap<>();
+  private final Map<Address, Occupant> occupants = new HashMap<>();
+  private long id;
+  private long openedMs;
+
+  StatusPoll(ReplicaContext wire) {
+    this.wire = wire;
+  }
+
+  /** Asks, or asks again; opens a round if none is open. */
+  void ask(Collection<Address> whom) {
+    ask(whom, false, LogPosition.NONE);
+  }
+
+  /** As {@link #ask}, and also whether they would vote for a log. */
+  void canvass(Collection<Address> whom, LogPosition log) {
+    ask(whom, true, log);
+  }
+
+  private void ask(Collection<Address> whom, boolean canvassing, LogPosition log) {
+    if (!isOpen()) {
+      id = wire.freshId();
+      openedMs = wire.nowMs();
+    }
+    for (Address other : whom) {
+      if (!other.equals(wire.self())) {
+        wire.send(other, Kind.QUESTION, id, out -> log.write(out.writeBoolean(canvassing)));
+      }
+    }
+  }
+
+  /** Takes an answer if it belongs to the open round. */
+  boolean take(RaftEnvelope answer) {
+    if (!isOpen() || answer.id() != id) {
+      return false;
+    }
+    answers.put(answer.sender(), ReplicaStatus.read(answer.body()));
+    occupants.put(answer.sender(), answer.occupant());
+    return true;
+  }
+
+  /** The replicas that have answered from any of these addresses. */
+  List<Occupant> occupants(Collection<Address> among) {
+    return among.stream().filter(occupants::containsKey).map(occupants::get).toList();
+  }
+
+  Map<Address, ReplicaStatus> answers() {
+    return answers;
+  }
+
+  boolean isOpen() {
+    return id != 0;
+  }
+
+  long openedMs() {
+    return openedMs;
+  }
+
+  void close() {
+    id = 0;
+    answers.clear();
+    occupants.clear();
+  }
+}

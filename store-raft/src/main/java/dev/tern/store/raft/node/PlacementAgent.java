@@ -1,0 +1,286 @@
+package dev.tern.store.raft.node;
+
+import static dev.tern.store.raft.wire.GroupView.DIRECTORY;
+
+import dev.tern.api.spi.Input;
+import dev.tern.core.Check;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.adapter.GroupClient;
+import dev.tern.store.raft.adapter.RaftDirectory;
+import dev.tern.store.raft.group.ReplicaResult;
+import dev.tern.store.raft.machine.DirectoryRequests;
+import dev.tern.store.raft.placement.DirectoryPlanner;
+import dev.tern.store.raft.placement.RegionPlanner;
+import dev.tern.store.raft.wire.GroupView;
+import dev.tern.store.raft.wire.PlacementPlan;
+import dev.tern.store.raft.wire.ReplicaReply;
+import dev.tern.store.raft.wire.StoreMessage.Answers;
+import dev.tern.store.raft.wire.StoreMessage.DirectoryPlan;
+import dev.tern.store.raft.wire.StoreMessage.Layout;
+import dev.tern.store.raft.wire.StoreMessage.Offer;
+import dev.tern.store.raft.wire.StoreMessage.Question;
+import dev.tern.store.raft.wire.StoreMessage.Questions;
+import dev.tern.store.raft.wire.StoreMessage.Report;
+import dev.tern.store.raft.wire.StoreMessage.ToCaller;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's part in keeping replicas where they belong. Once a second it reports to the leader of
+ * group 0, and follows the plans that come back. While it leads group 0 it makes the region's plans
+ * and passes on the directory's; while it leads the directory it makes that one.
+ */
+public final class PlacementAgent {
+  private static final long ROUND_MS = 1000;
+  private static final long DIRECTORY_PLAN_FRESH_MS = 3000;
+
+  private final Loop loop;
+  private final StoreSettings settings;
+  private final LocalReplicas holdings;
+  private final DiskWorkers workers;
+  private final GroupClient firstGroup;
+  private final GroupClient directoryGroup;
+  private final CompletableFuture<Void> drained = new CompletableFuture<>();
+
+  private volatile boolean draining;
+  private Loop.Timer round;
+  private Layout followed = new Layout(0, List.of());
+
+  private @Nullable RegionPlanner regionPlanner;
+  private Layout published = new Layout(0, List.of());
+  private @Nullable PlacementPlan relayed;
+  private long relayedAtMs;
+
+  private @Nullable DirectoryPlanner directoryPlanner;
+  private @Nullable PlacementPlan directoryPlan;
+
+  /** The latest spread that this node's replica of the directory has on record. */
+  private long spreadIndex;
+
+  public PlacementAgent(
+      Loop loop,
+      Network network,
+      StoreSettings settings,
+      LocalReplicas holdings,
+      DiskWorkers workers) {
+    this.workers = workers;
+    this.loop = loop;
+    this.settings = settings;
+    this.holdings = holdings;
+    Address self = settings.self().address();
+    List<Address> region =
+        Stream.of(
+                List.of(self),
+                settings.seeds(),
+                settings.founders().stream().map(StoreSettings.Node::address).toList())
+            .flatMap(List::stream)
+            .distinct()
+            .toList();
+    List<Address> world =
+        Stream.concat(region.stream(), settings.directoryFounders().stream()).distinct().toList();
+    firstGroup = new GroupClient(loop, network, self, 0, region);
+    directoryGroup = new GroupClient(loop, network, self, DIRECTORY, world);
+    network.onDisconnect(firstGroup::disconnected);
+    network.onDisconnect(directoryGroup::disconnected);
+    round = loop.scheduleMs(0, this::round);
+  }
+
+  public CompletableFuture<Void> drain() {
+    draining = true;
+    return drained;
+  }
+
+  public void stop() {
+    round.cancel();
+  }
+
+  public void receive(ToCaller reply) {
+    (reply.group() == DIRECTORY ? directoryGroup : firstGroup).receive(reply);
+  }
+
+  /** As the region's planner, takes a node's report. */
+  public void plan(Peer from, Report report) {
+    if (regionPlanner != null) {
+      regionPlanner.heard(report, loop.millis());
+      boolean current = report.layoutVersion() == published.version();
+      from.send(current ? new Layout(published.version(), List.of()) : published);
+    }
+  }
+
+  public void follow(Layout layout) {
+    if (!layout.plans().isEmpty()) {
+      followed = layout;
+    }
+    if (layout.version() == followed.version()) {
+      holdings.follow(followed.plans());
+      if (draining
+          && holdings.empty()
+          && followed.plans().stream().noneMatch(this::needsThisNode)) {
+        drained.complete(null);
+      }
+    }
+  }
+
+  /**
+   * As the directory's planner, takes a region's offer, unless that knows of a spread which this
+   * directory does not. It is then on old disks. It could pass for the true one once it had grown,
+   * and its plan would retire the true one's replica.
+   */
+  public void consider(Peer from, Offer offer) {
+    if (directoryPlanner != null
+        && holdings.get(DIRECTORY) instanceof LocalReplica group
+        && (offer.spreadIndex() <= spreadIndex || !group.view().isInOneRegion())) {
+      directoryPlanner.heard(offer, loop.millis());
+      if (directoryPlan != null && directoryPlanner.plansFor(offer.region())) {
+        from.send(new DirectoryPlan(directoryPlan));
+      }
+    }
+  }
+
+  /** As the region's planner, keeps the directory's plan for the next layout. */
+  public void relay(DirectoryPlan message) {
+    relayed = message.plan();
+    relayedAtMs = loop.millis();
+  }
+
+  private boolean needsThisNode(PlacementPlan plan) {
+    return plan.includes(settings.self().address());
+  }
+
+  private void round() {
+    round = loop.scheduleMs(ROUND_MS, this::round);
+    asLeaderOf(0, this::planRegion);
+    planDirectory();
+    if (holdings.ranSecondDirectory()) {
+      holdings.keptClaims().pursue(new RaftDirectory(loop, directoryGroup));
+    }
+    StoreSettings.Node self = settings.self();
+    firstGroup.tell(
+        new Report(
+            self.address(),
+            self.zone(),
+            holdings.ready(),
+            draining,
+            holdings.checkDisk().failing(),
+            holdings.led(),
+            followed.version()));
+  }
+
+  private void planRegion() {
+    if (!leads(0)) {
+      regionPlanner = null;
+      return;
+    }
+    long now = loop.millis();
+    if (regionPlanner == null) {
+      List<GroupView> known =
+          IntStream.range(0, settings.groups()).mapToObj(holdings::hint).toList();
+      regionPlanner =
+          new RegionPlanner(known, holdings::mayMoveOnto, settings.replaceAfterMs(), now);
+    }
+    List<PlacementPlan> plans = new ArrayList<>(regionPlanner.plan(now));
+    boolean fresh = now - relayedAtMs < DIRECTORY_PLAN_FRESH_MS;
+    PlacementPlan forDirectory =
+        relayed != null && fresh ? relayed : PlacementPlan.hint(holdings.hint(DIRECTORY));
+    plans.add(forDirectory);
+    if (!plans.equals(published.plans())) {
+      published = new Layout(loop.random().nextLong(), plans);
+    }
+    regionPlanner
+        .offer(
+            settings.self().address().region(),
+            forDirectory.view().members(),
+            holdings.spreadIndex())
+        .ifPresent(directoryGroup::tell);
+  }
+
+  private void planDirectory() {
+    if (!leads(DIRECTORY)) {
+      directoryPlanner = null;
+      directoryPlan = null;
+      spreadIndex = 0;
+      return;
+    }
+    if (directoryPlanner == null) {
+      directoryPlanner = new DirectoryPlanner(loop.millis());
+    }
+    // From this very replica. If it runs on old disks, another's topology would have it take the
+    // true directory's members for its own, and replace what they hold.
+    Questions topology =
+        new Questions(DIRECTORY, List.of(new Question(0, DirectoryRequests.spreadAndTopology())));
+    Peer self =
+        answers -> {
+          asLeaderOf(DIRECTORY, () -> planDirectory(((Answers) answers).replies().getFirst()));
+          return true;
+        };
+    new ReadJob(loop, workers, holdings.get(DIRECTORY), self, new AtomicLong(), topology).start();
+  }
+
+  private void planDirectory(ReplicaReply reply) {
+    LocalReplica group = holdings.get(DIRECTORY);
+    if (reply.verdict() == ReplicaReply.Verdict.DONE
+        && group != null
+        && group.replica().leads() // If it has closed since it asked, it names no members.
+        && directoryPlanner != null) {
+      Input answer = new Input(reply.body());
+      spreadIndex = answer.readVarLong();
+      Topology topology = Topology.read(answer);
+      group.staysHome = topology.regions().stream().allMatch(this::takesNoMemberAway);
+      GroupView view = group.view();
+      if (view.spreadIndex() > spreadIndex) {
+        recordSpread(group, view.spreadIndex());
+        return;
+      }
+      PlacementPlan plan =
+          new PlacementPlan(
+              view, true, directoryPlanner.plan(view.leaderLast(), topology, loop.millis()), null);
+      directoryPlan = plan;
+      holdings.carryOut(group, plan);
+    }
+  }
+
+  private boolean takesNoMemberAway(Topology.Region region) {
+    return region.standing() != Topology.Standing.ACTIVE
+        || region.name().equals(settings.self().address().region());
+  }
+
+  /** Before any region is told of it, so that the true directory knows of all that they do. */
+  private void recordSpread(LocalReplica group, long index) {
+    group
+        .replica()
+        .propose(
+            DirectoryRequests.noteSpread(index),
+            outcome -> {
+              if (outcome instanceof ReplicaResult.Done) {
+                planDirectory();
+              }
+            });
+  }
+
+  /** A planner that fails a check stops the replica that it plans for, and another takes over. */
+  private void asLeaderOf(int number, Runnable planning) {
+    try {
+      planning.run();
+    } catch (Check.Failed e) {
+      if (!(holdings.get(number) instanceof LocalReplica group)) {
+        throw e;
+      }
+      group.replica().halt(e);
+    }
+  }
+
+  private boolean leads(int number) {
+    LocalReplica group = holdings.get(number);
+    return group != null && group.replica().leads();
+  }
+}

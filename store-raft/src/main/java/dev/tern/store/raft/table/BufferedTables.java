@@ -1,0 +1,451 @@
+package dev.tern.store.raft.table;
+
+import dev.tern.api.spi.Input;
+import dev.tern.core.Check;
+import dev.tern.core.store.Commit.Operation;
+import dev.tern.core.store.Store.Entry;
+import dev.tern.core.store.Store.Page;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Gathers writes in an {@link Memtable}. When that is full, or a checkpoint is due, it is frozen,
+ * and a background thread folds it into RocksDB as one sorted run while a new one fills. A crash
+ * loses both, and the log is replayed from the index that the last fold stored.
+ *
+ * <p>A writer waits only if the new overlay fills before the frozen one is folded. It sees its own
+ * writes at once. A fold that fails leaves its overlay frozen, and the next to need it tries again.
+ */
+public final class BufferedTables implements Tables {
+  /**
+   * What a reader looks through, newest first. The base is pinned from before the fold, or an
+   * append would be seen twice: frozen, and folded.
+   */
+  private record Layers(
+      Memtable open, Memtable frozen, RocksDatabase.View base, KeyFamilyIndex census) {}
+
+  private static final byte[] LOWEST_KEY = new byte[0];
+  private static final long UNUSED_MEMTABLE_BYTES = 1 << 20;
+
+  /** A fold takes half the time that its overlay took to fill, but goes no slower than 8 MB/s. */
+  private static final long FOLD_NANOS_A_BYTE = 125;
+
+  private static final int KEYS_A_STEP = 256;
+
+  private final RocksDatabase database;
+  private final AppliedState progress;
+  private final long overlayBytes;
+  private final KeyFamilyIndex.Demand demand = new KeyFamilyIndex.Demand();
+  private final SlabPool slabs = new SlabPool();
+  private final Memtable empty = new Memtable(slabs);
+
+  private final MemtablePrefetch prefetch = new MemtablePrefetch(empty);
+
+  /** Held for an entry, so that overlays are frozen between entries. */
+  private final Lock writing = new ReentrantLock();
+
+  /** Held for a batch, and to read the open overlay. Never held while reading the disk. */
+  private final Lock[] shardLocks = new Lock[AppliedState.SHARDS];
+
+  /** Shared by readers, and taken whole to let go of a frozen overlay and its base. */
+  private final ReadWriteLock reading = new ReentrantReadWriteLock();
+
+  private volatile Layers layers;
+  private long openedNanos = System.nanoTime();
+  private List<Entry> frozenProgress = List.of();
+
+  /** Set once half an entry is in the open overlay, which must then never be folded. */
+  private volatile boolean halfApplied;
+
+  /** Whether someone will soon be waiting for the fold under way. */
+  private volatile boolean foldUrgent;
+
+  private volatile boolean closing;
+
+  /** The latest fold, which completes with its failure if it has one. */
+  private volatile CompletableFuture<@Nullable IOException> fold =
+      CompletableFuture.completedFuture(null);
+
+  public BufferedTables(Path folder, BlockCache cache, long memoryBytes, Compaction compaction)
+      throws IOException {
+    database = new RocksDatabase(folder, cache, UNUSED_MEMTABLE_BYTES, compaction, true);
+    // A little different on each replica, so that they do not all fold at the same entry.
+    overlayBytes = (long) (memoryBytes * ThreadLocalRandom.current().nextDouble(0.4, 0.5));
+    Arrays.setAll(shardLocks, shard -> new ReentrantLock());
+    layers = new Layers(new Memtable(slabs), empty, database.pin(), KeyFamilyIndex.NONE);
+    try {
+      progress = new AppliedState(database);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  @Override
+  public long appliedIndex() {
+    return progress.appliedIndex();
+  }
+
+  @Override
+  public <T> T apply(long index, Changes<T> changes) throws IOException {
+    writing.lock();
+    try {
+      requireWholeEntries();
+      if (layers.open().bytes() >= overlayBytes) {
+        retryFailedFold();
+        awaitFold();
+        freeze();
+      } else if (layers.open().bytes() >= overlayBytes * 2 / 3 && !foldUrgent) {
+        foldUrgent = true;
+      }
+      OverlayWriter writer = new OverlayWriter(layers.open());
+      boolean whole = false;
+      try {
+        T result = changes.make(writer);
+        progress.publishIndex(index);
+        whole = true;
+        return result;
+      } finally {
+        halfApplied = !whole;
+        writer.endBatch();
+      }
+    } finally {
+      writing.unlock();
+    }
+  }
+
+  @Override
+  public ShardState state(int shard) {
+    return progress.state(shard);
+  }
+
+  @Override
+  public byte @Nullable [] get(int shard, byte[] key) throws IOException {
+    reading.readLock().lock();
+    try {
+      Layers seen = layers;
+      KeyChange newer;
+      shardLocks[shard].lock();
+      try {
+        newer = seen.open().get(shard, key);
+      } finally {
+        shardLocks[shard].unlock();
+      }
+      if (!KeyChange.showsThrough(newer)) {
+        return KeyChange.over(newer, null);
+      }
+      KeyChange older = seen.frozen().get(shard, key);
+      byte[] base =
+          KeyChange.showsThrough(older)
+              ? database.get(seen.base(), RocksDatabase.rowKey(shard, key))
+              : null;
+      return KeyChange.over(newer, KeyChange.over(older, base));
+    } finally {
+      reading.readLock().unlock();
+    }
+  }
+
+  @Override
+  public Page scan(int shard, byte[] from, byte[] to, int maxBytes) throws IOException {
+    reading.readLock().lock();
+    try {
+      return merge(layers, shard, from, to, maxBytes);
+    } finally {
+      reading.readLock().unlock();
+    }
+  }
+
+  private Page merge(Layers seen, int shard, byte[] from, byte[] to, int maxBytes)
+      throws IOException {
+    try (RocksDatabase.Cursor base = database.scan(seen.base(), shard, from, to)) {
+      NavigableMap<byte[], KeyChange> newer = copyPage(seen.open(), shard, from, to, maxBytes);
+      NavigableSet<byte[]> changed = new TreeSet<>(newer.navigableKeySet());
+      changed.addAll(seen.frozen().keys(shard, from, to));
+      PageBuilder page = new PageBuilder(maxBytes);
+      byte[] stored = base.key();
+      while (!page.full() && (stored != null || !changed.isEmpty())) {
+        if (stored != null) {
+          changed.add(stored);
+        }
+        byte[] key = changed.removeFirst();
+        byte[] value = null;
+        if (Arrays.equals(key, stored)) {
+          value = base.take();
+          stored = base.key();
+        }
+        value =
+            KeyChange.over(newer.get(key), KeyChange.over(seen.frozen().get(shard, key), value));
+        if (value != null) {
+          page.add(key, value);
+        }
+      }
+      return page.build();
+    }
+  }
+
+  /**
+   * The first changes of a range, as of one instant: all of them, or enough to fill the page alone.
+   */
+  private NavigableMap<byte[], KeyChange> copyPage(
+      Memtable open, int shard, byte[] from, byte[] to, int maxBytes) {
+    NavigableMap<byte[], KeyChange> changes = new TreeMap<>(Arrays::compareUnsigned);
+    PageBuilder live = new PageBuilder(maxBytes);
+    shardLocks[shard].lock();
+    try {
+      for (byte[] key : open.keys(shard, from, to)) {
+        if (live.full()) {
+          break;
+        }
+        KeyChange change = Objects.requireNonNull(open.get(shard, key));
+        changes.put(key, change);
+        if (change.operation() != Operation.DELETE) {
+          live.add(key, change.value());
+        }
+      }
+      return changes;
+    } finally {
+      shardLocks[shard].unlock();
+    }
+  }
+
+  @Override
+  public void checkpoint(Path folder) throws IOException {
+    flush();
+    database.checkpoint(folder);
+  }
+
+  @Override
+  public void flush() throws IOException {
+    retryFailedFold();
+    awaitFold();
+    writing.lock();
+    try {
+      // A fold that began since the wait has all that was applied before it.
+      if (fold.isDone()) {
+        awaitFold();
+        freeze();
+      }
+    } finally {
+      writing.unlock();
+    }
+    awaitFold();
+  }
+
+  @Override
+  public List<Path> files() {
+    return database.files();
+  }
+
+  @Override
+  public void verify(Path file) throws IOException {
+    SortedFiles.verify(file);
+  }
+
+  @Override
+  public long sizeBytes() {
+    return database.dataBytes();
+  }
+
+  @Override
+  public void hurry() {
+    closing = true;
+  }
+
+  @Override
+  public void close() {
+    hurry();
+    fold.join();
+    database.release(layers.base());
+    database.close();
+    slabs.close();
+  }
+
+  private void awaitFold() throws IOException {
+    requireWholeEntries();
+    if (fold.join() instanceof IOException failure) {
+      throw failure;
+    }
+  }
+
+  private void requireWholeEntries() throws IOException {
+    if (halfApplied) {
+      throw new IOException("an entry was left half applied");
+    }
+  }
+
+  private void retryFailedFold() {
+    writing.lock();
+    try {
+      if (fold.isDone() && fold.join() != null) {
+        startFold(0, true);
+      }
+    } finally {
+      writing.unlock();
+    }
+  }
+
+  private void freeze() {
+    Check.that(layers.frozen().equals(empty), "an overlay would be dropped before it is folded");
+    Check.that(!halfApplied, "half an entry would be folded");
+    layers = new Layers(new Memtable(slabs), layers.open(), layers.base(), layers.census());
+    frozenProgress = progress.rows();
+    long filledInNanos = System.nanoTime() - openedNanos;
+    openedNanos += filledInNanos;
+    foldUrgent = false;
+    startFold(Math.min(filledInNanos / 2, layers.frozen().bytes() * FOLD_NANOS_A_BYTE), false);
+  }
+
+  private void startFold(long spanNanos, boolean again) {
+    Layers from = layers;
+    List<Entry> progressRows = frozenProgress;
+    fold =
+        CompletableFuture.supplyAsync(
+            () ->
+                fold(
+                    from,
+                    progressRows,
+                    new WriteThrottle(spanNanos, () -> foldUrgent || closing),
+                    again),
+            task -> Thread.ofPlatform().daemon().name("tern-store-fold").start(task));
+  }
+
+  private @Nullable IOException fold(
+      Layers from, List<Entry> progressRows, WriteThrottle trickle, boolean again) {
+    // What a failed attempt did to the database is not known, so the census starts afresh.
+    KeyFamilyIndex census = (again ? KeyFamilyIndex.NONE : from.census()).copy();
+    try {
+      // It may have failed after its run was added, and a second would double every append.
+      if (!again || !AppliedState.isStored(progressRows, database)) {
+        database.ingest(
+            rows -> writeRun(from.frozen(), progressRows, census.noting(rows), trickle));
+      }
+      Check.that(AppliedState.isStored(progressRows, database), "a fold did not store its index");
+      census.widen(demand, database);
+    } catch (IOException e) {
+      return e;
+    } catch (RuntimeException e) {
+      return new IOException("a fold failed", e);
+    }
+    Layers folded = new Layers(from.open(), empty, database.pin(), census);
+    reading.writeLock().lock();
+    try {
+      layers = folded;
+    } finally {
+      reading.writeLock().unlock();
+    }
+    database.release(from.base());
+    from.frozen().release();
+    return null;
+  }
+
+  private void writeRun(
+      Memtable frozen, List<Entry> progressRows, RocksDatabase.Rows rows, WriteThrottle trickle)
+      throws RocksDBException {
+    long keys = frozen.keyCount();
+    long written = 0;
+    for (int part = 0; part < RocksDatabase.PARTS; part++) {
+      for (int shard = part; shard < AppliedState.SHARDS; shard += RocksDatabase.PARTS) {
+        prefetch.touched = frozen.prefetch(shard);
+        for (byte[] key : frozen.keys(shard, LOWEST_KEY, null)) {
+          if (++written % KEYS_A_STEP == 0) {
+            trickle.reach((double) written / keys);
+          }
+          KeyChange change = Objects.requireNonNull(frozen.get(shard, key));
+          rows.add(change.operation(), RocksDatabase.rowKey(shard, key), change.value());
+        }
+      }
+    }
+    for (Entry row : progressRows) {
+      rows.add(Operation.PUT, row.key(), row.value());
+    }
+  }
+
+  /**
+   * For the writer, which must not wait here: a reader may be waiting for the shard that it holds.
+   */
+  private boolean surelyNotBeneath(int shard, byte[] key) {
+    if (!reading.readLock().tryLock()) {
+      return false;
+    }
+    try {
+      byte[] row = RocksDatabase.rowKey(shard, key);
+      if (layers.frozen().holds(shard, key)) {
+        return false;
+      } else if (layers.census().covers(row)) {
+        return !layers.census().holds(row);
+      }
+      demand.add(row);
+      return !database.mayHold(row);
+    } finally {
+      reading.readLock().unlock();
+    }
+  }
+
+  private final class OverlayWriter implements Writer {
+    private static final int NO_SHARD = -1;
+
+    private final Memtable overlay;
+    private int shard = NO_SHARD;
+
+    OverlayWriter(Memtable overlay) {
+      this.overlay = overlay;
+    }
+
+    @Override
+    public void prefetch(Input commit) {
+      prefetch.prefetch(overlay, commit);
+    }
+
+    @Override
+    public void fence(int fenced, ShardState state) {
+      progress.publish(fenced, state);
+    }
+
+    @Override
+    @SuppressWarnings("LockNotBeforeTry") // The batch outlives this call; apply ends it.
+    public void batch(int next, ShardState state) {
+      endBatch();
+      shardLocks[next].lock();
+      shard = next;
+      // Early, but a reader that acts on it must then wait for the lock.
+      progress.publish(shard, state);
+    }
+
+    @Override
+    public void write(
+        Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
+      if (operation == Operation.DELETE) {
+        // A key that comes and goes between two folds leaves no tombstone for scans to step over.
+        byte[] key = Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength);
+        if (surelyNotBeneath(shard, key)) {
+          overlay.forget(shard, key);
+          return;
+        }
+      }
+      overlay.write(shard, operation, bytes, keyAt, keyLength, valueAt, valueLength);
+    }
+
+    @Override
+    public void endBatch() {
+      if (shard != NO_SHARD) {
+        shardLocks[shard].unlock();
+        shard = NO_SHARD;
+      }
+    }
+  }
+}

@@ -1,0 +1,360 @@
+package dev.tern.store.raft.table;
+
+import dev.tern.core.store.Commit.Operation;
+import dev.tern.store.raft.group.CorruptData;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactionPriority;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.SstPartitionerFactory;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
+import org.rocksdb.Status;
+import org.rocksdb.StringAppendOperator;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A RocksDB instance with no write-ahead log, since Raft's log is one. A row's key is its shard, in
+ * two bytes of which the first is its part, and then the caller's key. Every block read is checked
+ * against its checksum.
+ */
+final class RocksDatabase implements AutoCloseable {
+  /** Takes rows in the order of their keys. */
+  interface Rows {
+    void add(Operation operation, byte[] rowKey, byte[] value) throws RocksDBException;
+  }
+
+  /** A sorted run of rows. */
+  interface Run {
+    void write(Rows rows) throws RocksDBException;
+  }
+
+  /**
+   * Shards are dealt into this many parts, which share no file. Each part is merged by itself, so
+   * merging is a steady trickle that needs room for a second copy of only one part.
+   */
+  static final int PARTS = 8;
+
+  private static final int SHARD_BYTES = 2;
+  private static final int TIERS = 8;
+
+  /**
+   * Merging costs more CPU for a byte than all else that the store does with it. So runs wait for
+   * as long as they take no more than half the disk, and are few enough for a read to look through.
+   */
+  private static final int UNMERGED_PARTS = 2;
+
+  private static final int FEWEST_RUNS = 6;
+  private static final int MOST_RUNS = 16;
+  private static final int BLOCK_BYTES = 8 << 10;
+
+  private static final long MERGE_BYTES_A_SECOND = 4 << 20;
+  private static final long FIRST_LEVEL_BYTES = 4L << 30;
+  private static final int LEVEL_MULTIPLIER = 8;
+  private static final long MERGED_FILE_BYTES = 32 << 20;
+  private static final int MERGED_A_FOLDED_BYTE = 5;
+  private static final long MERGE_REFILL_MICROS = 20_000;
+
+  /** Trickling files out keeps their final fsync from holding up the log's. */
+  static final long BYTES_PER_SYNC = 1 << 20;
+
+  private final Path folder;
+  private final BloomFilter filter = new BloomFilter(10);
+  private final StringAppendOperator append = new StringAppendOperator("");
+  private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+  private final RateLimiter merging = new RateLimiter(MERGE_BYTES_A_SECOND, MERGE_REFILL_MICROS);
+  private final View latest = new View(null);
+  private final SstPartitionerFactory partitioner = new SstPartitionerFixedPrefixFactory(1);
+  private final boolean byParts;
+  private final Options options;
+  private final RocksDB rocks;
+  private volatile long dataBytes;
+  private int unmergedFiles;
+  private long lastFoldNanos = System.nanoTime();
+
+  RocksDatabase(
+      Path folder, BlockCache cache, long memtableBytes, Compaction compaction, boolean folded)
+      throws IOException {
+    this.folder = folder;
+    byParts = folded && compaction == Compaction.LEVELED;
+    unmergedFiles = byParts ? MOST_RUNS * PARTS : TIERS;
+    options = options(cache, memtableBytes);
+    if (byParts) {
+      // The part with the oldest file has the most runs. So the parts come to take turns.
+      options.setSstPartitionerFactory(partitioner);
+      options.setCompactionPriority(CompactionPriority.OldestSmallestSeqFirst);
+    }
+    if (folded) {
+      options.setRateLimiter(merging);
+    }
+    if (compaction == Compaction.TIERED) {
+      options.setCompactionStyle(CompactionStyle.UNIVERSAL);
+    }
+    try {
+      rocks = RocksDB.open(options, folder.toString());
+    } catch (RocksDBException e) {
+      closeOptions();
+      throw readFailure(e);
+    }
+  }
+
+  private Options options(BlockCache cache, long memtableBytes) {
+    // Indexes are cut into pieces that share the cache. Filters stay in memory whole, at ten bits a
+    // key, because a miss consults the filter of every sorted run.
+    BlockBasedTableConfig format =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache.rocks())
+            .setBlockSize(BLOCK_BYTES)
+            .setFilterPolicy(filter)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true);
+    return new Options()
+        .setCreateIfMissing(true)
+        .setTableFormatConfig(format)
+        .setMergeOperator(append)
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setWriteBufferSize(memtableBytes)
+        .setMaxWriteBufferNumber(2)
+        .setLevelCompactionDynamicLevelBytes(true)
+        .setLevel0FileNumCompactionTrigger(unmergedFiles)
+        .setLevel0SlowdownWritesTrigger(3 * unmergedFiles)
+        .setLevel0StopWritesTrigger(5 * unmergedFiles)
+        .setMaxBytesForLevelMultiplier(LEVEL_MULTIPLIER)
+        .setTargetFileSizeBase(MERGED_FILE_BYTES)
+        .setMaxBytesForLevelBase(FIRST_LEVEL_BYTES)
+        .setMaxBackgroundJobs(4)
+        .setMaxFileOpeningThreads(1)
+        .setBytesPerSync(BYTES_PER_SYNC)
+        .setAllowFAllocate(false)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setKeepLogFileNum(2);
+  }
+
+  static byte[] rowKey(int shard, byte[] key) {
+    return rowKey(shard, key, 0, key.length);
+  }
+
+  static byte[] rowKey(int shard, byte[] bytes, int keyAt, int keyLength) {
+    byte[] row = new byte[SHARD_BYTES + keyLength];
+    row[0] = (byte) (shard % PARTS);
+    row[1] = (byte) (shard / PARTS);
+    System.arraycopy(bytes, keyAt, row, SHARD_BYTES, keyLength);
+    return row;
+  }
+
+  static IOException failure(RocksDBException e) {
+    boolean corrupt = e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption;
+    return corrupt
+        ? new CorruptData("RocksDB found damage: " + e.getMessage(), e)
+        : new IOException("RocksDB failed: " + e.getMessage(), e);
+  }
+
+  /** A block that the disk will not give back is as lost as one that has changed. */
+  static IOException readFailure(RocksDBException e) {
+    return e.getStatus() != null
+            && e.getStatus().getCode() == Status.Code.IOError
+            && e.getStatus().getSubCode() != Status.SubCode.NoSpace
+            && !String.valueOf(e.getMessage()).contains("Too many open files")
+        ? new CorruptData("RocksDB could not read its files: " + e.getMessage(), e)
+        : failure(e);
+  }
+
+  /** Always shows the newest rows. */
+  View latest() {
+    return latest;
+  }
+
+  /** Shows the rows as they are now, until it is released. */
+  View pin() {
+    return new View(rocks.getSnapshot());
+  }
+
+  void release(View view) {
+    view.options.close();
+    rocks.releaseSnapshot(view.snapshot);
+  }
+
+  byte @Nullable [] get(View view, byte[] rowKey) throws IOException {
+    try {
+      return rocks.get(view.options, rowKey);
+    } catch (RocksDBException e) {
+      throw readFailure(e);
+    }
+  }
+
+  /** False only if the row is surely absent. It never reads the disk. */
+  boolean mayHold(byte[] rowKey) {
+    return rocks.keyMayExist(rowKey, null);
+  }
+
+  /** The keys of up to so many rows that start with a prefix. */
+  List<byte[]> rowKeys(byte[] prefix, int most) throws IOException {
+    byte[] end = Arrays.copyOf(prefix, prefix.length);
+    end[end.length - 1]++;
+    List<byte[]> keys = new ArrayList<>();
+    try (Cursor cursor = new Cursor(latest, prefix, end)) {
+      for (; keys.size() < most && cursor.key() != null; cursor.rows.next()) {
+        keys.add(cursor.rows.key());
+      }
+    }
+    return keys;
+  }
+
+  Cursor scan(View view, int shard, byte[] from, byte[] to) {
+    return new Cursor(view, rowKey(shard, from), rowKey(shard, to));
+  }
+
+  void write(WriteBatch batch) throws RocksDBException {
+    rocks.write(unlogged, batch);
+  }
+
+  /** Adds a sorted run of rows, durably and all at once. */
+  void ingest(Run run) throws IOException {
+    try (RunFiles files = new RunFiles(folder, options, byParts);
+        IngestExternalFileOptions moving = new IngestExternalFileOptions().setMoveFiles(true)) {
+      run.write(files);
+      List<String> written = files.finish();
+      rocks.ingestExternalFile(written, moving);
+      steerMerging(files.bytes(), written.size());
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Sets when to merge and how fast, from the fold that has just been added. */
+  private void steerMerging(long foldedBytes, int foldedFiles) throws RocksDBException {
+    dataBytes = rocks.getLongProperty("rocksdb.live-sst-files-size");
+    if (byParts) {
+      int runs = Math.clamp(dataBytes / UNMERGED_PARTS / foldedBytes, FEWEST_RUNS, MOST_RUNS);
+      if (runs * foldedFiles != unmergedFiles) {
+        unmergedFiles = runs * foldedFiles;
+        rocks.setOptions(
+            MutableColumnFamilyOptions.builder()
+                .setLevel0FileNumCompactionTrigger(unmergedFiles)
+                .build());
+      }
+    }
+    // A few times as fast as runs arrive, and twice as fast for each step that it falls behind.
+    long files = Long.parseLong(rocks.getProperty("rocksdb.num-files-at-level0"));
+    long owedBytes = rocks.getLongProperty("rocksdb.estimate-pending-compaction-bytes");
+    long stepsBehind =
+        Math.max((files - unmergedFiles) / foldedFiles - 1, owedBytes / (4 * FIRST_LEVEL_BYTES));
+    long sinceMs = Math.max(1, (System.nanoTime() - lastFoldNanos) / 1_000_000);
+    lastFoldNanos = System.nanoTime();
+    long usual =
+        Math.max(MERGE_BYTES_A_SECOND, MERGED_A_FOLDED_BYTE * foldedBytes * 1000 / sinceMs);
+    merging.setBytesPerSecond(usual << Math.clamp(stepsBehind, 0, 6));
+  }
+
+  /** As of the last run that was added since it opened, or 0. */
+  long dataBytes() {
+    return dataBytes;
+  }
+
+  List<Path> files() {
+    return rocks.getLiveFilesMetaData().stream()
+        .map(file -> Path.of(file.path(), file.fileName()))
+        .toList();
+  }
+
+  void checkpoint(Path target) throws IOException {
+    try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
+      checkpoint.createCheckpoint(target.toString());
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    rocks.close();
+    closeOptions();
+  }
+
+  private void closeOptions() {
+    options.close();
+    latest.options.close();
+    unlogged.close();
+    append.close();
+    filter.close();
+    merging.close();
+    partitioner.close();
+  }
+
+  /** A moment to read at. */
+  static final class View {
+    private final @Nullable Snapshot snapshot;
+    private final ReadOptions options;
+
+    private View(@Nullable Snapshot snapshot) {
+      this.snapshot = snapshot;
+      options = new ReadOptions().setSnapshot(snapshot);
+    }
+  }
+
+  /** Walks a range of one shard. */
+  final class Cursor implements AutoCloseable {
+    private final Slice end;
+    private final ReadOptions bounded;
+    private final RocksIterator rows;
+
+    private Cursor(View view, byte[] from, byte[] to) {
+      // With the bound, RocksDB stops at the range's end instead of wading through tombstones past
+      // it.
+      end = new Slice(to);
+      bounded = new ReadOptions(view.options).setIterateUpperBound(end);
+      rows = rocks.newIterator(bounded);
+      rows.seek(from);
+    }
+
+    /** The key at hand, without its shard, or null at the end. */
+    byte @Nullable [] key() throws IOException {
+      if (rows.isValid()) {
+        byte[] row = rows.key();
+        return Arrays.copyOfRange(row, SHARD_BYTES, row.length);
+      }
+      try {
+        rows.status();
+        return null;
+      } catch (RocksDBException e) {
+        throw readFailure(e);
+      }
+    }
+
+    /** Returns the value at hand, and moves on. */
+    byte[] take() {
+      byte[] value = rows.value();
+      rows.next();
+      return value;
+    }
+
+    @Override
+    public void close() {
+      rows.close();
+      bounded.close();
+      end.close();
+    }
+  }
+}

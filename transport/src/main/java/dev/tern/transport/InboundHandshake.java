@@ -1,0 +1,119 @@
+package dev.tern.transport;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.transport.Handshake.Hello;
+import dev.tern.transport.Handshake.Reply;
+import dev.tern.transport.Handshake.Verdict;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the hello on an accepted channel, and moves the channel to the endpoint that it names. */
+final class InboundHandshake extends ByteToMessageDecoder {
+  private static final Logger LOG = LoggerFactory.getLogger(InboundHandshake.class);
+
+  private final Transport transport;
+  private final PeerAuthenticator admission;
+  private @Nullable Future<?> deadline;
+  private boolean turnedAway;
+
+  InboundHandshake(Transport transport, PeerAuthenticator admission) {
+    this.admission = admission;
+    this.transport = transport;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    Runnable close = context::close;
+    deadline = context.executor().schedule(close, ConnectAttempt.TIMEOUT_MS, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    if (deadline != null) {
+      deadline.cancel(false);
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf stream, List<Object> unused) {
+    try {
+      Input body = turnedAway ? null : Handshake.unwrap(stream);
+      if (body != null) {
+        admit(context.channel(), Hello.read(body), stream);
+      }
+    } catch (Malformed e) {
+      admission.report(context.channel(), String.valueOf(e.getMessage()));
+      turnAway(context.channel(), new Reply(Verdict.REFUSED, String.valueOf(e.getMessage())));
+    }
+    if (turnedAway) {
+      stream.skipBytes(stream.readableBytes());
+    }
+  }
+
+  private void admit(Channel channel, Hello hello, ByteBuf rest) {
+    String cluster = transport.settings().cluster();
+    if (!hello.cluster().equals(cluster)) {
+      throw new Malformed(
+          "this node is in cluster \"" + cluster + "\"; check the caller's cluster name and seeds");
+    }
+    if (isForeign(hello)) {
+      throw new Malformed(
+          "the two nodes have disks of different clusters, or of different stores of one region; stop the one that is out of place");
+    }
+    if (rest.isReadable()) {
+      throw new Malformed("the caller did not wait to be welcomed");
+    }
+    Consumer<Endpoint> welcome = admission.admit(channel, hello);
+    Endpoint endpoint = transport.find(hello.endpoint());
+    if (endpoint == null) {
+      turnAway(channel, new Reply(Verdict.ABSENT, "no endpoint " + hello.endpoint()));
+      return;
+    }
+    channel.pipeline().remove(this);
+    // The welcome comes from the endpoint's own thread, so it proves that the thread is running.
+    endpoint.adopt(
+        channel,
+        () -> {
+          transport.sockets().prepare(channel);
+          welcome.accept(endpoint);
+          String region = hello.node() ? transport.settings().region() : "";
+          Reply reply = new Reply(Verdict.WELCOME, region, transport.unsteppedMs());
+          channel.writeAndFlush(reply.encode(), channel.voidPromise());
+        });
+  }
+
+  private boolean isForeign(Hello hello) {
+    NodeIds own = transport.settings().ids().get();
+    if (hello.clusterId() == 0 || own.cluster() == 0 || hello.endpoint() == own.openEndpoint()) {
+      return false;
+    }
+    return hello.clusterId() != own.cluster()
+        || (hello.storeId() != own.store() && hello.region().equals(transport.settings().region()));
+  }
+
+  private void turnAway(Channel channel, Reply reply) {
+    turnedAway = true;
+    channel.writeAndFlush(reply.encode()).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (Tls.failureIn(cause) instanceof SSLHandshakeException failure) {
+      admission.report(context.channel(), "TLS failed: " + Tls.reasonFor(failure));
+    }
+    LOG.debug("A handshake with {} broke off", context.channel().remoteAddress(), cause);
+    context.close();
+  }
+}
