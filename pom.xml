@@ -9,22 +9,22 @@
   <description>Virtual actors that stay correct and responsive across distant regions.</description>
 
   <modules>
-    <module>api</module>
-    <module>codegen</module>
-    <module>core</module>
-    <module>transport</module>
-    <module>client</module>
-    <module>store-raft</module>
-    <module>store-postgres</module>
-    <module>testkit</module>
-    <module>recovery</module>
-    <module>simulator</module>
-    <module>server</module>
-    <module>local</module>
+    <module>sdk/api</module>
+    <module>sdk/codegen</module>
+    <module>runtime/core</module>
+    <module>runtime/transport</module>
+    <module>clients/java</module>
+    <module>runtime/store-raft</module>
+    <module>runtime/store-postgres</module>
+    <module>sdk/testkit</module>
+    <module>runtime/recovery</module>
+    <module>tools/simulator</module>
+    <module>runtime/server</module>
+    <module>tools/local</module>
     <module>examples/lanternfall</module>
-    <module>bench</module>
-    <module>cli</module>
-    <module>fuzz</module>
+    <module>tools/bench</module>
+    <module>tools/cli</module>
+    <module>tests/fuzz</module>
   </modules>
 
   <properties>

@@ -1,7 +1,7 @@
 # UNTESTED: no Docker daemon was at hand. The archive that it unpacks, and the launcher, are tested.
 #
 #   ./tern release
-#   docker build -f deploy/Dockerfile -t tern cli/target
+#   docker build -f deploy/Dockerfile -t tern tools/cli/target
 #
 # Then build on it:   FROM tern
 #                     COPY game.jar /opt/game/

@@ -40,7 +40,7 @@ All are from virtual machines of 8 cores, with three nodes and the callers on on
 ```sh
 ./tern up --dir /tmp/one --regions 1 --nodes 3
 java -cp "$(cat "$(ls -t .tern/builds/*/classpath | head -1)")" \
-  cli/src/test/java/dev/tern/cli/CallsInTurnBenchmark.java /tmp/one virginia
+  tools/cli/src/test/java/dev/tern/cli/CallsInTurnBenchmark.java /tmp/one virginia
 ```
 
 | | update, one actor | update, 100 actors | read, one actor | read, 100 actors |

@@ -4,7 +4,7 @@ Epochs make membership irrelevant to safety, so everything here is a trade betwe
 a failover that comes late, and one that should not have come at all and makes a third of a region's actors
 cold. The target is 1.5 s from a kill or a pause to the next answer.
 
-Two sources of numbers. *Virtual* ones come from the fakes in `core/src/test/java/dev/tern/core/cluster`, with
+Two sources of numbers. *Virtual* ones come from the fakes in `runtime/core/src/test/java/dev/tern/core/cluster`, with
 3 nodes of 2 loops unless said otherwise; each alternative was a small edit of the code, run once and not kept.
 *Real* ones come from three node processes of 4 loops on one 32-core machine that was busy with other work
 (load average 12 to 59).

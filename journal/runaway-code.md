@@ -64,8 +64,8 @@ abandoned thread that spins also keeps a core until the process ends, so a playe
 We did not try retransforming the JDK's classes: it does not change a method that is already running, and would not end a lock or a read.
 
 ```sh
-mvn -q -Dquick -pl server -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
-java -cp "server/target/test-classes:server/target/classes:$(cat server/target/classpath)" org.openjdk.jmh.Main GuardBenchmark
+mvn -q -Dquick -pl :tern-server -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+java -cp "runtime/server/target/test-classes:runtime/server/target/classes:$(cat runtime/server/target/classpath)" org.openjdk.jmh.Main GuardBenchmark
 ```
 
 ## Bursts

@@ -51,8 +51,8 @@ Kryo and Fory were not tried. Neither was Jackson's Blackbird module, which migh
 To repeat it:
 
 ```sh
-mvn -q -Dquick -pl codegen -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
-java -cp "codegen/target/test-classes:$(cat codegen/target/classpath)" org.openjdk.jmh.Main StateEncoding
+mvn -q -Dquick -pl :tern-codegen -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+java -cp "sdk/codegen/target/test-classes:$(cat sdk/codegen/target/classpath)" org.openjdk.jmh.Main StateEncoding
 ```
 
 ## What went wrong

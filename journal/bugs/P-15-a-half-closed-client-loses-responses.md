@@ -1,6 +1,6 @@
 # P-15. An HTTP client that shut down its sending side lost its large responses
 
-**Showed** Pipelined requests are to be answered in order (R28 of [the promises](../../audit/promises/PROMISES.md)). A client sent six calls whose responses have 2 MiB each, shut down its sending side, and read.
+**Showed** Pipelined requests are to be answered in order (R28 of [the promises](../../tests/promises/PROMISES.md)). A client sent six calls whose responses have 2 MiB each, shut down its sending side, and read.
 It got one or two of them whole, and then a closed connection. The calls were run all the same. `docs/http.md` admitted it as a known flaw, but no list of bugs had it.
 
 **Cause** Once its peer has half closed, a socket with nothing to write waits for nothing. Netty 4.2.21 then takes it out of epoll, but remembers it as being in. When the socket later had to wait for room to write,

@@ -399,7 +399,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 
 ## Other names of the same bugs
 
-P-1 to P-16 are the findings of [the check of the promises](../../audit/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
+P-1 to P-16 are the findings of [the check of the promises](../../tests/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
 
 | id | is |
 | --- | --- |

@@ -11,7 +11,7 @@ region was hurt. And a crash of a shard was never seen if its node was killed la
 from outside, the audit cannot see which node owned a shard. A late answer fails a whole audit unless its own caller stalled meanwhile, and those stay bounded by one in 10,000.
 
 **Left** The quick audit prints misses of time and availability, and does not fail on them. It runs in `./tern test`, on whatever machine there is, and would fail by chance while [L9](L9-late-answers-at-a-restart-and-in-a-flood.md) is open.
-[The check of the promises](../../audit/promises/check/README.md) holds every answer to the bound.
+[The check of the promises](../../tests/promises/check/README.md) holds every answer to the bound.
 
 **Test** In `audit/check/rare.test.mjs`: "a sound node may take back a verdict only as…", which was marked as missed, and the cases of "what fails a run". The last of those is marked with `expectedToMiss`, for what is left.
 No whole audit has been run under the new rules.

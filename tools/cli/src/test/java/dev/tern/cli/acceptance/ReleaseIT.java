@@ -1,0 +1,97 @@
+package dev.tern.cli.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.Formats;
+import dev.tern.local.ClusterSpec;
+import dev.tern.server.config.ConfigFile;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The release archive, unpacked and used with nothing else of the source tree. */
+class ReleaseIT {
+  @TempDir Path folder;
+
+  @Test
+  void itChecksAConfigurationRunsANodeBacksItUpAndRefusesADowngrade() throws Exception {
+    run(0, "tar", "-xzf", System.getProperty("tern.archive"), "--strip-components=1");
+    int port = ClusterSpec.freeBasePort();
+    Path config = folder.resolve("conf/node.toml");
+    String text =
+        Files.readString(config)
+            .replace("= 7100", "= " + (port + 1))
+            .replace("= 7101", "= " + port);
+    String[] node = {"bin/tern", "node", "--config", "conf/node.toml"};
+    String[] check = {"bin/tern", "node", "--config", "conf/node.toml", "--check"};
+
+    Files.writeString(config, text + "lops = 2\n");
+    assertThat(run(2, check)).contains("host.lops");
+    Files.writeString(config, text.replaceAll("apps = .*", ""));
+    assertThat(run(0, check)).contains("is valid").contains("hosting []");
+    assertThat(folder.resolve("data")).doesNotExist();
+
+    Files.writeString(config, text);
+    String[] first = {"bin/tern", "node", "--config", "conf/node.toml", "--init"};
+    Process running = command(first).redirectOutput(folder.resolve("log").toFile()).start();
+    try (HttpClient http = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
+      HttpRequest earn =
+          HttpRequest.newBuilder(
+                  URI.create("http://127.0.0.1:" + port + "/v1/actors/Player/ana/earn"))
+              .header("Idempotency-Key", "once")
+              .POST(HttpRequest.BodyPublishers.ofString("[5]"))
+              .build();
+      Patience.until(
+          "the node to serve",
+          () ->
+              http.sendAsync(earn, HttpResponse.BodyHandlers.ofString())
+                  .thenApply(HttpResponse::body)
+                  .exceptionally(Throwable::toString)
+                  .join(),
+          body -> body.contains("\"result\":105"));
+      assertThat(run(0, "bin/tern", "backup", "--config", "conf/node.toml", "--to", "backup"))
+          .contains("1 actors");
+      assertThat(run(0, "bin/tern", "backup", "--verify", "backup")).contains("is whole");
+      running.destroy();
+      assertThat(running.waitFor()).as("the exit code after SIGTERM").isZero();
+    } finally {
+      running.destroyForcibly().waitFor();
+    }
+
+    Files.createFile(folder.resolve("data/format@" + (Formats.DISK.newest() + 1)));
+    assertThat(run(2, node)).contains("cannot be downgraded");
+  }
+
+  @Test
+  void theKubernetesExamplesConfigurationIsValidForEachPod() throws IOException {
+    String template = Files.readString(Path.of("../..", "deploy", "kubernetes", "node.toml"));
+    for (String pod : Patience.keys("virginia", 3)) {
+      assertThat(
+              ConfigFile.read(Files.writeString(folder.resolve(pod), template.replace("POD", pod)))
+                  .name())
+          .isEqualTo(pod);
+    }
+  }
+
+  private String run(int exitCode, String... words) throws IOException, InterruptedException {
+    Process process = command(words).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isEqualTo(exitCode);
+    return output;
+  }
+
+  private ProcessBuilder command(String... words) {
+    ProcessBuilder builder =
+        new ProcessBuilder(words).directory(folder.toFile()).redirectErrorStream(true);
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().put("TERN_JAVA_OPTS", "-Xmx256m");
+    return builder;
+  }
+}
