@@ -50,6 +50,8 @@ public final class ShardMeta {
    * @param writtenOffS no receipt of this time or earlier leads to a withdrawal
    * @param outageCountsUntilS see {@link #latelyApart}
    * @param unnotedMarksUntilS see {@link #mayHaveUnnotedMarks}
+   * @param coldStart see {@link #trustedColdStart}
+   * @param forgottenThroughMs see {@link #forgottenThroughMs}
    */
   record Stored(
       long clockS,
@@ -66,7 +68,9 @@ public final class ShardMeta {
       long outageCountsUntilS,
       long unnotedMarksUntilS,
       ExpiredTaskDays forgottenDays,
-      LossWindow lossWindow) {
+      LossWindow lossWindow,
+      long coldStart,
+      long forgottenThroughMs) {
     static final Stored FRESH =
         new Stored(
             1,
@@ -83,7 +87,9 @@ public final class ShardMeta {
             0,
             0,
             ExpiredTaskDays.NONE,
-            LossWindow.NONE);
+            LossWindow.NONE,
+            0,
+            0);
 
     static Stored read(Input in) {
       long clockS = in.readVarLong();
@@ -104,7 +110,10 @@ public final class ShardMeta {
           in.remaining() > 0 ? in.readVarLong() : 0,
           in.remaining() > 0 ? in.readVarLong() : clockS + CLOCK_SAVE_S + ClientOutcomes.KEPT_S,
           in.remaining() > 0 ? ExpiredTaskDays.read(in) : ExpiredTaskDays.NONE,
-          in.remaining() > 0 ? LossWindow.read(in) : LossWindow.NONE);
+          in.remaining() > 0 ? LossWindow.read(in) : LossWindow.NONE,
+          // And format 5 here.
+          in.remaining() > 0 ? in.readLong() : 0,
+          in.remaining() > 0 ? in.readVarLong() : 0);
     }
 
     byte[] toBytes() {
@@ -124,6 +133,8 @@ public final class ShardMeta {
           .writeVarLong(unnotedMarksUntilS)
           .writeRaw(forgottenDays.toBytes())
           .writeRaw(lossWindow.toBytes())
+          .writeLong(coldStart)
+          .writeVarLong(forgottenThroughMs)
           .toBytes();
     }
   }
@@ -136,6 +147,8 @@ public final class ShardMeta {
   private long writtenOffS;
   private ExpiredTaskDays forgottenDays = ExpiredTaskDays.NONE;
   private LossWindow lossWindow = LossWindow.NONE;
+  private long coldStart;
+  private long forgottenThroughMs;
   private boolean savedInEpoch;
   private boolean copiesHeld;
 
@@ -237,6 +250,19 @@ public final class ShardMeta {
     return lossWindow.follows(timeS - CLOCK_SAVE_S);
   }
 
+  /** The cold start of its store group under which the shard's past was last checked, or 0. */
+  public long trustedColdStart() {
+    return coldStart;
+  }
+
+  /** From this batch on, the shard's past counts as checked until the group's next cold start. */
+  public void trustColdStart(long id) {
+    if (id != coldStart) {
+      coldStart = id;
+      save(stored.hasMemories(), stored.heir(), stored.topologyVersion());
+    }
+  }
+
   public boolean aheadOf(Topology topology) {
     return stored.topologyVersion() > topology.version();
   }
@@ -291,6 +317,19 @@ public final class ShardMeta {
     }
   }
 
+  /** A call that was born by this time may have had an outcome that the shard has forgotten. */
+  public long forgottenThroughMs() {
+    return forgottenThroughMs;
+  }
+
+  /** Raises that time, from this batch on and in every later epoch. */
+  public void forgetThrough(long bornMs) {
+    if (bornMs > forgottenThroughMs) {
+      forgottenThroughMs = bornMs;
+      save(stored.hasMemories(), stored.heir(), stored.topologyVersion());
+    }
+  }
+
   /** Whether a region is out of reach, or was in the last quarter of an hour, under any epoch. */
   public boolean latelyApart() {
     return clock.nowS() < outageCountsUntilS();
@@ -319,6 +358,8 @@ public final class ShardMeta {
     stored = found;
     writtenOffS = found.writtenOffS();
     forgottenDays = found.forgottenDays();
+    coldStart = found.coldStart();
+    forgottenThroughMs = found.forgottenThroughMs();
     clock.startAt(found.clockS(), found.receiptCapS());
     lossWindow = found.lossWindow().after(shard.acceptedLosses(), clock.nowS());
     if (!lossWindow.equals(found.lossWindow())) {
@@ -386,7 +427,9 @@ public final class ShardMeta {
             outageCountsUntilS(),
             stored.unnotedMarksUntilS(),
             forgottenDays,
-            lossWindow);
+            lossWindow,
+            coldStart,
+            forgottenThroughMs);
     savedInEpoch = true;
     stored = next;
     shard.put(StoreKeys.META, next.toBytes());

@@ -49,7 +49,9 @@ final class OldRecordsTest {
                 0,
                 1530,
                 ExpiredTaskDays.NONE,
-                LossWindow.NONE));
+                LossWindow.NONE,
+                0,
+                0));
   }
 
   @Test
