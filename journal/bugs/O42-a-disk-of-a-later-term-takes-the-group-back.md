@@ -1,6 +1,6 @@
 # O42. A disk of another history won the election, and two sound replicas were kept aside
 
-Partly fixed. That can still be so where the terms of a log are unknown, as when both copies of them are damaged.
+Fixed. A log whose terms are unknown now counts as an empty disk, and is kept aside.
 
 **Showed** A group has gone on from old disks, as in [S8](S8-a-newer-disk-is-put-back.md), and confirms more. Then a disk is put back whose last term is later than the group's.
 It is elected, and both sound replicas are kept aside. The group then serves without what they had confirmed, or waits for `tern accept-loss`. Nothing is deleted.
@@ -17,8 +17,8 @@ The guard is the place for this, since it hears every member, while the one vote
 
 **Cost** Each answer and vote request carries up to 256 terms of about 12 bytes. Wire format 5. A group that restarts with two histories now waits for an operator whichever is the further, and so does one in which two newer disks are put back beside a third that went on.
 
-**Left** A disk of an older release, or with one damaged copy of its lineage, is now [told apart too](S8-a-newer-disk-is-put-back.md), as `UnknownTermsTest` shows. Where a lineage is still missing, as that page lists, only the positions and terms are compared.
-`UnknownTermsTest#norThoughItsCopyIsDamagedToo` is expected to fail.
+**Fix, where the terms are unknown** A disk of an older release, or with one damaged copy of its list, is [told apart too](S8-a-newer-disk-is-put-back.md). One with both copies damaged is kept aside before it answers anyone.
+`UnknownTermsTest#norThoughItsCopyIsDamagedToo` failed before that, and passes. That page says what is left.
 
 **Attacked** The fix had brought [a wait that no operator could end](O63-a-power-cut-after-an-accepted-loss.md), which is mended. By reading, a deposed leader's last entries and a lagging lineage are not taken for another history.
 The changes to `aGroupThatRestartsWithSuchADisk…`, `ReturningReplicaTest` and `RaftFuzzTest` only add a case or follow the wire format.

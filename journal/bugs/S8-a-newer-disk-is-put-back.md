@@ -1,6 +1,6 @@
 # S8. A newer disk that was put back after an unnoticed loss was overwritten, or served another history
 
-Partly fixed. That can still be so where the terms of a log are unknown, as when both copies of them are damaged.
+Fixed. A log whose terms are unknown now counts as an empty disk, and is kept aside.
 
 **Showed** After a loss such as [S7](S7-old-disk-beside-a-bad-one.md)'s, the right disk came back. If the group had used the same term again, that replica
 served `5, 6, 7` where its leader had `5, 26, 27`. If the leader's log began after the disk's end, a snapshot replaced the last copy of 20 confirmed entries.
@@ -18,10 +18,16 @@ The list is saved twice, one file after the other, and is there before a log's f
 Releases neither run together nor go back, so such a term contradicts any with an id that is not later. In `UnknownTermsTest` a disk of an older release and one with a damaged list were overwritten before this, and are kept.
 It costs a second small fsync for each leader, and a disk that loses both files may be kept aside though it is sound.
 
-**Left** Where the list is missing only the two positions are compared, as before. So it is if both histories are from before the lists, for terms before the last 256, for a disk that stopped within one fsync of hearing of a term,
-and if both files are damaged. `UnknownTermsTest#orThoughItsCopyIsDamagedToo` is expected to fail. The two files were the attempt at that, and any number of them can be damaged.
-Such a disk looks like that of any follower which has fallen behind. It is not taken for another history, since a sound group that restarts with it would then wait for an operator.
-for those of a group's only member, after a leader has lost its list, and for a disk that stopped within one fsync of hearing of a term.
+**Fix, where the terms are unknown** Any number of copies of the list can be damaged, and such a disk looks like that of any follower which has fallen behind. An earlier attempt refused to take it for another history,
+since a sound group that restarts with it would wait for an operator. It need not be taken for anything: it is one bad disk. A replica that opens a log with both files damaged keeps its folder aside and begins empty, and so does one
+whose leader's list has moved 256 terms past its own. `UnknownTermsTest#orThoughItsCopyIsDamagedToo` failed before, and `aSoundDiskWhoseListsAreBothDamaged…` shows that the group heals by itself.
+The 256 terms have only a unit test, in `TermHistoryTest`.
+
+Power cuts alone must then never damage both files. They could: one cut tore the copy, and the next save began with the other file. A file is now written only while the other is whole.
+A read that fails is not damage, and is tried again. A group's only member is left as it is, since there is nobody to copy from. A log of disk format 2 or 3 has no list, and gets one as it opens, so those groups open whole.
+
+**Left** Only positions and terms are compared if both histories are from before the lists, or for a term that the disk had heard of within one fsync of stopping. Three disks can stop so in one power cut, so that cannot count as an empty disk.
+Either takes two bad disks in one group first.
 
 **Attacked** A cluster of disk format 3, with a laggard, was started on this code, and went through six kills and a move of its group. No disk was kept aside, and all 600 actors were whole.
 By reading, a torn or stale `lineage` only loses evidence. A newer disk that was put back beside two old ones was kept, but [a backup did not read it](O40-a-stopped-backup-dropped-the-newer-disk.md).

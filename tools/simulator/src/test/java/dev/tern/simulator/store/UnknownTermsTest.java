@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group has gone on from old disks. A newer one is put back, without its lineage. */
 final class UnknownTermsTest {
@@ -33,7 +32,6 @@ final class UnknownTermsTest {
   }
 
   @Test
-  @ExpectedToFail("S8")
   void orThoughItsCopyIsDamagedToo() {
     putBackBehindTheGroup(_ -> {}, UnknownTermsTest::damageBoth);
   }
@@ -49,7 +47,6 @@ final class UnknownTermsTest {
   }
 
   @Test
-  @ExpectedToFail("O42")
   void norThoughItsCopyIsDamagedToo() {
     putBackAheadOfTheGroup(_ -> {}, UnknownTermsTest::damageBoth);
   }
@@ -70,6 +67,22 @@ final class UnknownTermsTest {
           long sinceNanos = cluster.world.nanos();
           assertThat(cluster.world.runUntil(() -> cluster.isWhole(sinceNanos), 60_000)).isTrue();
           assertThat(cluster.machines).noneMatch(UnknownTermsTest::keepsData);
+        });
+  }
+
+  @Test
+  void aSoundDiskWhoseListsAreBothDamagedIsKeptAsideAndItsGroupHealsByItself() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          cluster.runMs(1_000, 3_000);
+          StoreMachine damaged = cluster.any(cluster.machines);
+          cluster.machines.forEach(it -> it.halt(true));
+          damageBoth(damaged.disk);
+          cluster.machines.forEach(StoreMachine::start);
+
+          long sinceNanos = cluster.world.nanos();
+          assertThat(cluster.world.runUntil(() -> cluster.isWhole(sinceNanos), 60_000)).isTrue();
+          assertThat(cluster.machines).allMatch(it -> keepsData(it) == (it == damaged));
         });
   }
 

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -33,11 +34,20 @@ final class AdvisoryFile {
 
   <T> T read(Function<Input, T> reader, T nothing) {
     try {
-      return Files.exists(file)
-          ? reader.apply(ChecksummedBytes.open(new Input(UncachedFile.readAll(file))))
-          : nothing;
-    } catch (IOException | Malformed _) {
+      return readIfSound(reader).orElse(nothing);
+    } catch (IOException _) {
       return nothing;
+    }
+  }
+
+  /** Empty if the file is missing or damaged. A read that fails may pass later, so that throws. */
+  <T> Optional<T> readIfSound(Function<Input, T> reader) throws IOException {
+    try {
+      return Files.exists(file)
+          ? Optional.of(reader.apply(ChecksummedBytes.open(new Input(UncachedFile.readAll(file)))))
+          : Optional.empty();
+    } catch (Malformed _) {
+      return Optional.empty();
     }
   }
 

@@ -27,9 +27,20 @@ final class LogDiverged extends IOException {
         "this replica holds %s, and other regions' members have another history".formatted(end));
   }
 
+  /** Of a log that cannot be compared with its group's. */
+  static LogDiverged perhaps(LogPosition end, String why) {
+    return new LogDiverged(
+        "this replica holds %s, and %s".formatted(end, why),
+        "nothing shows that it is of the group's history");
+  }
+
   private LogDiverged(String finding) {
+    this(finding, "the group went on from older disks and may have lost confirmed updates");
+  }
+
+  private LogDiverged(String finding, String conclusion) {
     super(
-        finding
-            + ", so the group went on from older disks and may have lost confirmed updates. The replica is kept aside and copied afresh: see TernDataKept in the runbooks");
+        "%s, so %s. The replica is kept aside and copied afresh: see TernDataKept in the runbooks"
+            .formatted(finding, conclusion));
   }
 }

@@ -194,6 +194,10 @@ final class RaftRpcServer {
       diverge(request, new LogDiverged(disk.end()));
       return false;
     }
+    if (ofLeader.hasOutrun(own) && !disk.end().equals(LogPosition.NONE)) {
+      diverge(request, LogDiverged.perhaps(disk.end(), "its leader no longer lists those terms"));
+      return false;
+    }
     LogPosition applied = disk.everApplied();
     LogPosition there = new LogPosition(ofLeader.termAt(applied.index()), applied.index());
     if (endIfDiverged(request, term, applied, there)) {

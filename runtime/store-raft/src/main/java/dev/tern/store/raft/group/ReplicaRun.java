@@ -75,6 +75,10 @@ final class ReplicaRun {
         () -> {
           ReplicaStorage disk = new ReplicaStorage(wire, opener, doubt, this::fail);
           diskToClose = disk;
+          // A group's only member has nobody to be compared with, or copied from.
+          if (disk.terms.wasLost() && !disk.roster().isOnly(wire.self())) {
+            throw LogDiverged.perhaps(disk.end(), "both copies of its list of terms are damaged");
+          }
           boolean mayFound = firstDisk && doubt.compareTo(ReplicaStorage.Doubt.OUTGROWN) < 0;
           CatchUpMarker mark = new CatchUpMarker(wire, disk, mayFound, unwitnessed);
           onLoop(() -> ask(disk, mark, mayFound));

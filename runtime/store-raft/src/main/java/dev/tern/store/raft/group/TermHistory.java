@@ -85,6 +85,12 @@ record TermHistory(List<Term> terms) {
         .anyMatch(own -> other.terms.stream().anyMatch(own::contradicts));
   }
 
+  /** Whether this has dropped, to stay short, every term that an earlier one knows. */
+  boolean hasOutrun(TermHistory earlier) {
+    return terms.size() == MOST_TERMS
+        && earlier.terms.stream().allMatch(it -> it.number() < terms.getFirst().number());
+  }
+
   boolean endsIn(long term) {
     return !terms.isEmpty() && terms.getLast().number() == term;
   }

@@ -8,34 +8,67 @@ import dev.tern.api.spi.Output;
 import dev.tern.store.raft.group.guard.LogPosition;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link TermHistory} of a replica's latest leader, which may be the replica itself. It is
  * saved in the background, and nothing waits for that. Use it on the loop.
  */
 final class TermHistoryFile {
-  private final AdvisoryFile file;
-  private final AdvisoryFile copy;
   private final Executor background;
+  private final boolean lost;
+
+  /** The two files, in the order of writing: one that may be torn comes first. */
+  private volatile List<AdvisoryFile> files;
+
   private volatile TermHistory lineage;
-  private volatile TermHistory onDisk;
+
+  /** What both files hold, or null if they may differ. */
+  private volatile @Nullable TermHistory onDisk;
+
   private volatile CompletableFuture<Void> saved = CompletableFuture.completedFuture(null);
   private long stoodInTerm;
   private LogPosition stoodAt = LogPosition.NONE;
 
-  /** The file is there before the first entry, so a log without one is from an older release. */
+  /** Both files are there before the first entry, so a log without is from an older release. */
   TermHistoryFile(Path folder, LogPosition end, Executor background) throws IOException {
     this.background = background;
-    file = new AdvisoryFile(folder, "lineage");
-    copy = new AdvisoryFile(folder, "lineage-copy");
-    if (file.isMissing() && copy.isMissing()) {
-      write(TermHistory.ofOlderRelease(end));
+    AdvisoryFile file = new AdvisoryFile(folder, "lineage");
+    AdvisoryFile copy = new AdvisoryFile(folder, "lineage-copy");
+    TermHistory first = readOrNull(file);
+    TermHistory second = readOrNull(copy);
+    if (first == null && second == null) {
+      // Throws if that was for a failed read, which shows no damage.
+      first = file.readIfSound(TermHistory::read).orElse(null);
+      second = copy.readIfSound(TermHistory::read).orElse(null);
     }
-    onDisk = file.read(TermHistory::read, copy.read(TermHistory::read, TermHistory.UNKNOWN));
-    lineage = onDisk;
+    files = first != null && second == null ? List.of(copy, file) : List.of(file, copy);
+    TermHistory found = first == null ? second : first;
+    lost = found == null && !copy.isMissing() && !end.equals(LogPosition.NONE);
+    if (found != null) {
+      lineage = found;
+      onDisk = found.equals(first) && found.equals(second) ? found : null;
+    } else if (lost) {
+      lineage = TermHistory.UNKNOWN;
+    } else {
+      lineage = TermHistory.ofOlderRelease(end);
+      write(lineage);
+    }
+  }
+
+  private static @Nullable TermHistory readOrNull(AdvisoryFile file) {
+    return file.read(in -> Optional.of(TermHistory.read(in)), Optional.<TermHistory>empty())
+        .orElse(null);
+  }
+
+  /** Whether the log had entries when it was opened, and both files were damaged. */
+  boolean wasLost() {
+    return lost;
   }
 
   TermHistory lineage() {
@@ -61,19 +94,22 @@ final class TermHistoryFile {
   }
 
   private void save() {
-    TermHistory latest = lineage;
     try {
-      write(latest);
-      onDisk = latest;
+      write(lineage);
     } catch (IOException _) {
       // The other notes report a disk that takes none.
     }
   }
 
-  /** One after the other, so that a power cut tears only one. */
+  /** A file is written only while the other is whole, so no run of power cuts tears both. */
   private void write(TermHistory latest) throws IOException {
-    file.write(latest::write);
-    copy.write(latest::write);
+    List<AdvisoryFile> order = files;
+    onDisk = null;
+    order.getFirst().write(latest::write);
+    files = order.reversed();
+    order.getLast().write(latest::write);
+    files = order;
+    onDisk = latest;
   }
 
   /**

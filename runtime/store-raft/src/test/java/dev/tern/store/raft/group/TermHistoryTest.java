@@ -36,6 +36,18 @@ class TermHistoryTest {
   }
 
   @Test
+  void itOutrunsAnotherOnlyOnceItHasDroppedEveryTermOfThat() {
+    TermHistory latest = second;
+    for (int term = 3; term <= 257; term++) {
+      latest = latest.then(new LogPosition(term - 1, term + 1), term, term);
+    }
+
+    assertThat(latest.hasOutrun(first)).isTrue();
+    assertThat(latest.hasOutrun(second)).isFalse();
+    assertThat(second.last().hasOutrun(first)).as("one that began anew").isFalse();
+  }
+
+  @Test
   void aTermOfAnOlderReleaseForksALogThatNamedItOrAnEarlierOne() {
     LogPosition end = new LogPosition(2, 9);
     TermHistory older = TermHistory.ofOlderRelease(end);
