@@ -70,7 +70,10 @@ final class DiskMaintenance {
     }
     nextRoundMs = wire.nowMs() + ROUND_MS;
     markLog(committed(member));
-    lookAt(members);
+    if (member.caughtUp()) {
+      // Until then its log may yet come from another history than the one that it would sight.
+      lookAt(members);
+    }
     if (scrubber.finding() instanceof Scrubber.Finding found) {
       problem = found.problem() + "; the replica is rebuilt once all other members are sound";
       if (!found.inTables() && !snapshottedFor.equals(found.problem())) {

@@ -27,7 +27,8 @@ final class MultiRegionGuard {
   /** The last run whose disk was found to have gone on from there. */
   private @Nullable ReplicaRun vouchedFor;
 
-  private boolean heardFromAbroad;
+  /** The last replica of another region that has spoken to this one. */
+  private @Nullable Address abroad;
 
   MultiRegionGuard(
       ReplicaContext wire, ReplicaRun.Owner owner, Supplier<@Nullable ReplicaRun> current) {
@@ -44,7 +45,9 @@ final class MultiRegionGuard {
 
   /** Whether the message has been dealt with, and must reach nothing else. */
   boolean intercepts(RaftEnvelope message) {
-    heardFromAbroad |= !message.sender().region().equals(wire.self().region());
+    if (!message.sender().region().equals(wire.self().region())) {
+      abroad = message.sender();
+    }
     if (wire.settings().isWideArea()) {
       review();
     }
@@ -52,11 +55,22 @@ final class MultiRegionGuard {
       told(ReplicaHistory.read(message.body()), current.get());
       return true;
     }
-    if (message.stamp().homebound() && known instanceof ReplicaHistory since) {
+    boolean asks = message.kind() == Kind.PROBE;
+    if ((asks || message.stamp().homebound()) && known instanceof ReplicaHistory since) {
       wire.send(message.replyTo(), Kind.OUTGROWN, 0, since::write);
       return true;
     }
-    return message.kind() == Kind.PROBE;
+    if (message.stamp().homebound() && !asks && abroad != null && hasNoMembers()) {
+      // It has been emptied, and may be all that links the sender with the true group.
+      wire.send(abroad, Kind.PROBE, 0, _ -> {});
+    }
+    return asks;
+  }
+
+  private boolean hasNoMembers() {
+    return current.get() instanceof ReplicaRun run
+        && run.disk() instanceof ReplicaStorage disk
+        && !disk.roster().isKnown();
   }
 
   /** A second group that has no member in common with the true one would never hear from it. */
@@ -68,7 +82,7 @@ final class MultiRegionGuard {
 
   /** Whether the group has reached other regions, and the run's disk knows only of its own. */
   boolean wasMissedBy(ReplicaRun run) {
-    return (known != null || heardFromAbroad)
+    return (known != null || abroad != null)
         && run.disk() instanceof ReplicaStorage disk
         && disk.roster().isKnown()
         && isHomebound(wire, disk.roster());
