@@ -214,7 +214,7 @@ final class SafeguardsTest {
   }
 
   private long fence(Store store) {
-    return this.<Long>ask(done -> store.fence(Store.SYSTEM_SHARD, 0, done));
+    return this.<Store.Fence>ask(done -> store.fence(Store.SYSTEM_SHARD, 0, done)).epoch();
   }
 
   private <T> T ask(Consumer<Consumer<Result<T>>> request) {

@@ -64,10 +64,10 @@ final class SystemShard {
 
   /** Fences the shard, and reads what the last coordinator left. */
   void open(Consumer<CoordinatorRecord> opened) {
-    this.<Long>persist(
+    this.<Store.Fence>persist(
         done -> store.fence(Store.SYSTEM_SHARD, 0, done),
         granted -> {
-          epoch = granted;
+          epoch = granted.epoch();
           heldAtMs = loop.millis();
           checkedAtMs = clock.nowMs();
           load(opened);

@@ -9,6 +9,7 @@ import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Outbox;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.store.Store;
+import dev.tern.core.store.Store.Fence;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -171,11 +172,12 @@ final class ShardLifecycle {
             result -> {
               fencing = false;
               switch (result) {
-                case Result.Failed<Long> _ -> site.loop().scheduleMs(FENCE_AGAIN_MS, this::fence);
-                case Result.Ok<Long> _ when used < ownedSince -> fence();
-                case Result.Ok<Long> ok when ok.value() != Store.DECLINED -> open(ok.value(), used);
-                case Result.Ok<Long> _ when assignment != used -> fence();
-                case Result.Ok<Long> _ -> giveUp();
+                case Result.Failed<Fence> _ -> site.loop().scheduleMs(FENCE_AGAIN_MS, this::fence);
+                case Result.Ok<Fence> _ when used < ownedSince -> fence();
+                case Result.Ok<Fence> ok when ok.value().epoch() != Store.DECLINED ->
+                    open(ok.value().epoch(), used);
+                case Result.Ok<Fence> _ when assignment != used -> fence();
+                case Result.Ok<Fence> _ -> giveUp();
               }
             });
   }

@@ -22,6 +22,9 @@ public interface Store {
   /** In place of an epoch: the takeover rested on an older assignment than one already used. */
   long DECLINED = 0;
 
+  /** In place of a cold start's id, from a store that cannot tell when it may have gone back. */
+  long NO_COLD_START = 0;
+
   /** The reason for which a commit fails if one of its batches comes too early. */
   String TOO_EARLY = "a batch came before its turn, or the store has lost earlier ones";
 
@@ -33,6 +36,16 @@ public interface Store {
 
   /** A store does that at most so often, since a shard's tickets leave 27 bits for its epoch. */
   long MAX_LOSSES = (1 << 27) / EPOCHS_BETWEEN_LOSSES - 1;
+
+  /**
+   * What a takeover is answered with.
+   *
+   * @param epoch the shard's new one, or {@link #DECLINED}
+   * @param coldStart the random id of the group's latest cold start. Whenever a group may have lost
+   *     a commit, it ends every epoch and takes a new id before it answers again. So two fences
+   *     with the same id show that it has kept all that it confirmed between them.
+   */
+  record Fence(long epoch, long coldStart) {}
 
   /** A view of a shard that includes the epoch's batches up to {@code sequence}. */
   record Mark(int shard, long epoch, long sequence) {}
@@ -82,7 +95,7 @@ public interface Store {
    * Durably raises the shard's epoch and answers with it, or with {@link #DECLINED} if a higher
    * assignment has fenced it. No epoch is granted twice, and the first is 1.
    */
-  void fence(int shard, long assignment, Consumer<Result<Long>> done);
+  void fence(int shard, long assignment, Consumer<Result<Fence>> done);
 
   /**
    * Applies each batch of the commit atomically, if its epoch is the shard's and its sequence is

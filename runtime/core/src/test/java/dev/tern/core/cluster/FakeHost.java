@@ -74,8 +74,9 @@ final class FakeHost implements ShardHost {
         assignment,
         result -> {
           fencing[shard] = false;
-          if (result instanceof Result.Ok<Long>(Long epoch) && epoch != Store.DECLINED) {
-            epochs[shard] = epoch;
+          if (result instanceof Result.Ok<Store.Fence>(Store.Fence fence)
+              && fence.epoch() != Store.DECLINED) {
+            epochs[shard] = fence.epoch();
           } else if (result instanceof Result.Failed || assignments[shard] > assignment) {
             fence(shard);
           }

@@ -109,8 +109,11 @@ final class FakeStore {
     }
 
     @Override
-    public void fence(int shard, long assignment, Consumer<Result<Long>> done) {
-      request(syncMs.getAsLong(), () -> FakeStore.this.fence(shard, assignment), done);
+    public void fence(int shard, long assignment, Consumer<Result<Fence>> done) {
+      request(
+          syncMs.getAsLong(),
+          () -> new Fence(FakeStore.this.fence(shard, assignment), NO_COLD_START),
+          done);
     }
 
     @Override

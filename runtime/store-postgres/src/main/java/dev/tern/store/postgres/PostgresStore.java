@@ -26,10 +26,10 @@ public final class PostgresStore implements Store, AutoCloseable {
   private static final String FENCE =
       "SELECT * FROM fence(?, ?) WHERE " + PostgresDatabase.STILL_FIT;
 
-  private record Fence(int shard, long assignment) {}
+  private record Takeover(int shard, long assignment) {}
 
   private final Loop loop;
-  private final ConnectionWorker<Fence, Long> fences;
+  private final ConnectionWorker<Takeover, Fence> fences;
   private final ConnectionWorker<Commit, int[]> commits;
   private final ConnectionWorker<Commit, int[]> checks;
   private final ConnectionWorker<Read, Optional<byte[]>> reads;
@@ -62,8 +62,8 @@ public final class PostgresStore implements Store, AutoCloseable {
   }
 
   @Override
-  public void fence(int shard, long assignment, Consumer<Result<Long>> done) {
-    fences.add(new PostgresRequest<>(loop, new Fence(shard, assignment), done));
+  public void fence(int shard, long assignment, Consumer<Result<Fence>> done) {
+    fences.add(new PostgresRequest<>(loop, new Takeover(shard, assignment), done));
   }
 
   @Override
@@ -104,29 +104,31 @@ public final class PostgresStore implements Store, AutoCloseable {
   }
 
   /** One statement can raise each shard's epoch only once, so a shard's second fence waits. */
-  private static void fenceAll(Connection connection, List<PostgresRequest<Fence, Long>> round)
+  private static void fenceAll(Connection connection, List<PostgresRequest<Takeover, Fence>> round)
       throws SQLException {
-    for (List<PostgresRequest<Fence, Long>> left = round; !left.isEmpty(); ) {
-      Map<Integer, PostgresRequest<Fence, Long>> firsts = new HashMap<>();
-      List<PostgresRequest<Fence, Long>> later = new ArrayList<>();
-      for (PostgresRequest<Fence, Long> request : left) {
+    for (List<PostgresRequest<Takeover, Fence>> left = round; !left.isEmpty(); ) {
+      Map<Integer, PostgresRequest<Takeover, Fence>> firsts = new HashMap<>();
+      List<PostgresRequest<Takeover, Fence>> later = new ArrayList<>();
+      for (PostgresRequest<Takeover, Fence> request : left) {
         if (firsts.putIfAbsent(request.question.shard(), request) != null) {
           later.add(request);
         }
       }
       Map<Integer, Long> epochs =
           grant(connection, firsts.values().stream().map(it -> it.question).toList());
-      firsts.forEach((shard, request) -> request.succeed(epochs.getOrDefault(shard, DECLINED)));
+      firsts.forEach(
+          (shard, request) ->
+              request.succeed(new Fence(epochs.getOrDefault(shard, DECLINED), NO_COLD_START)));
       left = later;
     }
   }
 
-  private static Map<Integer, Long> grant(Connection connection, List<Fence> fences)
+  private static Map<Integer, Long> grant(Connection connection, List<Takeover> fences)
       throws SQLException {
     Map<Integer, Long> epochs = new HashMap<>();
     try (PreparedStatement call = connection.prepareStatement(FENCE)) {
-      call.setObject(1, fences.stream().mapToInt(Fence::shard).toArray());
-      call.setObject(2, fences.stream().mapToLong(Fence::assignment).toArray());
+      call.setObject(1, fences.stream().mapToInt(Takeover::shard).toArray());
+      call.setObject(2, fences.stream().mapToLong(Takeover::assignment).toArray());
       try (ResultSet rows = call.executeQuery()) {
         requireNoWarning(call, rows);
         while (rows.next()) {

@@ -4,6 +4,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store;
 import dev.tern.store.raft.StoreSettings.Node;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.log.DurableFolders;
@@ -63,7 +64,7 @@ final class CatchUpBenchmark {
   private void load(int megabytes) {
     for (int shard = 0; shard <= Math.min(megabytes, Limits.SHARDS - 1); shard++) {
       int fenced = shard;
-      caller.<Long>call((adapters, done) -> adapters.store().fence(fenced, 1, done));
+      caller.<Store.Fence>call((adapters, done) -> adapters.store().fence(fenced, 1, done));
     }
     for (int megabyte = 0; megabyte < megabytes; megabyte++) {
       Output writes = new Output();

@@ -85,6 +85,7 @@ class DiskFaultsIT {
         });
 
     assertThat(disk(survivor).rebuilds()).isPositive();
+    owner.outliveColdStart();
     founders.forEach(node -> owner.verify(rig.callerBeside(node)));
   }
 
@@ -162,6 +163,7 @@ class DiskFaultsIT {
 
     rig.stop(founders.get(1));
     rig.restart(founders.get(1));
+    owner.outliveColdStart();
     owner.write(5, 10);
     rig.start(settings(spare));
     founders.forEach(node -> rig.store(node).identity().nameSeeds(Rig.addresses(List.of(spare))));

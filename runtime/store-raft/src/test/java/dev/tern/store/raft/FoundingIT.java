@@ -103,7 +103,7 @@ class FoundingIT {
     StoreIdentity present = foundAll();
     var _ = fence(rig.callerOf(present, nodes));
 
-    Result<Long> stray =
+    Result<Store.Fence> stray =
         rig.callerOf(former, nodes).attempt((adapters, done) -> adapters.store().fence(1, 1, done));
 
     assertThat(stray).isInstanceOf(Result.Failed.class);
@@ -198,7 +198,7 @@ class FoundingIT {
   }
 
   private static long fence(Rig.Caller caller) {
-    return caller.<Long>call((adapters, done) -> adapters.store().fence(1, 1, done));
+    return caller.<Store.Fence>call((adapters, done) -> adapters.store().fence(1, 1, done)).epoch();
   }
 
   private StoreIdentity foundAll() {

@@ -17,22 +17,34 @@ final class Owner {
 
   private final Rig.Caller caller;
   private final int shard;
-  private final long epoch;
   private final StringBuilder[] confirmed = new StringBuilder[KEYS];
+  private Store.Fence fence;
   private int sequence;
 
   Owner(Rig.Caller caller, int shard) {
     this.caller = caller;
     this.shard = shard;
-    epoch = caller.<Long>call((adapters, done) -> adapters.store().fence(shard, 1, done));
+    fence = fence();
     Arrays.setAll(confirmed, key -> new StringBuilder());
+  }
+
+  private Store.Fence fence() {
+    return caller.call((adapters, done) -> adapters.store().fence(shard, 1, done));
+  }
+
+  /** Takes a new epoch, and asserts that a cold start had ended the last. */
+  void outliveColdStart() {
+    long before = fence.coldStart();
+    fence = fence();
+    sequence = 0;
+    assertThat(fence.coldStart()).isNotEqualTo(before);
   }
 
   void write(int batches, int bytesEach) {
     for (int i = 0; i < batches; i++) {
       int key = ++sequence % KEYS;
       String value = sequence + ".".repeat(bytesEach);
-      Batch batch = new Batch(shard, epoch, sequence).append("k" + key, value);
+      Batch batch = new Batch(shard, fence.epoch(), sequence).append("k" + key, value);
       int[] stale =
           caller.call(
               (adapters, done) -> {
@@ -57,7 +69,7 @@ final class Owner {
 
   /** Asserts that the reader finds all that was confirmed, once each and in order. */
   void verify(Rig.Caller reader) {
-    Mark mark = new Mark(shard, epoch, sequence);
+    Mark mark = new Mark(shard, fence.epoch(), sequence);
     for (int key = 0; key < KEYS; key++) {
       byte[] name = Batch.bytes("k" + key);
       Optional<byte[]> value =

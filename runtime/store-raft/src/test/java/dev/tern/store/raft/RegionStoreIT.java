@@ -52,6 +52,7 @@ class RegionStoreIT {
     founders.forEach(rig::stop);
     founders.forEach(rig::restart);
 
+    owner.outliveColdStart();
     owner.verify(caller);
     owner.write(5, 10);
     founders.forEach(node -> owner.verify(rig.callerBeside(node)));
@@ -176,6 +177,7 @@ class RegionStoreIT {
     heirs.forEach(rig::restart);
 
     Rig.Caller newcomer = rig.caller(heirs.subList(0, 1), 2);
+    owners.forEach(Owner::outliveColdStart);
     owners.forEach(owner -> owner.write(1, 10));
     owners.forEach(owner -> owner.verify(newcomer));
     assertThat(newcomer.call(StoreAdapters::directoryMembers))

@@ -1,13 +1,17 @@
 package dev.tern.store.raft;
 
+import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import dev.tern.store.raft.StoreSettings.Node;
 import dev.tern.store.raft.StoreSettings.WritePath;
 import dev.tern.testkit.contract.StoreContract;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
@@ -16,6 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The contract, on three replicas of two groups, by each write path. */
 class ReplicatedStoreContractTest {
   private static final int GROUPS = 2;
+
+  private static final Map<String, List<Node>> REGIONS = new HashMap<>();
 
   private static Rig rig;
   private static Rig.Caller folded;
@@ -36,7 +42,21 @@ class ReplicatedStoreContractTest {
           StoreSettings.defaults(node, nodes, GROUPS, Rig.addresses(nodes), Rig.MEMORY_BYTES)
               .withWritePath(path));
     }
+    REGIONS.put(name, nodes);
     return rig.callerBeside(nodes.getFirst());
+  }
+
+  /** Returns a new caller, which has found the leaders. */
+  private static Rig.Caller restartRegion(String name) {
+    List<Node> nodes = REGIONS.get(name);
+    nodes.forEach(rig::stop);
+    nodes.forEach(rig::restart);
+    rig.awaitReady();
+    Rig.Caller caller = rig.callerBeside(nodes.getFirst());
+    Commit none = new Commit(new byte[0]);
+    IntStream.range(0, GROUPS)
+        .forEach(it -> caller.<int[]>call((ports, done) -> ports.store().check(it, none, done)));
+    return caller;
   }
 
   @AfterAll
@@ -64,6 +84,12 @@ class ReplicatedStoreContractTest {
     protected void drive(Consumer<Store> calls, CompletableFuture<?> answered) {
       ReplicatedStoreContractTest.drive(folded, calls, answered);
     }
+
+    @Override
+    protected boolean startCold() {
+      folded = restartRegion("folded");
+      return true;
+    }
   }
 
   @Nested
@@ -71,6 +97,12 @@ class ReplicatedStoreContractTest {
     @Override
     protected void drive(Consumer<Store> calls, CompletableFuture<?> answered) {
       ReplicatedStoreContractTest.drive(direct, calls, answered);
+    }
+
+    @Override
+    protected boolean startCold() {
+      direct = restartRegion("direct");
+      return true;
     }
   }
 }

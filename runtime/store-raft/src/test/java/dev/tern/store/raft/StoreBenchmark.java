@@ -74,7 +74,7 @@ final class StoreBenchmark {
   private void run(String name, int seconds) {
     for (int next = 0; next < Limits.SHARDS; next++) {
       int shard = next;
-      caller.<Long>call((adapters, done) -> store.fence(shard, 1, done));
+      caller.<Store.Fence>call((adapters, done) -> store.fence(shard, 1, done));
     }
     measure(name + " writes", 240, seconds, done -> store.commit(0, commit(240), done::accept));
     measure(name + " reads", 200, 5, done -> repeat(200, done, this::read));

@@ -54,13 +54,43 @@ public abstract class StoreContract {
 
   @Test
   public void grantsEachEpochOnceCountingFromOne() {
-    Call<Long> fence = (store, done) -> store.fence(shard, 1, done);
-    List<Result<Long>> epochs = together(IntStream.range(0, 300).mapToObj(i -> fence).toList());
+    Call<Store.Fence> fence = (store, done) -> store.fence(shard, 1, done);
+    List<Result<Store.Fence>> epochs =
+        together(IntStream.range(0, 300).mapToObj(i -> fence).toList());
 
     assertEquals(
         LongStream.rangeClosed(1, 300).boxed().toList(),
-        epochs.stream().map(StoreContract::ok).sorted().toList());
+        epochs.stream().map(it -> ok(it).epoch()).sorted().toList());
     assertEquals(1, fence(neighbour, 1));
+  }
+
+  /**
+   * Has every replica start again at once, and returns when the store serves. Returns false, having
+   * done nothing, if the store knows of no cold starts.
+   */
+  protected boolean startCold() {
+    return false;
+  }
+
+  @Test
+  public void endsEveryEpochAtAColdStartAndOnlyThenTakesANewId() {
+    long id = grant(shard, 1).coldStart();
+    assertEquals(new Store.Fence(2, id), grant(shard, 1));
+    assertArrayEquals(NONE, ok(commit(new Batch(shard, 2, 1).put("k", "v"))));
+
+    if (!startCold()) {
+      assertEquals(Store.NO_COLD_START, id);
+      return;
+    }
+    assertArrayEquals(new int[] {shard}, ok(commit(new Batch(shard, 2, 2).put("k", "w"))));
+    Commit idle = commitOf(new Batch(shard, 2, 0));
+    assertArrayEquals(
+        new int[] {shard},
+        ok(call((store, done) -> store.check(groupOf(shard, store), idle, done))));
+    Store.Fence next = grant(shard, 1);
+    assertEquals(3, next.epoch());
+    assertEquals(3, LongStream.of(Store.NO_COLD_START, id, next.coldStart()).distinct().count());
+    assertEquals(Optional.of("v"), read(new Store.Mark(shard, 3, 0), "k"));
   }
 
   @Test
@@ -273,7 +303,11 @@ public abstract class StoreContract {
   }
 
   private long fence(int fenced, long assignment) {
-    return ok(this.<Long>call((store, done) -> store.fence(fenced, assignment, done)));
+    return grant(fenced, assignment).epoch();
+  }
+
+  private Store.Fence grant(int fenced, long assignment) {
+    return ok(call((store, done) -> store.fence(fenced, assignment, done)));
   }
 
   private Result<int[]> commit(Batch... batches) {

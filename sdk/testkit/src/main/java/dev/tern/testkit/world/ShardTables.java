@@ -21,6 +21,9 @@ final class ShardTables {
     long assignment = Long.MIN_VALUE;
     long epoch;
     long sequence;
+
+    /** Whether a cold start has ended the epoch. */
+    boolean ended;
   }
 
   private final Table[] tables = new Table[Store.SYSTEM_SHARD + 1];
@@ -50,14 +53,19 @@ final class ShardTables {
     tables[shard].epoch = losses * Store.EPOCHS_BETWEEN_LOSSES;
   }
 
-  Result<Long> fence(int shard, long assignment) {
+  void endEpochs() {
+    Arrays.stream(tables).forEach(it -> it.ended = true);
+  }
+
+  long fence(int shard, long assignment) {
     Table table = tables[shard];
     if (assignment < table.assignment) {
-      return new Result.Ok<>(Store.DECLINED);
+      return Store.DECLINED;
     }
     table.assignment = assignment;
     table.sequence = 0;
-    return new Result.Ok<>(++table.epoch);
+    table.ended = false;
+    return ++table.epoch;
   }
 
   Result<int[]> commit(int group, Commit commit) {
@@ -122,7 +130,8 @@ final class ShardTables {
   private @Nullable NavigableMap<byte[], byte[]> view(
       Store.Mark mark, byte[] from, byte[] to, boolean stale) {
     Table table = tables[mark.shard()];
-    boolean current = table.epoch == mark.epoch() && table.sequence >= mark.sequence();
+    boolean current =
+        table.epoch == mark.epoch() && !table.ended && table.sequence >= mark.sequence();
     byte[] end = Arrays.compareUnsigned(from, to) < 0 ? to : from;
     NavigableMap<byte[], byte[]> latest = table.entries.subMap(from, true, end, false);
     if (stale && (current || table.epoch > mark.epoch()) && table.undo.reaches(mark)) {
@@ -152,7 +161,7 @@ final class ShardTables {
         throw new IllegalArgumentException("a check of shard " + shard + " carries writes");
       }
       table = tables[shard];
-      if (epoch != table.epoch) {
+      if (epoch != table.epoch || table.ended) {
         stale.add(shard);
         return false;
       }

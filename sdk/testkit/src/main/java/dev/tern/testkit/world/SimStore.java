@@ -39,6 +39,9 @@ public final class SimStore {
   private boolean database;
   private int scansToFail;
 
+  /** Stands for the id of the latest. A count will do, since it does not go back with a copy. */
+  private long coldStarts = 1;
+
   public SimStore(World world, SimLinks links, String region, int groups) {
     this.world = world;
     this.links = links;
@@ -79,6 +82,16 @@ public final class SimStore {
   public void putBack(Copy copy) {
     world.count("store: put back");
     tables = copy.tables.copy();
+    coldStart();
+  }
+
+  /** As when most of its replicas have started again at once. A database notices nothing. */
+  public void coldStart() {
+    if (!database) {
+      world.count("store: cold start");
+      coldStarts++;
+      tables.endEpochs();
+    }
   }
 
   /** Takes one shard back, as {@code tern accept-loss} does all those of a group. */
@@ -122,12 +135,12 @@ public final class SimStore {
     return process.alive() && links.passes(caller, process);
   }
 
-  private Result<Long> grant(int shard, long assignment) {
-    Result<Long> result = tables.fence(shard, assignment);
-    if (result instanceof Result.Ok<Long>(Long epoch) && epoch != Store.DECLINED) {
+  private Result<Store.Fence> grant(int shard, long assignment) {
+    long epoch = tables.fence(shard, assignment);
+    if (epoch != Store.DECLINED) {
       grantNanos.computeIfAbsent(shard, _ -> new HashMap<>(4)).put(epoch, world.nanos());
     }
-    return result;
+    return new Result.Ok<>(new Store.Fence(epoch, database ? Store.NO_COLD_START : coldStarts));
   }
 
   private boolean failsScan() {
@@ -170,7 +183,7 @@ public final class SimStore {
     }
 
     @Override
-    public void fence(int shard, long assignment, Consumer<Result<Long>> done) {
+    public void fence(int shard, long assignment, Consumer<Result<Fence>> done) {
       writes.run(
           () -> "fence shard " + shard + " on " + assignment,
           SYNC_NANOS + slowNanos,

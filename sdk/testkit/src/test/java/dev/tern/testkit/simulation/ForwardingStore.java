@@ -20,7 +20,7 @@ class ForwardingStore implements Store {
   }
 
   @Override
-  public void fence(int shard, long assignment, Consumer<Result<Long>> done) {
+  public void fence(int shard, long assignment, Consumer<Result<Fence>> done) {
     store.fence(shard, assignment, done);
   }
 

@@ -65,7 +65,8 @@ final class PostgresOpenConnectionsIT {
       try (PostgresStore fresh = open()) {
         fence(old, 5001);
 
-        assertThat(fence(fresh, 1)).isNotEqualTo(new Result.Ok<>(Store.DECLINED));
+        assertThat(fence(fresh, 1))
+            .isNotEqualTo(new Result.Ok<>(new Store.Fence(Store.DECLINED, Store.NO_COLD_START)));
       }
     }
   }
@@ -136,7 +137,7 @@ final class PostgresOpenConnectionsIT {
     return new PostgresStore(loop, PostgresDatabase.provision(server.url(), "oregon", 1));
   }
 
-  private Result<Long> fence(Store store, long assignment) {
+  private Result<Store.Fence> fence(Store store, long assignment) {
     return ask(done -> store.fence(0, assignment, done));
   }
 

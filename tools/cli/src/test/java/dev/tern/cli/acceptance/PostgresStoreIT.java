@@ -63,7 +63,8 @@ class PostgresStoreIT extends StoreContract {
       throws IOException, SQLException {
     try (PostgresServer own = new PostgresServer();
         PostgresStore store = open(own, "standby")) {
-      assertThat(fence(store).join()).isEqualTo(new Result.Ok<>(1L));
+      assertThat(fence(store).join())
+          .isEqualTo(new Result.Ok<>(new Store.Fence(1, Store.NO_COLD_START)));
       own.execute("ALTER SYSTEM SET synchronous_standby_names = 'absent'");
       own.crash();
       own.start();
@@ -182,7 +183,7 @@ class PostgresStoreIT extends StoreContract {
     return new PostgresStore(loop, PostgresDatabase.provision(at.url(), schema, 1));
   }
 
-  private static CompletableFuture<Result<Long>> fence(Store store) {
+  private static CompletableFuture<Result<Store.Fence>> fence(Store store) {
     return ask(store, (it, done) -> it.fence(0, 1, done));
   }
 

@@ -65,7 +65,7 @@ final class StoreClient {
         shard,
         1,
         result -> {
-          if (result instanceof Result.Ok<Long>(Long granted)) {
+          if (result instanceof Result.Ok<Store.Fence>(Store.Fence(long granted, long coldStart))) {
             epoch = granted;
             sequence = 0;
             world.trace(() -> name + " is granted epoch " + granted + " of " + subject());

@@ -46,10 +46,10 @@ public final class RaftStore implements Store {
   }
 
   @Override
-  public void fence(int shard, long assignment, Consumer<Result<Long>> done) {
+  public void fence(int shard, long assignment, Consumer<Result<Fence>> done) {
     recentWrites.add(shard, loop.millis());
     Consumer<Output> fence = entry -> RegionRequests.addFence(entry, shard, assignment);
-    fences.get(Store.groupOf(shard, groups())).add(fence, Input::readVarLong, done);
+    fences.get(Store.groupOf(shard, groups())).add(fence, RegionRequests::readFence, done);
   }
 
   @Override

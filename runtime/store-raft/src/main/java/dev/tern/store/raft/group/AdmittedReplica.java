@@ -43,6 +43,7 @@ final class AdmittedReplica {
   private boolean caughtUp;
   private final Runnable onOutdated;
   private boolean outdated;
+  private boolean recordingColdStart;
   private final SnapshotSchedule schedule;
   private long snapshotNotBeforeMs = Long.MIN_VALUE;
   private boolean snapshotWanted;
@@ -109,6 +110,25 @@ final class AdmittedReplica {
     }
   }
 
+  /** Has a leader that is {@linkplain ColdStart cold} say so in its log, and then serve. */
+  void recordColdStart() {
+    long term = wire.coldStart().isPending() && !recordingColdStart ? engine.leadingTerm() : 0;
+    if (term == 0) {
+      return;
+    }
+    recordingColdStart = true;
+    propose(
+        disk.machine.coldStart(wire.freshId()),
+        term,
+        result -> {
+          recordingColdStart = false;
+          if (result instanceof ReplicaResult.Done && engine.leadingTerm() == term) {
+            LOG.info("Group {} has had a cold start, in term {}", wire.settings().name(), term);
+            wire.coldStart().settle();
+          }
+        });
+  }
+
   /** After the request is taken on, so that closing answers it, and before anything is sent. */
   private void checkFitToLead() {
     Check.that(admission.isVoter(), "a replica leads without all that it may have acknowledged");
@@ -172,7 +192,7 @@ final class AdmittedReplica {
       case TIMEOUT_NOW -> callee.timeoutNow(envelope);
       case INSTALL_SNAPSHOT -> callee.installSnapshot(envelope);
       case GET_FILE -> callee.getFile(envelope);
-      case RESPONSE, ERROR -> calls.take(envelope);
+      case RESPONSE, ERROR -> calls.take(envelope, engine.holdsOffice());
       case ANSWERED_BELOW -> calls.answeredBelow(envelope.sender(), envelope.id());
       case CONFIRM ->
           wire.send(
@@ -208,6 +228,7 @@ final class AdmittedReplica {
       // JRaft's heartbeats are far apart, and each waits for the answer to the last.
       reassure(calls.neglected(leadership.roster().everyone()), 0);
     }
+    recordColdStart();
     leadership.tick();
     barriers.tick();
     if (wire.nowMs() >= snapshotNotBeforeMs

@@ -107,6 +107,11 @@ public final class ElectionWarmup {
     }
 
     @Override
+    public byte[] coldStart(long id) {
+      return new byte[1];
+    }
+
+    @Override
     public void save(Path folder) throws IOException {
       Files.createDirectories(folder);
     }

@@ -92,6 +92,11 @@ final class RaftEngine {
 
   /** The term in which this replica leads and may serve, or 0. */
   long servingTerm() {
+    return wire.coldStart().isPending() ? 0 : leadingTerm();
+  }
+
+  /** The term in which this replica leads and has applied all earlier terms, or 0. */
+  long leadingTerm() {
     long term = applier.leaderTerm();
     return node.isLeader(false) && term == disk.ballot.getTerm() ? term : 0;
   }

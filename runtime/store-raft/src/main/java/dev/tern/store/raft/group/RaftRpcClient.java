@@ -317,7 +317,10 @@ final class RaftRpcClient implements Courier {
     return announcedCommit;
   }
 
-  void take(RaftEnvelope envelope) {
+  /**
+   * @param elected whether this replica leads already, and so needs no more votes
+   */
+  void take(RaftEnvelope envelope, boolean elected) {
     Call call = pending.get(envelope.id());
     if (call == null || !call.to().equals(envelope.sender())) {
       return;
@@ -349,6 +352,12 @@ final class RaftRpcClient implements Courier {
     } else if (call.kind() != Kind.VOTE) {
       wire.background().execute(complete);
     } else if (wire.nowMs() < call.deadlineMs()) {
+      if (!elected
+          && envelope.stamp().cold()
+          && response instanceof RequestVoteResponse vote
+          && vote.getGranted()) {
+        wire.coldStart().require();
+      }
       // Asking went ahead of the fsync of our own vote; winning may not.
       var _ = disk.ballot.saved().thenRunAsync(complete, wire.background());
     }

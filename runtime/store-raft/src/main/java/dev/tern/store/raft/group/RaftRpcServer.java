@@ -120,6 +120,9 @@ final class RaftRpcServer {
     }
     noteOwed(reply, request);
     elections.heardLeader(envelope.sender(), request.getTerm());
+    if (!envelope.stamp().cold() && request.getTerm() == ballot.getTerm()) {
+      wire.coldStart().settle();
+    }
   }
 
   /** Lets the leader tell an append that waits for this disk from one that was lost. */

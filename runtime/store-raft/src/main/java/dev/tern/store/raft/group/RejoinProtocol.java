@@ -107,6 +107,7 @@ final class RejoinProtocol {
   /** Lets the replica in on its disk's word alone, as plain Raft would. For tests to compare. */
   void waive() {
     GroupMembers roster = disk.roster().isKnown() ? disk.roster() : guard.founders();
+    wire.coldStart().settle();
     admit(new RejoinDecision.Admit(disk.term(), LogPosition.NONE, roster, false));
   }
 
@@ -275,9 +276,28 @@ final class RejoinProtocol {
               && poll.answers().values().stream()
                   .noneMatch(answer -> answer.roster().everyone().contains(wire.self()));
       wire.occupants().admitted(members, MultiRegionGuard.isHomebound(wire, verdict.roster()));
+      RejoinDecision.Admit terms = noteColdStart(verdict);
       poll.close();
-      admit(verdict);
+      admit(terms);
     }
+  }
+
+  /**
+   * Finds out whether the replica is {@linkplain ColdStart cold}. If so, it resumes above the term
+   * of any member that is warm. That one may lead, and not know that the others deposed it
+   * before they went back.
+   */
+  private RejoinDecision.Admit noteColdStart(RejoinDecision.Admit verdict) {
+    if (verdict.roster().meetsEveryMajority(poll::isWarm)) {
+      if (admitted == null) {
+        wire.coldStart().settle();
+      }
+      return verdict;
+    }
+    wire.coldStart().require();
+    boolean anyWarm = poll.answers().keySet().stream().anyMatch(poll::isWarm);
+    return new RejoinDecision.Admit(
+        verdict.term() + (anyWarm ? 1 : 0), verdict.mark(), verdict.roster(), verdict.leaderless());
   }
 
   /**

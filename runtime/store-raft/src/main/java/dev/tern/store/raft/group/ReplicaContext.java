@@ -26,7 +26,8 @@ record ReplicaContext(
     RaftLibrary raft,
     ReplicaOwner owner,
     DiskCounters counters,
-    ReplicaIncarnations occupants) {
+    ReplicaIncarnations occupants,
+    ColdStart coldStart) {
   record Letter(
       String group,
       Address sender,
@@ -59,7 +60,7 @@ record ReplicaContext(
 
   ReplicaContext on(Loop other) {
     return new ReplicaContext(
-        settings, self, other, network, background, raft, owner, counters, occupants);
+        settings, self, other, network, background, raft, owner, counters, occupants, coldStart);
   }
 
   boolean send(Address to, Kind kind, long id, Consumer<Output> body) {
@@ -67,7 +68,8 @@ record ReplicaContext(
   }
 
   boolean send(Peer to, Kind kind, long id, Consumer<Output> body) {
-    return to.send(new Letter(settings.name(), self, kind, id, body, occupants.stamp(kind)));
+    ReplicaIncarnations.Stamp stamp = occupants.stamp(kind, coldStart.isPending());
+    return to.send(new Letter(settings.name(), self, kind, id, body, stamp));
   }
 
   /** A start for a series of ids, such that no reply meant for an earlier run can match. */

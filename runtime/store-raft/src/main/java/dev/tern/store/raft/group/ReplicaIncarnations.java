@@ -41,22 +41,27 @@ final class ReplicaIncarnations {
    * @param admittedBy the numbers of those on whose answers it passed the guard, its own included;
    *     none until it has
    * @param homebound whether the members that it knows are all in its own region
+   * @param cold see {@link ColdStart}
    */
-  record Stamp(long sender, List<Occupant> known, List<Long> admittedBy, boolean homebound) {
+  record Stamp(
+      long sender, List<Occupant> known, List<Long> admittedBy, boolean homebound, boolean cold) {
     /** Of a node that has no replica, or is too old to number it. It is always heeded. */
-    static final Stamp NONE = new Stamp(0, List.of(), List.of(), false);
+    static final Stamp NONE = new Stamp(0, List.of(), List.of(), false, true);
 
     static Stamp read(Input in) {
       return new Stamp(
           in.readLong(),
           in.readList(Occupant::read),
           in.readList(Input::readLong),
+          in.readBoolean(),
           in.readBoolean());
     }
 
     void write(Output out) {
       out.writeLong(sender).writeList(known, Occupant::write);
-      out.writeList(admittedBy, (number, to) -> to.writeLong(number)).writeBoolean(homebound);
+      out.writeList(admittedBy, (number, to) -> to.writeLong(number))
+          .writeBoolean(homebound)
+          .writeBoolean(cold);
     }
   }
 
@@ -113,7 +118,7 @@ final class ReplicaIncarnations {
     renumber(own);
   }
 
-  Stamp stamp(RaftEnvelope.Kind kind) {
+  Stamp stamp(RaftEnvelope.Kind kind, boolean cold) {
     boolean tells =
         kind == RaftEnvelope.Kind.ANSWER
             || kind == RaftEnvelope.Kind.REPLACED
@@ -124,7 +129,7 @@ final class ReplicaIncarnations {
                 .map(it -> new Occupant(it.getKey(), it.getValue()))
                 .toList()
             : List.of();
-    return new Stamp(own, known, admittedBy, homebound);
+    return new Stamp(own, known, admittedBy, homebound, cold);
   }
 
   /**

@@ -70,6 +70,7 @@ final class ReplicaRun {
   }
 
   void open(ReplicatedStateMachine.Opener opener, ReplicaStorage.Doubt doubt, boolean firstDisk) {
+    wire.coldStart().require();
     boolean unwitnessed = wire.owner().isUnwitnessed(name());
     then(
         () -> {
@@ -296,6 +297,7 @@ final class ReplicaRun {
 
   private void progress() {
     if (member != null) {
+      member.recordColdStart();
       member.barriers.release();
       owner.changed();
     }

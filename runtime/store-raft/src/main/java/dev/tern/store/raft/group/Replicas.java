@@ -94,7 +94,8 @@ public final class Replicas {
                 raft,
                 owner,
                 new DiskCounters(),
-                new ReplicaIncarnations(self, loop)),
+                new ReplicaIncarnations(self, loop),
+                new ColdStart()),
             opener,
             guarded);
     groups.put(settings.name(), replica);

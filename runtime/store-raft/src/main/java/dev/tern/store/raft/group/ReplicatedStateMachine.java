@@ -9,10 +9,10 @@ import java.util.List;
  * The state that a group replicates. It need not fsync as it applies: after a crash, the log is
  * replayed from whatever {@link #appliedIndex} survived.
  *
- * <p>All methods but {@link #save}, {@link #files}, {@link #sizeBytes}, {@link #verify} and {@link
- * #hurry} are called one at a time, off the loop. A method that throws {@link CorruptData} has the
- * machine rebuilt from a sound copy. After any other exception, such as a full disk, the machine is
- * closed and opened again.
+ * <p>All methods but {@link #coldStart}, {@link #save}, {@link #files}, {@link #sizeBytes}, {@link
+ * #verify} and {@link #hurry} are called one at a time, off the loop. A method that throws {@link
+ * CorruptData} has the machine rebuilt from a sound copy. After any other exception, such as a full
+ * disk, the machine is closed and opened again.
  */
 public interface ReplicatedStateMachine extends AutoCloseable {
   /** Opens the machine kept in a folder, or an empty one if the folder is empty. */
@@ -34,6 +34,14 @@ public interface ReplicatedStateMachine extends AutoCloseable {
    * @return what the proposer is told
    */
   byte[] apply(long index, long term, Input entry) throws IOException;
+
+  /**
+   * The entry with which a leader records that the group may have gone back in time, before it
+   * serves. It is asked for on the loop.
+   *
+   * @param id random, and never 0
+   */
+  byte[] coldStart(long id);
 
   /**
    * Ends a run of {@link #apply} calls, whose effects must now be visible to readers. None of their

@@ -7,14 +7,17 @@ import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.group.guard.ReplicaStatus;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** A round of asking other replicas for their standing. It keeps the latest answer of each. */
 final class StatusPoll {
   private final ReplicaContext wire;
   private final Map<Address, ReplicaStatus> answers = new HashMap<>();
   private final Map<Address, Occupant> occupants = new HashMap<>();
+  private final Set<Address> cold = new HashSet<>();
   private long id;
   private long openedMs;
 
@@ -51,12 +54,24 @@ final class StatusPoll {
     }
     answers.put(answer.sender(), ReplicaStatus.read(answer.body()));
     occupants.put(answer.sender(), answer.occupant());
+    if (answer.stamp().cold()) {
+      cold.add(answer.sender());
+    } else {
+      cold.remove(answer.sender());
+    }
     return true;
   }
 
   /** The replicas that have answered from any of these addresses. */
   List<Occupant> occupants(Collection<Address> among) {
     return among.stream().filter(occupants::containsKey).map(occupants::get).toList();
+  }
+
+  /** Whether a member has answered that it holds all that it has ever acknowledged. */
+  boolean isWarm(Address member) {
+    return answers.get(member) instanceof ReplicaStatus it
+        && it.role() != ReplicaStatus.Role.RETURNING
+        && !cold.contains(member);
   }
 
   Map<Address, ReplicaStatus> answers() {
@@ -75,5 +90,6 @@ final class StatusPoll {
     id = 0;
     answers.clear();
     occupants.clear();
+    cold.clear();
   }
 }

@@ -18,7 +18,8 @@ public final class DirectoryRequests {
     FOLLOW,
     TOPOLOGY,
     SPREAD,
-    CLAIM
+    CLAIM,
+    COLD_START
   }
 
   /** A question's first byte. */

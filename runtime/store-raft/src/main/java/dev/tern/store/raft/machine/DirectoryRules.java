@@ -40,8 +40,14 @@ public record DirectoryRules(Consumer<Topology> onInstalled) implements GroupRul
         case FOLLOW -> validate(ActorId.read(entry), Location.read(entry));
         case TOPOLOGY -> Topology.read(entry);
         case SPREAD -> entry.readVarLong();
+        case COLD_START -> throw new Malformed("only a group's leader records a cold start");
       }
     }
+  }
+
+  @Override
+  public byte[] coldStart(long id) {
+    return new Output().writeByte(Kind.COLD_START.ordinal()).writeLong(id).toBytes();
   }
 
   private static void validate(ActorId actor, Location location) {
@@ -76,6 +82,7 @@ public record DirectoryRules(Consumer<Topology> onInstalled) implements GroupRul
         }
         case FOLLOW -> raise(ActorId.read(entry), Location.read(entry), tables, writer);
         case TOPOLOGY -> install(Topology.read(entry), tables, writer).write(answer);
+        case COLD_START -> ColdStartRow.write(entry.readLong(), tables, writer);
         case SPREAD -> {
           long index = Math.max(entry.readVarLong(), spreadIndex(tables));
           put(Store.SYSTEM_SHARD, SPREAD_KEY, out -> out.writeVarLong(index), tables, writer);

@@ -21,6 +21,9 @@ public sealed interface GroupRules permits RegionRules, DirectoryRules {
    */
   void validate(Input entry);
 
+  /** The entry that records a cold start. Only the group itself may propose it. */
+  byte[] coldStart(long id);
+
   /** Applies a valid entry of a term, and returns what its proposer is told. */
   byte[] apply(long term, Input entry, Tables tables, Tables.Writer writer) throws IOException;
 

@@ -4,6 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store.Entry;
+import dev.tern.core.store.Store.Fence;
 import dev.tern.core.store.Store.Mark;
 import dev.tern.core.store.Store.Page;
 import java.util.Optional;
@@ -13,7 +14,8 @@ public final class RegionRequests {
   /** An entry's first byte. Ordinals are on disk. */
   enum Kind {
     COMMIT,
-    FENCES
+    FENCES,
+    COLD_START
   }
 
   /** A question's first byte. */
@@ -42,13 +44,17 @@ public final class RegionRequests {
     return shards;
   }
 
-  /** Starts an entry of fences, which is answered with an epoch for each. */
+  /** Starts an entry of fences, which is answered with a {@link #readFence} for each. */
   public static Output fences() {
     return new Output().writeByte(Kind.FENCES.ordinal());
   }
 
   public static void addFence(Output fences, int shard, long assignment) {
     fences.writeVarLong(shard).writeVarLong(assignment);
+  }
+
+  public static Fence readFence(Input answer) {
+    return new Fence(answer.readVarLong(), answer.readLong());
   }
 
   public static byte[] read(Mark mark, byte[] key) {

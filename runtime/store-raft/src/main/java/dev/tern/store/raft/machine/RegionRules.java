@@ -41,7 +41,13 @@ public record RegionRules(int group, int groups) implements GroupRules {
           entry.readVarLong();
         }
       }
+      case COLD_START -> throw new Malformed("only a group's leader records a cold start");
     }
+  }
+
+  @Override
+  public byte[] coldStart(long id) {
+    return new Output().writeByte(Kind.COLD_START.ordinal()).writeLong(id).toBytes();
   }
 
   @Override
@@ -50,7 +56,19 @@ public record RegionRules(int group, int groups) implements GroupRules {
     return switch (entry.readEnum(KINDS)) {
       case COMMIT -> commit(entry, leastEpoch(term), tables, writer);
       case FENCES -> fence(entry, leastEpoch(term), tables, writer);
+      case COLD_START -> endEpochs(entry.readLong(), tables, writer);
     };
+  }
+
+  /** Their hosts may know more than the store, so each must open its shards anew. */
+  private static byte[] endEpochs(long coldStart, Tables tables, Tables.Writer writer) {
+    for (int shard = 0; shard <= Store.SYSTEM_SHARD; shard++) {
+      if (tables.state(shard).epoch() > 0) {
+        writer.fence(shard, tables.state(shard).ended());
+      }
+    }
+    ColdStartRow.write(coldStart, tables, writer);
+    return new byte[0];
   }
 
   /** Every epoch from before an accepted loss has ended: its host may know more than the store. */
@@ -67,18 +85,20 @@ public record RegionRules(int group, int groups) implements GroupRules {
     return writeStale(application.stale, new Output(16).writeBoolean(application.tooEarly));
   }
 
-  private static byte[] fence(Input fences, long leastEpoch, Tables tables, Tables.Writer writer) {
+  private static byte[] fence(Input fences, long leastEpoch, Tables tables, Tables.Writer writer)
+      throws IOException {
+    long coldStart = ColdStartRow.read(tables);
     Output epochs = new Output();
     while (fences.remaining() > 0) {
       int shard = fences.readVarInt();
       long assignment = fences.readVarLong();
       ShardState state = tables.state(shard);
       if (assignment < state.assignment()) {
-        epochs.writeVarLong(Store.DECLINED);
+        epochs.writeVarLong(Store.DECLINED).writeLong(coldStart);
       } else {
         ShardState fenced = state.fenced(assignment, leastEpoch);
         writer.fence(shard, fenced);
-        epochs.writeVarLong(fenced.epoch());
+        epochs.writeVarLong(fenced.epoch()).writeLong(coldStart);
       }
     }
     return epochs.toBytes();
@@ -151,7 +171,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
 
   private static Standing standing(Mark mark, Tables tables) {
     ShardState state = tables.state(mark.shard());
-    if (state.epoch() > mark.epoch()) {
+    if (state.epoch() > mark.epoch() || (state.epoch() == mark.epoch() && state.hasEnded())) {
       return Standing.SUPERSEDED;
     }
     boolean reached = state.epoch() == mark.epoch() && state.sequence() >= mark.sequence();
@@ -159,7 +179,10 @@ public record RegionRules(int group, int groups) implements GroupRules {
   }
 
   private static boolean current(long epoch, long leastEpoch, ShardState state) {
-    return epoch == state.epoch() && epoch >= leastEpoch && epoch != Store.DECLINED;
+    return epoch == state.epoch()
+        && epoch >= leastEpoch
+        && epoch != Store.DECLINED
+        && !state.hasEnded();
   }
 
   private static byte[] writeStale(IntList shards, Output answer) {

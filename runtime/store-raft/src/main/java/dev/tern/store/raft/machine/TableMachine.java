@@ -63,6 +63,11 @@ public final class TableMachine implements ReplicatedStateMachine {
     return open.apply(index, writer -> applyRules(term, entry, open, writer));
   }
 
+  @Override
+  public byte[] coldStart(long id) {
+    return rules.coldStart(id);
+  }
+
   private byte[] applyRules(long term, Input entry, Tables open, Tables.Writer writer)
       throws IOException {
     boolean whole = false;

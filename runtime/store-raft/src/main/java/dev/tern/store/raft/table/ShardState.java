@@ -4,13 +4,24 @@ package dev.tern.store.raft.table;
  * How far a shard has come.
  *
  * @param assignment the highest that has fenced it
- * @param sequence the last batch applied in this epoch
+ * @param sequence the last batch applied in this epoch, unless that {@link #hasEnded}
  */
 public record ShardState(long epoch, long assignment, long sequence) {
   static final ShardState UNFENCED = new ShardState(0, 0, 0);
 
+  private static final long ENDED = Long.MAX_VALUE;
+
   public ShardState fenced(long byAssignment, long leastEpoch) {
     return new ShardState(Math.max(epoch + 1, leastEpoch), byAssignment, 0);
+  }
+
+  /** The epoch takes no more batches and passes no check, though no other has been granted. */
+  public ShardState ended() {
+    return new ShardState(epoch, assignment, ENDED);
+  }
+
+  public boolean hasEnded() {
+    return sequence == ENDED;
   }
 
   public ShardState advanced() {

@@ -117,8 +117,8 @@ class EmptiedMajorityGapsTest {
     group.write(100);
     group.assertNothingLost(group.nodes);
     group.cutPower();
-    // Entry 1 names the members, and the numbers count from 0.
-    survivor.folder.flipBitIn(Ledger.entry(SnapshotManifest.newestIndex(snapshots) - 2, 100));
+    // Entry 1 names the members, entry 2 is the cold start, and the numbers count from 0.
+    survivor.folder.flipBitIn(Ledger.entry(SnapshotManifest.newestIndex(snapshots) - 3, 100));
     for (Node other : group.others(survivor)) {
       other.folder.wipe();
     }

@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 
 /** A machine that lists the number at the start of each entry. It reaches its disk when closed. */
 final class Ledger implements ReplicatedStateMachine {
+  private static final byte[] COLD_START = {0};
   private static final String FILE = "ledger";
 
   private final Path folder;
@@ -21,6 +22,7 @@ final class Ledger implements ReplicatedStateMachine {
   private List<Long> numbers = new ArrayList<>();
   private long appliedIndex;
   private int loads;
+  private int heldAtColdStart = -1;
 
   /** Whether snapshots fail, as RocksDB's do after some errors until it is opened again. */
   volatile boolean savesFail;
@@ -60,6 +62,16 @@ final class Ledger implements ReplicatedStateMachine {
     return numbers.size();
   }
 
+  /** How many numbers came before the last cold start that it has applied, or -1. */
+  synchronized int heldAtColdStart() {
+    return heldAtColdStart;
+  }
+
+  @Override
+  public byte[] coldStart(long id) {
+    return COLD_START;
+  }
+
   synchronized int loads() {
     return loads;
   }
@@ -74,8 +86,12 @@ final class Ledger implements ReplicatedStateMachine {
     if (diskFull.getAsBoolean()) {
       throw new IOException("No space left on device");
     }
-    numbers.add(entry.readLong());
     appliedIndex = index;
+    if (entry.remaining() == COLD_START.length) {
+      heldAtColdStart = numbers.size();
+      return COLD_START;
+    }
+    numbers.add(entry.readLong());
     if (heapRunsOut) {
       heapRunsOut = false;
       throw new OutOfMemoryError("Java heap space");

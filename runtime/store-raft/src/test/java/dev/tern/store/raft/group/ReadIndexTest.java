@@ -82,7 +82,8 @@ class ReadIndexTest {
         RaftLibrary.JRAFT,
         ReplicaOwner.NONE,
         new DiskCounters(),
-        new ReplicaIncarnations(A, loop));
+        new ReplicaIncarnations(A, loop),
+        new ColdStart());
   }
 
   private static Address at(int port) {
