@@ -319,6 +319,9 @@ final class StandInTest {
     }
     byte[] metaKey = {'w'};
     byte[] meta = store.peek(actor.shard(), metaKey).orElseThrow();
+    // Format 6 added a cold start and a time.
+    meta = withoutLastNumber(meta);
+    meta = Arrays.copyOf(meta, meta.length - Long.BYTES);
     // Format 5 added two times, no forgotten days (a length and a zero), and two counts of no loss.
     for (int numbers = 0; numbers < 6; numbers++) {
       meta = withoutLastNumber(meta);
