@@ -17,6 +17,9 @@ final class Party {
   final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
   final BlockingQueue<Address> disconnects = new LinkedBlockingQueue<>();
 
+  private final BlockingQueue<String> reached = new LinkedBlockingQueue<>();
+  private int reaches;
+
   Party(Endpoint endpoint) {
     this.endpoint = endpoint;
     endpoint.onDisconnect(disconnects::add);
@@ -29,6 +32,9 @@ final class Party {
             case "ping" -> from.send(new Note("pong"));
             case "throw" -> throw new IllegalStateException("as asked");
             case "malformed" -> throw new Malformed("as asked");
+            case String probe when probe.startsWith("reach ") ->
+                from.send(new Note("reached by " + probe));
+            case String echo when echo.startsWith("reached by ") -> reached.add(echo);
             default -> heard.add(text);
           }
         });
@@ -52,12 +58,18 @@ final class Party {
     return next(heard);
   }
 
-  /** Pings, as a protocol that retries would, until one is answered. */
+  /**
+   * Asks again and again, as a protocol that retries would, until there is an answer. A late answer
+   * to an earlier call of this method does not count.
+   */
   void reach(Address to) throws InterruptedException {
+    String probe = "reach " + ++reaches;
     for (int tries = 0; tries < PATIENCE_S * 10; tries++) {
-      send(to, "ping");
-      if ("pong".equals(heard.poll(100, TimeUnit.MILLISECONDS))) {
-        return;
+      send(to, probe);
+      for (String echo; (echo = reached.poll(100, TimeUnit.MILLISECONDS)) != null; ) {
+        if (echo.equals("reached by " + probe)) {
+          return;
+        }
       }
     }
     throw new AssertionError(to + " was never reached");
