@@ -67,8 +67,9 @@ record Ports(int base) {
 
   static int freeBlock() {
     return candidateBlocks(ephemeralRange()).stream()
-        .filter(first -> IntStream.range(first, first + BLOCK).allMatch(Ports::isFree))
+        // In this order, or a probe could hold a port just as the block's owner binds it.
         .filter(Ports::reserve)
+        .filter(first -> IntStream.range(first, first + BLOCK).allMatch(Ports::isFree))
         .findFirst()
         .orElseThrow(
             () ->
