@@ -32,7 +32,19 @@
       <excludes>
         <exclude>dev.tern:tern-lanternfall</exclude>
         <exclude>dev.tern:tern-bench</exclude>
+        <exclude>dev.tern:tern-testkit</exclude>
+        <exclude>dev.tern:tern-simulator</exclude>
+        <exclude>dev.tern:tern-local</exclude>
       </excludes>
+    </dependencySet>
+    <dependencySet>
+      <!-- For the command line, and not for a node. -->
+      <outputDirectory>tools</outputDirectory>
+      <includes>
+        <include>dev.tern:tern-testkit</include>
+        <include>dev.tern:tern-simulator</include>
+        <include>dev.tern:tern-local</include>
+      </includes>
     </dependencySet>
     <dependencySet>
       <outputDirectory>samples</outputDirectory>

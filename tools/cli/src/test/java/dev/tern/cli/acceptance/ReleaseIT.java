@@ -23,6 +23,9 @@ class ReleaseIT {
   @Test
   void itChecksAConfigurationRunsANodeBacksItUpAndRefusesADowngrade() throws Exception {
     run(0, "tar", "-xzf", System.getProperty("tern.archive"), "--strip-components=1");
+    assertThat(folder.resolve("lib"))
+        .isDirectoryNotContaining("glob:**/tern-{testkit,simulator,local}-*");
+    assertThat(run(0, "bin/tern", "sim", "--help")).contains("--seed");
     int port = ClusterSpec.freeBasePort();
     Path config = folder.resolve("conf/node.toml");
     String text =
