@@ -6,13 +6,24 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaCodeUnitAccess;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +32,7 @@ class LayeringTest {
   /** From the top down. A package may use its own layer and those below it. */
   private static final List<List<String>> LAYERS =
       List.of(
-          List.of("cli"),
+          List.of("cli", "runner"),
           List.of("bench", "lanternfall", "simulator"),
           List.of("local"),
           List.of("server", "testkit"),
@@ -30,6 +41,33 @@ class LayeringTest {
           List.of("core"),
           List.of("codegen"),
           List.of("api"));
+
+  /**
+   * Each set is a cycle of packages that is yet to be cut, but for the API's, which is meant. No
+   * package may be added.
+   */
+  private static final List<Set<String>> KNOWN_CYCLES =
+      List.of(
+          Set.of("api", "api.spi", "api.spi.codec"),
+          Set.of("cli", "cli.demo"),
+          Set.of("core", "core.schema"),
+          Set.of(
+              "core.access",
+              "core.activation",
+              "core.call",
+              "core.caller",
+              "core.copy",
+              "core.effects",
+              "core.link",
+              "core.ownership",
+              "core.quarantine",
+              "core.sequencer",
+              "core.shard",
+              "core.sight",
+              "core.state",
+              "core.watch",
+              "core.witness"),
+          Set.of("store.raft", "store.raft.identity", "store.raft.node", "store.raft.placement"));
 
   /** Calls whose outcome the simulator's seed would not decide, as {@code Class.method/arity}. */
   private static final Pattern UNREPEATABLE =
@@ -66,6 +104,22 @@ class LayeringTest {
           .resideInAnyPackage(packagesOf(LAYERS.subList(0, layer)))
           .check(TERN);
     }
+  }
+
+  @Test
+  void noSimpleNameIsUsedTwice() {
+    Map<String, List<String>> packagesByName =
+        TERN.stream()
+            .filter(type -> type.isTopLevelClass() && !type.getSimpleName().equals("package-info"))
+            .collect(
+                groupingBy(JavaClass::getSimpleName, mapping(JavaClass::getPackageName, toList())));
+
+    assertThat(packagesByName.entrySet()).filteredOn(it -> it.getValue().size() > 1).isEmpty();
+  }
+
+  @Test
+  void packagesFormNoNewCycle() {
+    slices().assignedFrom(new PackageOrKnownCycle()).should().beFreeOfCycles().check(TERN);
   }
 
   @Test
@@ -136,5 +190,26 @@ class LayeringTest {
         .flatMap(Collection::stream)
         .map(name -> "dev.tern." + name + "..")
         .toArray(String[]::new);
+  }
+
+  private static final class PackageOrKnownCycle implements SliceAssignment {
+    @Override
+    public SliceIdentifier getIdentifierOf(JavaClass type) {
+      if (!type.getPackageName().startsWith("dev.tern.")) {
+        return SliceIdentifier.ignore();
+      }
+      String name = type.getPackageName().substring("dev.tern.".length());
+      return SliceIdentifier.of(
+          KNOWN_CYCLES.stream()
+              .filter(cycle -> cycle.contains(name))
+              .map(cycle -> Collections.min(cycle) + " and its known cycle")
+              .findFirst()
+              .orElse(name));
+    }
+
+    @Override
+    public String getDescription() {
+      return "packages";
+    }
   }
 }
