@@ -25,6 +25,7 @@
     <module>tools/bench</module>
     <module>tools/cli</module>
     <module>tests/fuzz</module>
+    <module>tests/runner</module>
   </modules>
 
   <properties>
@@ -110,6 +111,11 @@
       <dependency>
         <groupId>dev.tern</groupId>
         <artifactId>tern-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tern</groupId>
+        <artifactId>tern-test-runner</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -214,6 +220,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.junit-pioneer</groupId>
       <artifactId>junit-pioneer</artifactId>
       <version>2.3.0</version>
@@ -249,6 +260,8 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
+          <!-- Failsafe no longer heeds -DskipTests by itself. -->
+          <skipTests>${skipTests}</skipTests>
           <systemPropertyVariables>
             <tern.home>${maven.multiModuleProjectDirectory}</tern.home>
           </systemPropertyVariables>
@@ -259,6 +272,23 @@
               <goal>integration-test</goal>
               <goal>verify</goal>
             </goals>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <!-- './tern test' runs each module's tests with this classpath. -->
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.11.0</version>
+        <executions>
+          <execution>
+            <id>test-classpath</id>
+            <phase>package</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <outputFile>${project.build.directory}/test-classpath</outputFile>
+            </configuration>
           </execution>
         </executions>
       </plugin>

@@ -57,6 +57,11 @@
       <artifactId>logback-classic</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tern</groupId>
+      <artifactId>tern-test-runner</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -64,13 +69,13 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>${argLine} -Xmx4g -Dtern.fork=${surefire.forkNumber}</argLine>
+          <argLine>${argLine} -Xmx4g</argLine>
         </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <argLine>${argLine} -Xmx4g -Dtern.fork=${surefire.forkNumber}</argLine>
+          <argLine>${argLine} -Xmx4g</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -96,7 +96,6 @@
       <plugin>
         <!-- The launcher runs the command line with this classpath. -->
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.11.0</version>
         <executions>
           <execution>
             <phase>package</phase>

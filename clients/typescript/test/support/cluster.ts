@@ -1,4 +1,5 @@
 import { execFile } from "node:child_process";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { createServer, type Server } from "node:net";
@@ -68,15 +69,23 @@ export async function eventually(what: string, holds: () => unknown): Promise<vo
   }
 }
 
-/** Test files run side by side, so each holds the port after its block for as long as it runs. */
+/** Tests run side by side, and whoever holds the first UDP port of a block owns the block. */
 async function freeBasePort(): Promise<number> {
-  for (let base = Number(process.env["BASE_PORT"] ?? 21_000); ; base += PORTS_A_CLUSTER + 1) {
-    if (!(await listen(base + PORTS_A_CLUSTER))) continue;
+  for (let base = Number(process.env["BASE_PORT"] ?? 21_000); ; base += PORTS_A_CLUSTER) {
+    if (!(await reserve(base))) continue;
     const ports = Array.from({ length: PORTS_A_CLUSTER }, (_, offset) => base + offset);
     const probes = await Promise.all(ports.map(listen));
     await Promise.all(probes.map((probe) => probe && once(probe.close(), "close")));
     if (probes.every(Boolean)) return base;
   }
+}
+
+function reserve(port: number): Promise<boolean> {
+  return new Promise((resolve) => {
+    const socket = createSocket("udp4").unref();
+    socket.once("error", () => socket.close(() => resolve(false)));
+    socket.bind(port, "127.0.0.1", () => resolve(true));
+  });
 }
 
 function listen(port: number): Promise<Server | undefined> {

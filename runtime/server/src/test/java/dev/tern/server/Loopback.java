@@ -2,27 +2,19 @@ package dev.tern.server;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tern.runner.FreePorts;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Free ports, and HTTP requests to them. */
 public final class Loopback {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-
-  /** Below the range from which the kernel picks, so that a port stays free until it is used. */
-  private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(22_000, 32_000));
 
   public record Reply(int code, String text) {
     public JsonNode json() throws IOException {
@@ -38,16 +30,7 @@ public final class Loopback {
   private Loopback() {}
 
   public static int freePort() {
-    for (int tries = 1; ; tries++) {
-      try (var port =
-          new ServerSocket(NEXT_PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
-        return port.getLocalPort();
-      } catch (IOException taken) {
-        if (tries == 100) {
-          throw new UncheckedIOException(taken);
-        }
-      }
-    }
+    return FreePorts.next();
   }
 
   public static Reply get(int port, String path) throws IOException, InterruptedException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
+import dev.tern.runner.FreePorts;
 import dev.tern.store.raft.StoreSettings.Node;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.log.DurableFolders;
@@ -80,7 +81,7 @@ final class Rig implements AutoCloseable {
                 new Node(
                     region + "-" + named++,
                     "zone" + i % 3,
-                    new Address(region, HOST, Ports.free(), 0)))
+                    new Address(region, HOST, FreePorts.next(), 0)))
         .toList();
   }
 
@@ -189,7 +190,7 @@ final class Rig implements AutoCloseable {
 
   /** A caller in a process of its own, which knows only the seeds, all of its own region. */
   Caller caller(List<Node> seeds, int groups) {
-    Transport transport = listen(seeds.getFirst().address().region(), Ports.free());
+    Transport transport = listen(seeds.getFirst().address().region(), FreePorts.next());
     callers.add(transport);
     return connect(transport.endpoint(0), seeds, groups);
   }
@@ -240,7 +241,7 @@ final class Rig implements AutoCloseable {
 
   /** A caller of a given store, whatever its seeds belong to. */
   Caller callerOf(StoreIdentity store, List<Node> seeds) {
-    Transport transport = listen(store.fixed().region(), Ports.free());
+    Transport transport = listen(store.fixed().region(), FreePorts.next());
     callers.add(transport);
     return connect(transport.endpoint(0), seeds, store.fixed().groups(), store);
   }

@@ -10,7 +10,7 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
-import dev.tern.store.raft.Ports;
+import dev.tern.runner.FreePorts;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
@@ -79,7 +79,7 @@ final class LocalGroup implements AutoCloseable {
   Node addNode() {
     Address address;
     do {
-      address = new Address("here", "127.0.0.1", Ports.free(), 1000);
+      address = new Address("here", "127.0.0.1", FreePorts.next(), 1000);
     } while (addresses(nodes).contains(address));
     nodes.add(new Node(address, new Folder(root.resolve("node" + nodes.size()))));
     return nodes.getLast();

@@ -2,7 +2,7 @@ package dev.tern.store.raft.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.store.raft.Ports;
+import dev.tern.runner.FreePorts;
 import dev.tern.store.raft.group.ReplicaHealth.Phase;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -128,7 +128,7 @@ final class ProcessGroup implements AutoCloseable {
 
     volatile Phase phase = Phase.STOPPED;
     volatile long term;
-    private final int port = Ports.free();
+    private final int port = FreePorts.next();
     private volatile long[] ledger = {};
     private Process process;
     private Thread listener;

@@ -1,0 +1,76 @@
+package dev.tern.runner;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.platform.engine.discovery.DiscoverySelectors.selectClass;
+import static org.junit.platform.engine.discovery.DiscoverySelectors.selectMethod;
+
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.platform.engine.DiscoverySelector;
+import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
+import org.junit.platform.launcher.core.LauncherFactory;
+import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
+import org.junit.platform.launcher.listeners.TestExecutionSummary;
+
+/**
+ * Runs each {@code Class} or {@code Class#method} that it reads on standard input, and ends its
+ * output for each with a line of counts. One JVM thus serves many classes, and warms up once.
+ */
+public final class JUnitWorker {
+  private static final int STACK_TRACE_LINES = 40;
+
+  private JUnitWorker() {}
+
+  public static void main(String[] args) {
+    // A test may replace System.out.
+    PrintStream out = System.out;
+    try {
+      new BufferedReader(new InputStreamReader(System.in, UTF_8))
+          .lines()
+          .forEach(name -> report(run(name), out));
+    } catch (RuntimeException | Error failure) {
+      failure.printStackTrace(out);
+      System.exit(1);
+    }
+    // A test may have left threads running.
+    System.exit(0);
+  }
+
+  private static TestExecutionSummary run(String name) {
+    var listener = new SummaryGeneratingListener();
+    LauncherFactory.create()
+        .execute(
+            LauncherDiscoveryRequestBuilder.request().selectors(select(name)).build(), listener);
+    return listener.getSummary();
+  }
+
+  private static List<? extends DiscoverySelector> select(String name) {
+    String[] parts = name.split("#", 2);
+    Class<?> type = selectClass(parts[0]).getJavaClass();
+    if (parts.length == 1) {
+      return List.of(selectClass(type));
+    }
+    // JUnit's own selector by name would need the types of the parameters.
+    return Arrays.stream(type.getDeclaredMethods())
+        .filter(method -> method.getName().equals(parts[1]))
+        .map(method -> selectMethod(type, method))
+        .toList();
+  }
+
+  private static void report(TestExecutionSummary summary, PrintStream out) {
+    summary.printFailuresTo(new PrintWriter(out, true, UTF_8), STACK_TRACE_LINES);
+    long skipped =
+        summary.getTestsSkippedCount()
+            + summary.getTestsAbortedCount()
+            + summary.getContainersAbortedCount();
+    // A skipped class or template has no tests to count if they are made as it runs.
+    skipped = Math.max(skipped, summary.getContainersSkippedCount());
+    out.println(
+        "\nJUnitWorker: %d passed, %d failed, %d skipped"
+            .formatted(summary.getTestsSucceededCount(), summary.getTotalFailureCount(), skipped));
+  }
+}
