@@ -1,8 +1,8 @@
 // The command line of the audit. See README.md.
 import fs from 'node:fs';
-import net from 'node:net';
 import os from 'node:os';
 import { parseArgs } from 'node:util';
+import { freeBasePort } from '../runner/ports.mjs';
 import { judge } from './check/verdict.mjs';
 import { buildApp, buildLargeLog, buildTraps } from './faults/app.mjs';
 import { LocalCluster } from './faults/local-cluster.mjs';
@@ -16,7 +16,7 @@ import { readFromDeposedHost, writeThroughPowerCut } from './record/witness.mjs'
 const USAGE = `Usage: tern audit [SCENARIO...] [--quick] [--base-port P] [--out FOLDER]
 Records what clients send and get back while a local cluster fails, and checks every promise.
 Scenarios (default: all): ${Object.keys(SCENARIOS).join(', ')}.
---quick runs the first, and fails only on safety and on progress, never on timing.
+--quick runs the first, and fails only on safety, on progress, and on a late answer with cores to spare.
 
 For a cluster that you run and break yourself, in this order:
   tern audit record --out FOLDER --cluster FILE --seconds N
@@ -33,21 +33,6 @@ const { values: options, positionals: words } = parseArgs({
   },
 });
 const LOAD = { callsPerS: 400, crowdPerS: 50, partiesPerS: 6, watchesPerS: 3 };
-
-const isFree = (port) => new Promise((resolve) => {
-  const server = net.createServer().on('error', () => resolve(false));
-  server.listen(port, '127.0.0.1', () => server.close(() => resolve(true)));
-});
-
-async function freeBasePort() {
-  // While a node is down, any outgoing connection could be given a port of its that is ephemeral.
-  const [low, high] = fs.readFileSync('/proc/sys/net/ipv4/ip_local_port_range', 'utf8').trim().split(/\s+/).map(Number);
-  const bases = Array.from({ length: 640 }, (_, i) => 1100 + ((19_900 + 100 * i) % 64_000));
-  for (const base of bases.filter((first) => first + 100 < low || first > high)) {
-    if ((await Promise.all(Array.from({ length: 101 }, (_, i) => isFree(base + i)))).every(Boolean)) return base;
-  }
-  throw new Error('found no 101 free ports; name some with --base-port');
-}
 
 /** A region that joins later is called from the start, at the HTTP ports that it will be given. */
 function withJoiner(regions, name, basePort) {
@@ -100,7 +85,7 @@ async function deposeHosts(folder, cluster) {
 
 async function runScenario(name, folder) {
   const { regions: count, nodes = 3, joins, secure, postgres, loses, traps, heapMib, prepare, play, afterwards, ...settings } = SCENARIOS[name];
-  const basePort = Number(options['base-port'] ?? (await freeBasePort()));
+  const basePort = Number(options['base-port'] ?? (await freeBasePort(2)));
   const cluster = new LocalCluster(`${folder}/cluster`);
   if (postgres) cluster.postgres = new Postgres(basePort + 100);
   const destroy = () => (cluster.destroy(), cluster.postgres?.destroy());

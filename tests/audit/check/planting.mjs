@@ -15,13 +15,6 @@ export const history = (steps) => Object.values(steps).filter(Boolean).map((step
 }));
 export const brokenRules = (steps, faults = []) => Object.keys(checkSafety(history(steps), new Timeline(run, faults)));
 
-/** Shows an open bug of the checks: passes while `find` misses the rule, and fails once it names it. */
-export function expectedToMiss(bug, flaw, rule, find) {
-  test(`${bug}, expected to fail: catches ${flaw}`, () => {
-    assert.ok(!find().includes(rule), `${bug} is caught now, so make this an ordinary test`);
-  });
-}
-
 /** Each flaw changes some fields of some steps of a sound history, or removes a step with null. */
 export function plant(sound, flaws) {
   test('a sound history passes', () => assert.deepEqual(brokenRules(sound), []));

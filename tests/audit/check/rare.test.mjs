@@ -1,7 +1,7 @@
 // Planted flaws for the checks of sockets, views, tasks, repeats after a restore, and what an operator is shown.
 import assert from 'node:assert/strict';
 import { describe, test } from 'node:test';
-import { brokenRules, expectedToMiss, history, plant, run } from './planting.mjs';
+import { brokenRules, history, plant, run } from './planting.mjs';
 import { checkService, Timeline } from './service.mjs';
 import { failuresOf } from './verdict.mjs';
 
@@ -85,8 +85,8 @@ describe('views that go back', () => {
 describe('what fails a run', () => {
   const call = (tookMs) => ({ ...read('latest', ''), startMs: 56_000, endMs: 56_000 + tookMs });
   const countersAfter = { checksum_mismatch: 0, shard_crashed: 0 };
-  const failures = (calls, { timed = true, logs } = {}) =>
-    failuresOf(checkService(history(calls), new Timeline({ ...run, countersAfter, rejoins: true }, []), logs), timed).map(({ name }) => name);
+  const failures = (calls, { timed = true, logs, busy } = {}) =>
+    failuresOf(checkService(history(calls), new Timeline({ ...run, countersAfter, busy, rejoins: true }, []), logs), timed).map(({ name }) => name);
 
   test('an alarm of a node that has since been restarted', () => {
     assert.deepEqual(failures([call(5)], { logs: 'INFO shard 7 is open in epoch 3' }), []);
@@ -97,7 +97,12 @@ describe('what fails a run', () => {
     const counts = Array(20_000).fill({ ...call(5), type: 'Counter' });
     assert.deepEqual(failures([...counts, call(2001)]), ['answered-in-2s']);
   });
-  expectedToMiss('T5', 'a late answer in the quick audit', 'answered-in-2s', () => failures([call(2001)], { timed: false }));
+  test('a late answer in the quick audit, unless the cores were busy meanwhile', () => {
+    const whileBusy = (startMs, endMs, timed = false) => failures([call(2001)], { timed, busy: [{ startMs, endMs }] });
+    assert.deepEqual(whileBusy(55_000, 55_900), ['answered-in-2s']);
+    assert.deepEqual(whileBusy(57_000, 57_250), []);
+    assert.deepEqual(whileBusy(57_000, 57_250, true), ['answered-in-2s']);
+  });
 });
 
 describe('tasks', () => {

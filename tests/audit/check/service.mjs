@@ -106,11 +106,15 @@ function answeredInTime(calls, stalls, timeline) {
   const due = calls.filter((call) => !call.pushed && timeline.heldMs(call) !== null);
   const late = due.filter((call) => timeline.heldMs(call) > REFUSE_MS);
   const whileStalled = late.filter((c) => stalls.some((s) => s.region === c.region && overlaps(c, s)));
+  const hadCores = (call) => !whileStalled.includes(call) && timeline.run.busy?.every((span) => !overlaps(call, span));
+  const withCores = late.filter(hadCores);
   const worstMs = percentile(sortNumbers(due.map((call) => timeline.heldMs(call))), 1);
   return {
     name: 'answered-in-2s',
+    // No slow machine explains such an answer.
+    progress: withCores.length > 0,
     met: late.length === whileStalled.length && late.length <= due.length / 10_000,
-    figures: `${late.length} of ${due.length} late (${whileStalled.length} while the caller itself stalled), worst ${worstMs} ms`,
+    figures: `${late.length} of ${due.length} late (${whileStalled.length} while the caller itself stalled, ${withCores.length} with cores to spare), worst ${worstMs} ms`,
     examples: late.filter((_, i) => i % Math.ceil(late.length / 20) === 0),
   };
 }

@@ -4,6 +4,7 @@ import { once } from 'node:events';
 import fs from 'node:fs';
 import os from 'node:os';
 import readline from 'node:readline';
+import { watchCores } from './busy-cores.mjs';
 import { exchange, monotonicMs, sleep } from './client.mjs';
 
 export const readJson = (path) => JSON.parse(fs.readFileSync(path));
@@ -53,11 +54,13 @@ export async function startLoad(folder, settings) {
   const exits = Promise.all(callers.map((caller) => once(caller, 'exit')));
   const sampler = setInterval(() => run.loads.push(Math.round(os.loadavg()[0])), 5000).unref();
   const nowMs = () => monotonicMs() - run.originMs;
+  const busySpans = watchCores(nowMs);
   async function stop() {
     run.stopMs = nowMs();
     callers.forEach((caller) => caller.send('stop'));
     if ((await exits).some(([code]) => code !== 0)) throw new Error('a caller crashed, so the run is void');
     clearInterval(sampler);
+    run.busy = busySpans();
     run.settledMs = nowMs();
     run.countersAfter = await readCounters(run);
     writeJson(`${folder}/run.json`, run);
