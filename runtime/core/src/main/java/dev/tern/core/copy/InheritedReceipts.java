@@ -112,23 +112,28 @@ public final class InheritedReceipts {
   /** The memory that stands for a stored copy's accounts, if it has any. */
   public static Optional<Store.Entry> accounts(Shard shard, Store.Entry image) {
     CopyHeader header = CopyHeader.read(StoredState.load(image.value()).header());
+    return accounts(StoreKeys.actorOf(image.key()), shard.site().cluster().region(), header);
+  }
+
+  static Optional<Store.Entry> accounts(ActorId actor, int region, CopyHeader header) {
     if (header.accounts().all().isEmpty()) {
       return Optional.empty();
     }
     Output out = new Output();
     header.accounts().write(out);
-    byte[] key =
-        StoreKeys.memory(
-            StoreKeys.actorOf(image.key()), shard.site().cluster().region(), CallId.NONE);
+    byte[] key = StoreKeys.memory(actor, region, CallId.NONE);
     return Optional.of(entry(key, new Answer.Confirmed(header.version(), out.toBytes())));
   }
 
   /** The memory that stands for a page of a copy's archive. */
   public static Optional<Store.Entry> archived(Shard shard, Store.Entry page) {
+    return Optional.of(archived(shard.site().cluster().region(), page));
+  }
+
+  static Store.Entry archived(int region, Store.Entry page) {
     VerdictRun run = VerdictRun.read(new Input(page.value()));
-    int region = shard.site().cluster().region();
     byte[] key = pageKey(StoreKeys.actorOf(page.key()), region, run.first(), run.confirmed());
-    return Optional.of(entry(key, new Answer.Confirmed(0, page.value())));
+    return entry(key, new Answer.Confirmed(0, page.value()));
   }
 
   /** The same, for the stored clock of an earlier leaver, if that still vouches for its estate. */

@@ -207,6 +207,24 @@ public final class ActorEffects {
     pursue();
   }
 
+  /**
+   * For an actor that has gone back in time, while others may not have. A reminder that is overdue
+   * may have fired, and only an operator can tell. A deletion concerns no other actor. Save its
+   * header next.
+   */
+  public void doubt() {
+    mailbag.doubt();
+    long nowMs = wallMs();
+    for (Reminder it = agenda.dueAfter(null, nowMs); it != null; it = agenda.dueAfter(it, nowMs)) {
+      if (it.letter().method() != RecordedUpdate.DELETE) {
+        agenda.cancel(it.name());
+        mailbag.rejected(it.letter(), DeadLetter.Cause.RESTORED);
+      }
+    }
+    agenda.resetAlarm(1);
+    pursue();
+  }
+
   /** For an actor that is created under a name of a region that leaves. Save its header next. */
   public void createdForLeaver() {
     mailbag.createdForLeaver();

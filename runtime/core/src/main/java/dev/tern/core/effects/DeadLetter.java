@@ -6,8 +6,9 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.state.Effect.Send;
 
 /**
- * A letter that failed for good and had no fallback. It has not been applied, and stays with its
- * sender until an operator retries or drops it. A reminder that a ban holds back is listed as one.
+ * A letter that failed for good and had no fallback, or that a restore has put in doubt. Only the
+ * second kind can have been applied. It stays with its sender until an operator retries or drops
+ * it. A reminder that a ban holds back is listed as one.
  *
  * @param number is never used again by this sender, so an order that is repeated finds nothing
  * @param failedMs on the wall clock of the sender's host
@@ -18,7 +19,8 @@ public record DeadLetter(long number, long failedMs, Cause cause, Send letter) {
     FAULT("its update threw or was stopped; see the receiver's log"),
     UNFIT("its method was dropped, its arguments do not fit, or it made the state too large"),
     NO_REGION("its receiver's key names a region that had not joined"),
-    HELD("reminders like it had to be stopped; it runs when their quarantine ends");
+    HELD("reminders like it had to be stopped; it runs when their quarantine ends"),
+    RESTORED("its sender went back in a restore, and it may have had its turn before that");
 
     private static final Cause[] ALL = values();
     private final String phrase;

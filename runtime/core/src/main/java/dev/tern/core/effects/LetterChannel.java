@@ -30,6 +30,9 @@ final class LetterChannel {
   /** A pair that keeps writing to each other never says farewell. */
   private static final int FAREWELL_AFTER_MS = 500;
 
+  /** Stored in the stamp, above any time, to say that {@link #doubtfulThrough} follows. */
+  private static final long HAS_DOUBTS = 1L << 62;
+
   private record Numbered(long number, Send letter) {}
 
   /** {@code cause} is null if the receiver applied the letter, or rejected it deliberately. */
@@ -40,6 +43,9 @@ final class LetterChannel {
   private long lastNumber;
   private long stampMs;
   private long weightBytes;
+
+  /** The last of the letters that the actor held when it was restored, or 0. */
+  private long doubtfulThrough;
 
   private boolean underWay;
   private int waitMs;
@@ -62,7 +68,19 @@ final class LetterChannel {
     letters.add(new Numbered(number, letter));
     weightBytes += letter.weightBytes();
     lastNumber = number;
-    stampMs = Math.max(stampMs, wallMs);
+    stampMs = hasDoubts() ? stampMs : Math.max(stampMs, wallMs);
+  }
+
+  /**
+   * Says that the receiver may have had the letters that are here, and even forgotten that. It
+   * would then turn their stamp away, so they must never go under a later one.
+   */
+  void doubt() {
+    doubtfulThrough = lastNumber;
+  }
+
+  private boolean hasDoubts() {
+    return keepsAnyThrough(doubtfulThrough);
   }
 
   boolean keepsAnyThrough(long number) {
@@ -127,11 +145,13 @@ final class LetterChannel {
     Set<Long> rejected = new HashSet<>(ack.rejected());
     Map<Long, DeadLetter.Cause> causes = new HashMap<>();
     ack.failures().forEach(failure -> causes.put(failure.number(), failure.cause()));
-    while (!letters.isEmpty() && letters.element().number <= ack.through()) {
-      Numbered done = letters.remove();
-      weightBytes -= done.letter.weightBytes();
+    while (keepsAnyThrough(ack.through())) {
+      Numbered done = takeOldest();
       onOutcome.accept(
           new Outcome(done.letter, rejected.contains(done.number), causes.get(done.number)));
+    }
+    while (ack.restampMs() != 0 && hasDoubts()) {
+      onOutcome.accept(new Outcome(takeOldest().letter, true, DeadLetter.Cause.RESTORED));
     }
     stampMs = Math.max(stampMs, ack.restampMs());
     underWay = false;
@@ -140,19 +160,32 @@ final class LetterChannel {
     return false;
   }
 
+  private Numbered takeOldest() {
+    Numbered oldest = letters.remove();
+    weightBytes -= oldest.letter.weightBytes();
+    return oldest;
+  }
+
   static LetterChannel read(Input in) {
     LetterChannel channel = new LetterChannel(ActorId.read(in));
     for (int left = in.readCount(); left > 0; left--) {
       channel.add(in.readVarLong(), Send.read(in), 0);
     }
     channel.lastNumber = in.readVarLong();
-    channel.stampMs = in.readVarLong();
+    long stamp = in.readVarLong();
+    channel.stampMs = stamp & ~HAS_DOUBTS;
+    channel.doubtfulThrough = (stamp & HAS_DOUBTS) == 0 ? 0 : in.readVarLong();
     return channel;
   }
 
   void write(Output out) {
     to.write(out);
     out.writeList(letters, (next, into) -> next.letter.write(into.writeVarLong(next.number)));
-    out.writeVarLong(lastNumber).writeVarLong(stampMs);
+    out.writeVarLong(lastNumber);
+    if (hasDoubts()) {
+      out.writeVarLong(stampMs | HAS_DOUBTS).writeVarLong(doubtfulThrough);
+    } else {
+      out.writeVarLong(stampMs);
+    }
   }
 }

@@ -171,10 +171,18 @@ final class OutgoingLetters {
     lastNumber += shard.site().cluster().region() * (Store.MAX_LOSSES + 1) * NUMBERS_A_LOSS;
   }
 
-  /** Sends what stands in for a rejected letter, or else keeps one that has a cause of failure. */
+  /** Says that the letters here may have had their turns, in a past that a restore has undone. */
+  void doubt() {
+    channels.values().forEach(LetterChannel::doubt);
+  }
+
+  /**
+   * Sends what stands in for a rejected letter, or else keeps one that has a cause of failure.
+   * Nothing stands in for one that may have been applied.
+   */
   void rejected(Send letter, DeadLetter.@Nullable Cause cause) {
     Send otherwise = letter.otherwise();
-    if (otherwise != null) {
+    if (otherwise != null && cause != DeadLetter.Cause.RESTORED) {
       shard.site().stats().add(HostStats.Event.LETTER_REPLACED);
       add(otherwise.causedBy(letter.player()));
     } else if (cause != null) {

@@ -180,6 +180,11 @@ final class OpenShard {
       attempt.refuse(
           Answer.Cause.REGION_LEAVING,
           "the region that issued this receipt is leaving; ask it, or its heir shortly");
+    } else if (cluster.topology().awaitsDirectory()
+        || cluster.topology().is(receipt.region(), Topology.Standing.RECOVERING)) {
+      attempt.refuse(
+          Answer.Cause.REGION_UNREACHABLE,
+          "the region that issued this receipt is being restored; ask its heir afterwards");
     } else {
       attempt.answer(
           new Answer.Invalid(

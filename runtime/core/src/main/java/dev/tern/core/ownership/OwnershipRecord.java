@@ -101,6 +101,18 @@ public final class OwnershipRecord extends Activation {
     search.found();
   }
 
+  /** The same for an actor that goes back in time, while those that it writes to may not. */
+  public void installDoubtingEffects(ShardMessage.Handover arrival) {
+    Location before = location;
+    boolean occupiedBefore = occupied();
+    install(arrival);
+    if ((!occupiedBefore || !location.equals(before))
+        && affairs() instanceof ActorEffects affairs) {
+      affairs.doubt();
+      write(state(), StoredState.NO_BYTES);
+    }
+  }
+
   /** A generation is installed once, so one that is only pointed at here has not arrived before. */
   boolean hasHad(long generation) {
     return generation < location.generation()
@@ -171,7 +183,7 @@ public final class OwnershipRecord extends Activation {
    * A first generation that is this region's, with no record of it here, has never been used. An
    * orphan is gone for good, and starts afresh.
    */
-  void create(boolean orphan) {
+  public void create(boolean orphan) {
     if (standing == Standing.POINTER) {
       boolean forLeaver =
           location.region() != ownRegion() && !site.cluster().topology().lost(location.region());
@@ -260,7 +272,7 @@ public final class OwnershipRecord extends Activation {
   }
 
   /** Null unless the actor is here, and multi-instance. */
-  @Nullable Sequencer sequencer() {
+  public @Nullable Sequencer sequencer() {
     return standing == Standing.RESIDENT ? resident().sequencer() : null;
   }
 

@@ -116,9 +116,12 @@ public final class CopyReplicator {
         continue;
       }
       if (topology.gone(follower.region)) {
+        headerChanged |= follower.following;
         follower.following = false;
-        headerChanged = true;
-        take(follower, follower.position);
+        // A restore reads the verdicts in the region's stead, and may have to begin again.
+        if (!topology.is(follower.region, Topology.Standing.RECOVERING)) {
+          take(follower, follower.position);
+        }
       } else if (!shard.reaches(follower.region)) {
         follower.retry.expedite();
       } else if (follower.retry.fire(nowMs)) {
@@ -136,6 +139,16 @@ public final class CopyReplicator {
         .flatMap(follower -> follower.untaken.stream())
         .map(VerdictPage::bytes)
         .toList();
+  }
+
+  /** Those of one region. */
+  public List<VerdictPage> untaken(int region) {
+    return List.copyOf(follower(region).untaken);
+  }
+
+  /** The position of a region's last update in the saved state. */
+  public long position(int region) {
+    return follower(region).position;
   }
 
   /** Deletes those verdicts here, once the next region has them. */
@@ -202,7 +215,7 @@ public final class CopyReplicator {
    * A copy has verdicts that this sequencer never gave, so this one was restored from before them.
    * Those updates are lost, and the region's order goes on after them.
    */
-  private void skipTo(CopyProgress follower, long position) {
+  void skipTo(CopyProgress follower, long position) {
     follower.position = position;
     follower.received = position;
     follower.baseVersion = CopyProgress.UNKNOWN;

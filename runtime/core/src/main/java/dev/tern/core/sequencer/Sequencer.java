@@ -140,6 +140,18 @@ public final class Sequencer {
     }
   }
 
+  /**
+   * Takes a batch that a restore found in a lost region's journal. Its position says whether the
+   * state has it already, so it may be offered any number of times.
+   */
+  public void submitForLost(int region, UpdateBatch batch) {
+    CopyProgress follower = feed.follower(region);
+    if (batch.first() > follower.received + 1 && follower.received == follower.position) {
+      feed.skipTo(follower, batch.first() - 1);
+    }
+    receive(follower, batch);
+  }
+
   /** Whether another thread has the running state, so that the loop must leave it alone. */
   public boolean stateIsLent() {
     return stint != null;
@@ -187,16 +199,21 @@ public final class Sequencer {
   }
 
   private void submit(CopyProgress follower, Submit message) {
-    UpdateBatch batch = UpdateBatch.of(message.batch());
     // The copy sends again from what it has seen resolved, so what is dropped needs no answer.
-    if (batch.first() != follower.received + 1 || !room.admits(follower, batch)) {
-      return;
+    if (receive(follower, UpdateBatch.of(message.batch()))) {
+      feed.enrol(follower, message.subscription());
+      roomWait.heardFrom(follower.region);
     }
-    feed.enrol(follower, message.subscription());
-    roomWait.heardFrom(follower.region);
+  }
+
+  private boolean receive(CopyProgress follower, UpdateBatch batch) {
+    if (batch.first() != follower.received + 1 || !room.admits(follower, batch)) {
+      return false;
+    }
     follower.inbox.add(batch);
     follower.received = batch.last();
     scheduleSlice();
+    return true;
   }
 
   private void scheduleSlice() {

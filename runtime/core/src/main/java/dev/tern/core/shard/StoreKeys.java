@@ -58,6 +58,11 @@ public final class StoreKeys {
         || (key[0] == OUTBOX && roleOf(key) == Role.HOME);
   }
 
+  /** Whether a key holds a copy's journal or its archive. */
+  public static boolean ofJournalOrArchive(byte[] key) {
+    return key[0] == ARCHIVE || (key[0] == OUTBOX && roleOf(key) == Role.COPY);
+  }
+
   /** Only in a backup: how many losses the shard had accepted, if any. */
   public static byte[] acceptedLosses() {
     return new byte[] {'!'};
