@@ -78,7 +78,10 @@ public final class Restore {
     this.givenUp = Set.copyOf(givenUp);
   }
 
-  /** An operator's word that there is no backup of one moment, or none from after a drop. */
+  /**
+   * An operator's word that there is no backup of one moment, or none from after a drop, or that
+   * tentative updates which cannot be ordered are given up.
+   */
   public Restore acceptingLoss() {
     acceptsLoss = true;
     return this;
@@ -261,12 +264,15 @@ public final class Restore {
 
   /** A survivor's backup counts too: it holds the actors that moved to a lost region later. */
   private CompletableFuture<Void> settle(Topology frozen, int shard) {
-    ShardRestore settlement = new ShardRestore(envoy, frozen, shard);
+    // Of several whole backups, the latest has every actor's latest state.
+    boolean together =
+        frozen.awaitsDirectory() && newestFirst.stream().allMatch(it -> it.manifest().isWhole());
+    ShardRestore settlement = new ShardRestore(envoy, frozen, shard, together, acceptsLoss);
     for (Source source : newestFirst) {
       source
           .folder()
           .read(source.manifest(), shard)
-          .forEach(snapshot -> settlement.consider(snapshot, source.manifest().topology()));
+          .forEach(snapshot -> settlement.consider(snapshot, source.manifest()));
     }
     return settlement.carryOut().thenAccept(found -> tally = tally.plus(found));
   }

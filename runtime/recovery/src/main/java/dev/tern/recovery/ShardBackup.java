@@ -7,6 +7,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.copy.StoppedCopy;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
@@ -14,6 +15,7 @@ import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
+import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.ShardMeta;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
@@ -28,7 +30,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** One shard of one region as of one instant: its actors, their outcomes, and its pointers. */
+/**
+ * One shard of one region as of one instant: its actors, their outcomes, and its pointers. If the
+ * region was stopped, it also has the copies, less their states.
+ */
 final class ShardBackup {
 
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
@@ -53,7 +58,13 @@ final class ShardBackup {
   static ShardBackup ofStored(List<Store.Entry> entries) {
     ShardBackup snapshot = new ShardBackup();
     snapshot.clockS = ShardMeta.clockIn(entries);
-    entries.stream().filter(it -> StoreKeys.ofHome(it.key())).forEach(snapshot::put);
+    for (Store.Entry entry : entries) {
+      if (StoreKeys.ofHome(entry.key()) || StoreKeys.ofJournalOrArchive(entry.key())) {
+        snapshot.put(entry);
+      } else if (entry.key()[0] == StoreKeys.images(StoreKeys.Role.COPY)[0]) {
+        snapshot.rows.put(entry.key(), StoredState.load(entry.value()).header());
+      }
+    }
     ShardMeta.rowsOf(ShardMeta.lossesIn(entries)).forEach(snapshot::put);
     return snapshot;
   }
@@ -70,6 +81,34 @@ final class ShardBackup {
 
   Stream<LocationReport> sightings() {
     return under(StoreKeys.images(StoreKeys.Role.HOME)).map(LocationReport::ofHome);
+  }
+
+  /** The copies, if this was read from the disks of that region. */
+  Stream<StoppedCopy> copies(int region) {
+    Stream<Store.Entry> journals =
+        under(StoreKeys.outboxes()).filter(it -> StoreKeys.ofJournalOrArchive(it.key()));
+    return Stream.concat(under(StoreKeys.images(StoreKeys.Role.COPY)), journals)
+        .map(it -> StoreKeys.actorOf(it.key()))
+        .distinct()
+        .map(
+            actor ->
+                new StoppedCopy(
+                    actor,
+                    region,
+                    rows.getOrDefault(
+                        StoreKeys.image(StoreKeys.Role.COPY, actor), StoredState.NO_BYTES),
+                    outbox(StoreKeys.Role.COPY, actor).map(UpdateBatch::of).toList(),
+                    under(StoreKeys.archives(actor)).toList()));
+  }
+
+  /** What the region knew of an actor's named updates, for their receipts. */
+  Stream<Store.Entry> receipts(ActorId actor) {
+    return under(StoreKeys.memories(actor)).filter(it -> !StoreKeys.isOutcome(it.key()));
+  }
+
+  /** Entries with no value are only marks, which the actor's next home makes for itself. */
+  private Stream<byte[]> outbox(StoreKeys.Role role, ActorId actor) {
+    return under(StoreKeys.outbox(role, actor)).map(Store.Entry::value).filter(it -> it.length > 0);
   }
 
   boolean anyHasAffairs() {
@@ -98,18 +137,12 @@ final class ShardBackup {
   ShardMessage.Handover handover(ActorId actor, Location to) {
     StoredState image =
         StoredState.load(requireNonNull(rows.get(StoreKeys.image(StoreKeys.Role.HOME, actor))));
-    // Entries with no value are only marks, which the actor's next home makes for itself.
-    List<byte[]> verdicts =
-        under(StoreKeys.outbox(StoreKeys.Role.HOME, actor))
-            .map(Store.Entry::value)
-            .filter(value -> value.length > 0)
-            .toList();
     return new ShardMessage.Handover(
         actor,
         clockS,
         OwnershipHeader.readdress(image.header(), to),
         image.state(),
-        verdicts,
+        outbox(StoreKeys.Role.HOME, actor).toList(),
         List.of());
   }
 

@@ -3,12 +3,15 @@ package dev.tern.recovery;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.copy.StoppedCopy;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
+import dev.tern.core.sequencer.UpdateBatch;
+import dev.tern.core.sequencer.VerdictPage;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,8 +19,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 /** The restore of one shard: a survey of the survivors, a fate for each actor, and the writes. */
 final class ShardRestore {
   private static final int MEMORIES_A_PARCEL_BYTES = 1 << 20;
+  private static final int JOURNAL_A_PARCEL_BYTES = 256 << 10;
+  private static final int JOURNALS_AT_ONCE = 64;
   private static final int POINTERS_A_PARCEL = 1000;
   private static final int ACTORS_AT_ONCE = 256;
   private static final int ACTORS_AT_ONCE_BYTES = 1 << 20;
@@ -43,11 +51,15 @@ final class ShardRestore {
   /** A state that an actor could go on from, and the name of the region that it belongs in. */
   private record Relic(LocationReport sighting, ShardBackup snapshot, String regionName) {}
 
+  /** A lost region's copy of an actor, and the snapshot that it is in. */
+  private record LeftCopy(StoppedCopy copy, ShardBackup snapshot) {}
+
   /** All that is known of one actor. */
   private static final class Dossier {
     final List<LocationReport> living = new ArrayList<>(2);
     final List<Witness> witnesses = new ArrayList<>(2);
     final List<LocationReport> past = new ArrayList<>(1);
+    final List<LeftCopy> copies = new ArrayList<>(0);
     @Nullable Relic relic;
   }
 
@@ -57,6 +69,10 @@ final class ShardRestore {
     final List<Store.Entry> memories = new ArrayList<>();
     final List<ShardMessage.Handover> actors = new ArrayList<>();
     final List<ShardMessage.Moved> pointers = new ArrayList<>();
+
+    /** Those whose sequencers it has, or is to have. */
+    final List<LeftCopy> copies = new ArrayList<>();
+
     long session;
 
     Witness(Topology.Region region) {
@@ -67,13 +83,22 @@ final class ShardRestore {
   private final RecoveryClient envoy;
   private final Topology topology;
   private final int shard;
+  private final boolean together;
+  private final boolean acceptsLoss;
   private final List<Witness> survivors;
   private final Topology.Region lost;
   private final Witness heir;
   private final Map<ActorId, Dossier> dossiers = new LinkedHashMap<>();
   private Restore.Tally tally = Restore.Tally.NONE;
 
-  ShardRestore(RecoveryClient envoy, Topology topology, int shard) {
+  /**
+   * @param together see {@link RecoveryRequest.Survey}
+   * @param acceptsLoss whether to go on without tentative updates that cannot be ordered
+   */
+  ShardRestore(
+      RecoveryClient envoy, Topology topology, int shard, boolean together, boolean acceptsLoss) {
+    this.together = together;
+    this.acceptsLoss = acceptsLoss;
     this.envoy = envoy;
     this.topology = topology;
     this.shard = shard;
@@ -85,14 +110,30 @@ final class ShardRestore {
   }
 
   /** Takes a backup's snapshot into account. Of two that are as good, the first is used. */
-  void consider(ShardBackup snapshot, Topology then) {
+  void consider(ShardBackup snapshot, BackupManifest of) {
     snapshot
         .sightings()
         .forEach(
             sighting -> {
               dossierOf(sighting).past.add(sighting);
-              offer(sighting, snapshot, then);
+              offer(sighting, snapshot, of.topology());
             });
+    if (of.stopped() && topology.is(of.regions().getFirst(), Topology.Standing.RECOVERING)) {
+      snapshot.copies(of.regions().getFirst()).forEach(it -> consider(it, snapshot));
+    }
+  }
+
+  /** An actor's first updates may have been journaled before it had a sequencer anywhere. */
+  private void consider(StoppedCopy copy, ShardBackup snapshot) {
+    if (topology.awaitsDirectory() && !copy.journal().isEmpty()) {
+      LocationReport unborn =
+          new LocationReport(
+              copy.actor(), LocationReport.Kind.COPY, new Location(copy.region(), 1));
+      dossierOf(unborn).past.add(unborn);
+    }
+    if (dossiers.get(copy.actor()) instanceof Dossier dossier) {
+      dossier.copies.add(new LeftCopy(copy, snapshot));
+    }
   }
 
   /** Actors go in before any pointer to them, so that a repeat finds whatever is pointed at. */
@@ -100,6 +141,7 @@ final class ShardRestore {
     return ShardSweep.together(survivors, this::survey)
         .thenRun(() -> dossiers.forEach(this::decide))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installActors))
+        .thenCompose(_ -> ShardSweep.together(survivors, this::settleCopies))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installPointers))
         .thenApply(_ -> tally);
   }
@@ -110,7 +152,7 @@ final class ShardRestore {
         .read(
             witness.region,
             shard,
-            new RecoveryRequest.Survey(topology.version(), topology.era()),
+            new RecoveryRequest.Survey(topology.version(), topology.era(), together),
             RecoveryResponse.Sightings.class,
             page -> seen.addAll(page.seen()))
         .thenCompose(
@@ -160,6 +202,11 @@ final class ShardRestore {
             dossier.past.stream()
                 .anyMatch(it -> it.holdsState() && topology.lost(it.location().region()));
         tally = tally.plus(new Restore.Tally(0, escaped ? 1 : 0, 0));
+        for (int i = 0; i < dossier.living.size(); i++) {
+          if (dossier.living.get(i).kind() == LocationReport.Kind.RESIDENT) {
+            dossier.witnesses.get(i).copies.addAll(copiesToSettle(dossier));
+          }
+        }
         publish(actor, dossier, at);
       }
       case RestoreDecision.Stranded(Location lastKnown)
@@ -168,8 +215,14 @@ final class ShardRestore {
         Location at = lastKnown.restoredIn(home.region.id(), topology.era());
         relic.snapshot().outcomes(relic.sighting(), at.era()).forEach(home.memories::add);
         home.actors.add(relic.snapshot().handover(actor, at));
+        home.copies.addAll(copiesToSettle(dossier));
         tally = tally.plus(new Restore.Tally(1, 0, 0));
         publish(actor, dossier, at);
+      }
+      case RestoreDecision.Stranded(Location lastKnown) when !copiesToSettle(dossier).isEmpty() -> {
+        heir.copies.addAll(copiesToSettle(dossier));
+        tally = tally.plus(new Restore.Tally(1, 0, 0));
+        publish(actor, dossier, lastKnown.restoredIn(heir.region.id(), topology.era()));
       }
       case RestoreDecision.Stranded(Location lastKnown) -> {
         // A trail that ends in a lost region lets the heir create the actor when it is called.
@@ -177,6 +230,20 @@ final class ShardRestore {
         publish(actor, dossier, lastKnown.restoredIn(lost.id(), topology.era()));
       }
     }
+  }
+
+  /**
+   * A copy's verdicts are known to be true only of the state that was saved with it. In a new
+   * cluster, an actor of which no backup has a state was never anything but its journals.
+   */
+  private List<LeftCopy> copiesToSettle(Dossier dossier) {
+    return dossier.copies.stream()
+        .filter(
+            it ->
+                dossier.relic instanceof Relic relic
+                    ? relic.snapshot() == it.snapshot()
+                    : topology.awaitsDirectory() && !it.copy().journal().isEmpty())
+        .toList();
   }
 
   private Witness homeFor(Relic relic) {
@@ -201,9 +268,6 @@ final class ShardRestore {
   }
 
   private CompletableFuture<Void> installActors(Witness witness) {
-    Stream<List<ShardMessage>> memories =
-        chunks(witness.memories, Store.Entry::sizeBytes, MEMORIES_A_PARCEL_BYTES).stream()
-            .map(some -> List.of(new ShardMessage.Bequest(0, some, List.of())));
     Stream<List<ShardMessage>> actors =
         chunks(
                 witness.actors,
@@ -211,7 +275,56 @@ final class ShardRestore {
                 ACTORS_AT_ONCE_BYTES)
             .stream()
             .map(List::<ShardMessage>copyOf);
-    return install(witness, Stream.concat(memories, actors).toList());
+    return install(witness, Stream.concat(bequests(witness.memories), actors).toList());
+  }
+
+  private static Stream<List<ShardMessage>> bequests(List<Store.Entry> memories) {
+    return chunks(memories, Store.Entry::sizeBytes, MEMORIES_A_PARCEL_BYTES).stream()
+        .map(some -> List.of(new ShardMessage.Bequest(0, some, List.of())));
+  }
+
+  /** Has a witness's sequencers order the journals, and then gives the heir the receipts. */
+  private CompletableFuture<Void> settleCopies(Witness witness) {
+    List<Store.Entry> receipts = new ArrayList<>();
+    return inTurn(
+            chunks(witness.copies, _ -> 1, JOURNALS_AT_ONCE),
+            some -> ShardSweep.together(some, left -> settle(witness, left, receipts)))
+        .thenCompose(_ -> install(heir, bequests(receipts).toList()));
+  }
+
+  private CompletableFuture<Void> settle(
+      Witness witness, LeftCopy left, List<Store.Entry> receipts) {
+    StoppedCopy copy = left.copy();
+    NavigableMap<Long, VerdictPage> verdicts = new TreeMap<>();
+    return inTurn(
+            chunks(copy.journal(), it -> it.bytes().length, JOURNAL_A_PARCEL_BYTES),
+            batches ->
+                order(witness, copy, batches)
+                    .thenAccept(pages -> pages.forEach(it -> verdicts.put(it.first(), it))))
+        .thenRun(
+            () -> {
+              left.snapshot().receipts(copy.actor()).forEach(receipts::add);
+              receipts.addAll(copy.bequest(List.copyOf(verdicts.values())));
+            });
+  }
+
+  private CompletableFuture<List<VerdictPage>> order(
+      Witness witness, StoppedCopy copy, List<UpdateBatch> batches) {
+    return envoy
+        .ask(
+            witness.region,
+            shard,
+            new RecoveryRequest.Order(witness.session, copy.actor(), copy.region(), batches))
+        .thenApply(
+            answer -> {
+              RecoveryResponse.Verdicts verdicts = (RecoveryResponse.Verdicts) answer;
+              if (!verdicts.all() && !acceptsLoss) {
+                throw new TransientFailure(
+                    "the tentative updates of '%s' get no verdict; see its host's log, or give them up with --accept-data-loss"
+                        .formatted(copy.actor().key()));
+              }
+              return verdicts.pages();
+            });
   }
 
   private CompletableFuture<Void> installPointers(Witness witness) {
@@ -224,18 +337,23 @@ final class ShardRestore {
 
   /** The parcels of a round go together, and each round waits for the one before. */
   private CompletableFuture<Void> install(Witness witness, List<List<ShardMessage>> rounds) {
+    return inTurn(
+        rounds,
+        round ->
+            ShardSweep.together(
+                round,
+                parcel ->
+                    envoy.ask(
+                        witness.region,
+                        shard,
+                        new RecoveryRequest.Install(witness.session, parcel))));
+  }
+
+  private static <T> CompletableFuture<Void> inTurn(
+      List<T> rounds, Function<T, CompletableFuture<?>> action) {
     CompletableFuture<?> done = completedFuture(null);
-    for (List<ShardMessage> round : rounds) {
-      done =
-          done.thenCompose(
-              _ ->
-                  ShardSweep.together(
-                      round,
-                      parcel ->
-                          envoy.ask(
-                              witness.region,
-                              shard,
-                              new RecoveryRequest.Install(witness.session, parcel))));
+    for (T round : rounds) {
+      done = done.thenCompose(_ -> action.apply(round));
     }
     return done.thenRun(() -> {});
   }

@@ -74,6 +74,9 @@ final class Drill {
   /** While this is set, no host's commit reaches its store, or is answered. */
   boolean commitsVanish;
 
+  /** While this is set, no claim reaches the directory. */
+  boolean claimsVanish;
+
   /** While this is set, a restore into this cluster takes separate backups. */
   boolean acceptsLoss;
 
@@ -208,6 +211,9 @@ final class Drill {
   private Directory lagging(Directory real) {
     InvocationHandler handler =
         (_, method, arguments) -> {
+          if (method.getName().equals("claim") && claimsVanish) {
+            return null;
+          }
           if (method.getName().equals("topology") && staleTopology instanceof Topology stale) {
             var done = (Consumer<Result<Topology>>) arguments[0];
             real.topology(_ -> done.accept(new Result.Ok<>(stale)));

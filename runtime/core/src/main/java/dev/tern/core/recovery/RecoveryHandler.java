@@ -64,7 +64,9 @@ public final class RecoveryHandler {
       case RecoveryRequest.Turn it ->
           enter(request.shard(), answer, contents -> turn(contents.shard(), it, answer));
       case RecoveryRequest.Install it ->
-          enter(request.shard(), answer, contents -> install(contents.shard(), it, answer));
+          rejoin(request.shard(), it.session(), answer, part -> part.install(it.parcel(), answer));
+      case RecoveryRequest.Order it ->
+          rejoin(request.shard(), it.session(), answer, part -> part.order(it, answer));
     }
   }
 
@@ -142,7 +144,7 @@ public final class RecoveryHandler {
           new RecoveryResponse.Trouble("the host has not yet heard of the restore", false));
       return;
     }
-    RestoreParticipant survey = new RestoreParticipant(contents, catalog, errand.era());
+    RestoreParticipant survey = new RestoreParticipant(contents, catalog, errand);
     if (survey.overtaken()) {
       answer.accept(RestoreParticipant.OVERTAKEN);
       return;
@@ -162,13 +164,21 @@ public final class RecoveryHandler {
     }
   }
 
-  private void install(
-      Shard shard, RecoveryRequest.Install install, Consumer<RecoveryResponse> answer) {
-    if (surveys.get(shard.number()) instanceof RestoreParticipant it
-        && it.is(shard, install.session())) {
-      it.install(install.parcel(), answer);
-    } else {
-      answer.accept(ENDED);
-    }
+  private void rejoin(
+      int shard,
+      long session,
+      Consumer<RecoveryResponse> answer,
+      Consumer<RestoreParticipant> turn) {
+    enter(
+        shard,
+        answer,
+        contents -> {
+          if (surveys.get(shard) instanceof RestoreParticipant it
+              && it.is(contents.shard(), session)) {
+            turn.accept(it);
+          } else {
+            answer.accept(ENDED);
+          }
+        });
   }
 }

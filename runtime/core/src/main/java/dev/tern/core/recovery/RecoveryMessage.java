@@ -3,6 +3,7 @@ package dev.tern.core.recovery;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardEnvelope;
@@ -10,6 +11,8 @@ import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.sequencer.UpdateBatch;
+import dev.tern.core.sequencer.VerdictPage;
 import dev.tern.core.store.Store;
 
 /** The {@link Protocol#RECOVERY} protocol, between an operator's command and a host. */
@@ -28,7 +31,10 @@ public sealed interface RecoveryMessage extends Message {
         case RecoveryRequest.Propose it -> it.next().write(out.writeByte(1));
         case RecoveryRequest.Capture _ -> out.writeByte(2);
         case RecoveryRequest.Survey it ->
-            out.writeByte(3).writeVarLong(it.topologyVersion()).writeVarLong(it.era());
+            out.writeByte(3)
+                .writeVarLong(it.topologyVersion())
+                .writeVarLong(it.era())
+                .writeBoolean(it.together());
         case RecoveryRequest.Turn it ->
             out.writeByte(4).writeVarLong(it.session()).writeVarLong(it.page());
         case RecoveryRequest.Install it ->
@@ -36,6 +42,11 @@ public sealed interface RecoveryMessage extends Message {
                 .write(out.writeByte(5).writeVarLong(it.session()));
         case RecoveryRequest.Hold it ->
             out.writeByte(6).writeLong(it.backup()).writeByte(it.step().ordinal());
+        case RecoveryRequest.Order it -> {
+          it.actor().write(out.writeByte(7).writeVarLong(it.session()));
+          out.writeVarLong(it.region())
+              .writeList(it.batches(), (batch, to) -> to.writeBytes(batch.bytes()));
+        }
       }
     }
 
@@ -51,7 +62,8 @@ public sealed interface RecoveryMessage extends Message {
             case 0 -> new RecoveryRequest.Look();
             case 1 -> new RecoveryRequest.Propose(Topology.read(in));
             case 2 -> new RecoveryRequest.Capture();
-            case 3 -> new RecoveryRequest.Survey(in.readVarLong(), in.readVarInt());
+            case 3 ->
+                new RecoveryRequest.Survey(in.readVarLong(), in.readVarInt(), in.readBoolean());
             case 4 -> new RecoveryRequest.Turn(in.readVarLong(), in.readVarInt());
             case 5 ->
                 new RecoveryRequest.Install(
@@ -59,9 +71,23 @@ public sealed interface RecoveryMessage extends Message {
             case 6 ->
                 new RecoveryRequest.Hold(
                     in.readLong(), in.readEnum(RecoveryRequest.Hold.Step.values()));
+            case 7 -> orderFor(shard, in);
             default -> throw new Malformed("unknown kind of errand");
           };
       return new Request(ticket, region, shard, errand);
+    }
+
+    private static RecoveryRequest orderFor(int shard, Input in) {
+      RecoveryRequest.Order order =
+          new RecoveryRequest.Order(
+              in.readVarLong(),
+              ActorId.read(in),
+              in.readVarInt(),
+              in.readList(it -> UpdateBatch.of(it.readBytes())));
+      if (order.actor().shard() != shard || order.batches().isEmpty()) {
+        throw new Malformed("a journal is empty, or for another shard than its request");
+      }
+      return order;
     }
 
     private static ShardMessage parcelFor(int shard, ShardEnvelope envelope) {
@@ -90,6 +116,10 @@ public sealed interface RecoveryMessage extends Message {
         case RecoveryResponse.Trouble it ->
             out.writeByte(5).writeString(it.reason()).writeBoolean(it.lasting());
         case RecoveryResponse.Lapsed _ -> out.writeByte(6);
+        case RecoveryResponse.Verdicts it ->
+            out.writeByte(7)
+                .writeBoolean(it.all())
+                .writeList(it.pages(), (page, to) -> to.writeBytes(page.bytes()));
       }
     }
 
@@ -116,6 +146,9 @@ public sealed interface RecoveryMessage extends Message {
             case 4 -> new RecoveryResponse.Elsewhere(Address.read(in));
             case 5 -> new RecoveryResponse.Trouble(in.readString(), in.readBoolean());
             case 6 -> new RecoveryResponse.Lapsed();
+            case 7 ->
+                new RecoveryResponse.Verdicts(
+                    in.readBoolean(), in.readList(it -> VerdictPage.of(it.readBytes())));
             default -> throw new Malformed("unknown kind of finding");
           };
       return new Reply(ticket, finding);

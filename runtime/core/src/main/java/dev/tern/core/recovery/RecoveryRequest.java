@@ -1,7 +1,10 @@
 package dev.tern.core.recovery;
 
+import dev.tern.core.ActorId;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
+import dev.tern.core.sequencer.UpdateBatch;
+import java.util.List;
 
 /**
  * What an operator's command asks of a host. Each is answered with one {@link RecoveryResponse}.
@@ -32,8 +35,10 @@ public sealed interface RecoveryRequest {
    * two rival restores only the later can install.
    *
    * @param era that of the attempt
+   * @param together whether all actors go back to one moment, so that no letter or reminder that
+   *     they hold can have had its turn unknown to them
    */
-  record Survey(long topologyVersion, int era) implements RecoveryRequest {}
+  record Survey(long topologyVersion, int era, boolean together) implements RecoveryRequest {}
 
   /** Asks for a session's next page. The first, which came with the session, is page 0. */
   record Turn(long session, int page) implements RecoveryRequest {}
@@ -44,4 +49,13 @@ public sealed interface RecoveryRequest {
    * @param parcel a handover, or a bequest of memories and pointers
    */
   record Install(long session, ShardMessage parcel) implements RecoveryRequest {}
+
+  /**
+   * Has a sequencer in a surveyed shard order some batches of a lost region's journal, unless it
+   * has. An actor that the shard has no state of is created.
+   *
+   * @param batches consecutive, and at least one
+   */
+  record Order(long session, ActorId actor, int region, List<UpdateBatch> batches)
+      implements RecoveryRequest {}
 }

@@ -2,6 +2,7 @@ package dev.tern.core.recovery;
 
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
+import dev.tern.core.sequencer.VerdictPage;
 import dev.tern.core.store.Store;
 import java.util.List;
 
@@ -28,6 +29,13 @@ public sealed interface RecoveryResponse {
   record Sightings(long session, boolean more, List<LocationReport> seen) implements Page {}
 
   record Done() implements RecoveryResponse {}
+
+  /**
+   * A sequencer's saved verdicts on the batches that it was given.
+   *
+   * @param all false if it has stopped short, as when their method keeps having to be stopped
+   */
+  record Verdicts(boolean all, List<VerdictPage> pages) implements RecoveryResponse {}
 
   /** The hold that was to be renewed is over, so letters may have passed. */
   record Lapsed() implements RecoveryResponse {}

@@ -14,6 +14,8 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.ownership.OwnershipRecord;
 import dev.tern.core.port.Result;
+import dev.tern.core.sequencer.Sequencer;
+import dev.tern.core.sequencer.VerdictPage;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Store;
 import java.util.List;
@@ -26,22 +28,27 @@ final class RestoreParticipant extends ShardReader {
       new RecoveryResponse.Trouble(
           "another restore has overtaken this one; if that fails, repeat the command", true);
 
+  private static final int LOOK_EVERY_MS = 20;
+
+  /** Well within the time for which the operator's command awaits an answer. */
+  private static final int ORDER_WITHIN_MS = 5000;
+
   private final ShardContents contents;
   private final Catalog catalog;
-  private final int era;
+  private final RecoveryRequest.Survey attempt;
 
-  RestoreParticipant(ShardContents contents, Catalog catalog, int era) {
+  RestoreParticipant(ShardContents contents, Catalog catalog, RecoveryRequest.Survey attempt) {
     super(
         contents.shard(),
         List.of(StoreKeys.images(StoreKeys.Role.HOME), StoreKeys.images(StoreKeys.Role.COPY)));
     this.contents = contents;
     this.catalog = catalog;
-    this.era = era;
+    this.attempt = attempt;
   }
 
   /** Whether the attempt that this is part of has ended, or a later one has begun. */
   boolean overtaken() {
-    return !topology().recovering() || topology().era() != era;
+    return !topology().recovering() || topology().era() != attempt.era();
   }
 
   void start(Consumer<RecoveryResponse> answer) {
@@ -111,8 +118,46 @@ final class RestoreParticipant extends ShardReader {
         actor.actor(),
         answer,
         home -> {
-          home.install(actor);
+          if (attempt.together()) {
+            home.install(actor);
+          } else {
+            home.installDoubtingEffects(actor);
+          }
           shard.afterCommit(() -> answer.accept(new RecoveryResponse.Done()));
+        });
+  }
+
+  void order(RecoveryRequest.Order journal, Consumer<RecoveryResponse> answer) {
+    if (hosts(journal.actor(), answer)) {
+      order(journal, ORDER_WITHIN_MS, answer);
+    }
+  }
+
+  /** The batches are offered at each look, since a sequencer drops those that find no room. */
+  private void order(RecoveryRequest.Order journal, int leftMs, Consumer<RecoveryResponse> answer) {
+    visit(
+        journal.actor(),
+        answer,
+        home -> {
+          home.create(true);
+          if (!(home.sequencer() instanceof Sequencer sequencer)) {
+            answer.accept(new RecoveryResponse.Verdicts(false, List.of()));
+            return;
+          }
+          int region = journal.region();
+          boolean all = sequencer.feed().position(region) >= journal.batches().getLast().first();
+          if (all || leftMs <= 0) {
+            long first = journal.batches().getFirst().first();
+            long last = journal.batches().getLast().last();
+            List<VerdictPage> pages =
+                sequencer.feed().untaken(region).stream()
+                    .filter(it -> it.last() >= first && it.first() <= last)
+                    .toList();
+            shard.afterCommit(() -> answer.accept(new RecoveryResponse.Verdicts(all, pages)));
+          } else {
+            journal.batches().forEach(batch -> sequencer.submitForLost(region, batch));
+            shard.schedule(LOOK_EVERY_MS, () -> order(journal, leftMs - LOOK_EVERY_MS, answer));
+          }
         });
   }
 

@@ -1,4 +1,4 @@
-package dev.tern.testkit.effects;
+package dev.tern.testkit.probe;
 
 import dev.tern.api.Actor;
 import dev.tern.api.Instances;
@@ -22,6 +22,11 @@ public class Tenant {
   @Update
   public void pay(UpdateContext context, String to) {
     context.send(TenantRef.to(to).receive());
+  }
+
+  @Update
+  public void payOrKeep(UpdateContext context, String to) {
+    context.send(TenantRef.to(to).receive().orElse(TenantRef.self().receive()));
   }
 
   @Update

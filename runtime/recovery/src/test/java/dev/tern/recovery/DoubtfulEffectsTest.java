@@ -1,0 +1,206 @@
+package dev.tern.recovery;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.Catalog;
+import dev.tern.core.effects.DeadLetter;
+import dev.tern.core.effects.DeadLetterOrder;
+import dev.tern.core.effects.DeadLetterOrder.Action;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.store.StoppedStore;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.probe.TenantRef.Requests;
+import dev.tern.testkit.probe.TenantType;
+import dev.tern.testkit.world.SimLinks;
+import dev.tern.testkit.world.SimStore;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A sender goes back in a restore, and its receiver has lost nothing. */
+final class DoubtfulEffectsTest {
+  private static final ActorId PAYER = ActorId.of(TenantType.INSTANCE.id(), "payer");
+  private static final String PAYEE = "payee";
+
+  private final Drill old = tenants(new Drill(1, "tern", 0, "east"));
+  private final SimStore store = old.region("east").store();
+  private Drill now = old;
+
+  @TempDir Path parent;
+
+  @Test
+  void aReminderThatHadFiredGetsNoSecondTurn() {
+    confirm(Requests.payLater(PAYER.key(), PAYEE));
+    loseAllThatFollows();
+  }
+
+  @Test
+  void norDoesTheLetterThatAnActorsOwnReminderHadSent() {
+    confirm(Requests.rememberToPay(PAYER.key(), PAYEE));
+    loseAllThatFollows();
+  }
+
+  @Test
+  void norALetterThatHadBeenDelivered() {
+    beginToPay(Requests.pay(PAYER.key(), PAYEE));
+    loseAllThatFollows();
+  }
+
+  @Test
+  void norIsItsFallbackSent() {
+    beginToPay(Requests.payOrKeep(PAYER.key(), PAYEE));
+    loseAllThatFollows();
+
+    assertThat(payments(PAYER.key())).isZero();
+  }
+
+  @Test
+  void aLetterThatItsReceiverCannotHaveHadIsDelivered() {
+    beginToPay(Requests.pay(PAYER.key(), PAYEE));
+    restoreFrom(store.asStopped());
+
+    assertThat(payments(PAYEE)).isOne();
+    assertThat(order(Action.LIST)).isEmpty();
+  }
+
+  @Test
+  void aReminderThatIsNotYetDueFires() {
+    confirm(Requests.payLater(PAYER.key(), PAYEE));
+    BackupFolder backup = backUp(store.asStopped());
+    now = tenants(new Drill(2, "tern-2", 1, "east"));
+    now.giveUp("east");
+    now.restore("east", backup);
+    now.world.runForMs(60_000);
+
+    assertThat(payments(PAYEE)).isOne();
+  }
+
+  @Test
+  void anOverdueReminderFiresOnceAnOperatorRetriesIt() {
+    confirm(Requests.rememberToPay(PAYER.key(), PAYEE));
+    restoreFrom(store.asStopped());
+    assertThat(payments(PAYEE)).isZero();
+
+    order(Action.RETRY);
+
+    assertThat(payments(PAYEE)).isOne();
+  }
+
+  @Test
+  void itFiresByItselfIfTheWholeClusterGoesBackToOneLiveBackup() {
+    confirm(Requests.payLater(PAYER.key(), PAYEE));
+    restoreFrom(old.backUp(parent.resolve("live")));
+
+    assertThat(payments(PAYEE)).isOne();
+    assertThat(order(Action.LIST)).isEmpty();
+  }
+
+  /** The receiver cannot be loaded meanwhile, so the doubt has to outlast a restart. */
+  @Test
+  void aLaterLetterIsDeliveredAndTakesNoDoubtfulOneAlong() {
+    Drill drill = tenants(new Drill(3, "tern", 0, "east", "west", "south"));
+    now = drill;
+    drill.call("south", Requests.payments(PAYEE));
+    drill.call("west", Requests.payments(PAYER.key()));
+    SimLinks.Cut cut = drill.silence("west", "south");
+    drill.call("west", Requests.pay(PAYER.key(), PAYEE));
+    BackupFolder backup = drill.backUp(parent.resolve("west"), "west");
+    drill.cluster.links().remove(cut);
+    drill.world.runForMs(60_000);
+    assertThat(payments(PAYEE)).isOne();
+    drill.region("west").destroy();
+    drill.declareLost("west");
+    drill.region("south").nodes().forEach(SimNode::crash);
+    drill.region("south").nodes().forEach(SimNode::start);
+    drill.slowRead =
+        new Drill.SlowRead(ActorId.of(TenantType.INSTANCE.id(), PAYEE), new ArrayList<>());
+    List<Runnable> reads = drill.slowRead.held();
+    drill.world.runForMs(10_000);
+
+    drill.restore("east", backup);
+    drill.region("east").nodes().forEach(SimNode::crash);
+    drill.region("east").nodes().forEach(SimNode::start);
+    drill.world.runForMs(10_000);
+    confirm(Requests.pay(PAYER.key(), PAYEE));
+    drill.slowRead = null;
+    reads.forEach(Runnable::run);
+    drill.world.runForMs(60_000);
+
+    assertThat(payments(PAYEE)).isEqualTo(2);
+    assertThat(order(Action.LIST)).hasSize(1);
+  }
+
+  private void beginToPay(Request request) {
+    old.client("east").caller().call(request, _ -> {});
+    assertThat(
+            old.world.runUntil(
+                () -> !store.keys(PAYER.shard(), StoreKeys.mail(PAYER)).isEmpty(), 2000))
+        .isTrue();
+  }
+
+  private void loseAllThatFollows() {
+    StoppedStore older = store.asStopped();
+    old.world.runForMs(60_000);
+    assertThat(payments(PAYEE)).as("before the loss").isOne();
+    StoppedStore latest = store.asStopped();
+
+    restoreFrom(shard -> (shard == PAYER.shard() ? older : latest).entries(shard));
+
+    assertThat(payments(PAYEE)).as("after the restore").isOne();
+    assertThat(order(Action.LIST))
+        .extracting(DeadLetter::cause)
+        .containsExactly(DeadLetter.Cause.RESTORED);
+  }
+
+  private void restoreFrom(StoppedStore disks) {
+    restoreFrom(backUp(disks));
+  }
+
+  /** The new cluster's clocks begin where the old one's did, so they first have to pass those. */
+  private void restoreFrom(BackupFolder backup) {
+    now = tenants(new Drill(2, "tern-2", 1, "east"));
+    now.world.runForMs(120_000);
+    now.giveUp("east");
+    now.restore("east", backup);
+    now.world.runForMs(120_000);
+  }
+
+  private BackupFolder backUp(StoppedStore disks) {
+    BackupFolder folder = new BackupFolder(parent.resolve("disks"));
+    StoppedBackup.take(disks, "tern", Instant.EPOCH, folder);
+    return folder;
+  }
+
+  private List<DeadLetter> order(Action action) {
+    Request order =
+        new DeadLetterOrder(action, 0, Long.MAX_VALUE).toRequest(TenantType.INSTANCE, PAYER.key());
+    List<Answer> answers = new ArrayList<>();
+    now.region("east").nodes().getFirst().call(order, answers::add);
+    now.world.runForMs(5000);
+    byte[] report = requireNonNull(((Answer.Confirmed) answers.getLast()).result());
+    return DeadLetterOrder.Report.of(report).letters();
+  }
+
+  private int payments(String key) {
+    return TenantType.PAYMENTS.decode(requireNonNull(confirm(Requests.payments(key)).result()));
+  }
+
+  private Answer.Confirmed confirm(Request request) {
+    return (Answer.Confirmed) now.call("east", request).getLast();
+  }
+
+  private static Drill tenants(Drill drill) {
+    drill.cluster.deployUnchecked(new Catalog(List.of(TenantType.INSTANCE)));
+    drill.cluster.nodes().forEach(SimNode::crash);
+    drill.cluster.nodes().forEach(SimNode::start);
+    drill.world.runForMs(10_000);
+    return drill;
+  }
+}

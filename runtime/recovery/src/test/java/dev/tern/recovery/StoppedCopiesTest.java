@@ -1,0 +1,211 @@
+package dev.tern.recovery;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.store.StoppedStore;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.MultiProbeType;
+import dev.tern.testkit.world.SimStore;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The only region has stopped while it used a shared actor, and its disks go to a new cluster. */
+final class StoppedCopiesTest {
+  private static final ActorId LOBBY = ActorId.of(MultiProbeType.INSTANCE.id(), "lobby");
+
+  private final Drill old = new Drill(1, "tern", 0, "east");
+  private final Drill next = new Drill(2, "tern-2", 1, "east");
+  private final SimStore store = old.region("east").store();
+  private final List<String> receipts = new ArrayList<>();
+
+  @TempDir Path parent;
+
+  /** How far the last updates have come on the disk. */
+  enum Stage {
+    JOURNALED,
+    ORDERED,
+    RESOLVED
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "JOURNALED,false",
+    "JOURNALED,true",
+    "ORDERED,false",
+    "ORDERED,true",
+    "RESOLVED,false",
+    "RESOLVED,true"
+  })
+  void eachUpdateIsAppliedOnceAndItsReceiptSaysSo(Stage stage, boolean keyed) {
+    old.confirm("east", append(1));
+    submit(keyed, append(2), MultiProbeRef.Requests.appendAndThrow("lobby", 3), append(4));
+
+    next.restore("east", backUp(diskAt(stage)));
+
+    assertThat(log()).containsExactly(1L, 2L, 4L);
+    assertThat(receipts)
+        .extracting(this::inquire)
+        .hasExactlyElementsOfTypes(
+            Answer.Confirmed.class, Answer.Rejected.class, Answer.Confirmed.class);
+    assertThat(((Answer.Confirmed) inquire(receipts.getLast())).version()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"JOURNALED", "ORDERED", "RESOLVED"})
+  void aKeyThatIsRepeatedGetsItsFirstOutcome(Stage stage) {
+    old.confirm("east", append(1));
+    submit(true, append(2));
+    next.restore("east", backUp(diskAt(stage)));
+    next.confirm("east", append(3));
+
+    assertThat(next.confirm("east", append(2).withIdempotencyKey("key-0"))).containsExactly(1L, 2L);
+
+    assertThat(log()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void soAreTheFirstUpdatesOfAnActorThatHadNoSequencerYet() {
+    old.claimsVanish = true;
+    old.world.runForMs(10_000); // Until then a new copy waits for its sequencer.
+    submit(false, append(1), append(2));
+    old.world.runForMs(5000);
+    StoppedStore disk = diskAt(Stage.JOURNALED);
+    assertThat(store.peek(LOBBY.shard(), StoreKeys.image(StoreKeys.Role.HOME, LOBBY))).isEmpty();
+
+    next.restore("east", backUp(disk));
+
+    assertThat(log()).containsExactly(1L, 2L);
+    assertThat(receipts).extracting(this::inquire).hasOnlyElementsOfType(Answer.Confirmed.class);
+  }
+
+  @Test
+  void verdictsThatWereArchivedAreKeptToo() {
+    old.confirm("east", append(1));
+    submit(
+        false,
+        LongStream.range(2, 300)
+            .mapToObj(tag -> MultiProbeRef.Requests.appendAndThrow("lobby", tag))
+            .toArray(Request[]::new));
+    StoppedStore disk = diskAt(Stage.RESOLVED);
+    assertThat(store.keys(LOBBY.shard(), StoreKeys.archives(LOBBY))).isNotEmpty();
+
+    next.restore("east", backUp(disk));
+
+    assertThat(receipts).extracting(this::inquire).hasOnlyElementsOfType(Answer.Rejected.class);
+  }
+
+  /** The first attempt is overtaken once it has put the actor back, or has ordered the journal. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void aRestoreThatIsRepeatedAppliesNothingTwice(int afterMs) {
+    old.confirm("east", append(1));
+    submit(false, append(2), append(3));
+    BackupFolder backup = backUp(diskAt(Stage.JOURNALED));
+    var _ = next.beginRestore("east", backup);
+    SimStore fresh = next.region("east").store();
+    byte[] home = StoreKeys.image(StoreKeys.Role.HOME, LOBBY);
+    assertThat(next.world.runUntil(() -> fresh.peek(LOBBY.shard(), home).isPresent(), 60_000))
+        .isTrue();
+    next.world.runForMs(afterMs);
+
+    next.restore("east", backup);
+
+    assertThat(log()).containsExactly(1L, 2L, 3L);
+    assertThat(receipts).extracting(this::inquire).hasOnlyElementsOfType(Answer.Confirmed.class);
+  }
+
+  @Test
+  void theJournalOfADiskFromBeforeTheLastBackupIsNotAppliedAgain() {
+    old.confirm("east", append(1));
+    submit(false, append(2));
+    BackupFolder ofDisk = backUp(diskAt(Stage.JOURNALED));
+    old.confirm("east", append(3));
+
+    next.restore("east", ofDisk, old.backUp(parent.resolve("last")));
+
+    assertThat(log()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void aReceiptIsRefusedUntilTheRestoreHasEnded() {
+    submit(true, append(1));
+    old.world.runForMs(100);
+
+    assertThat(inquire(receipts.getFirst())).isInstanceOf(Answer.Refused.class);
+  }
+
+  private void submit(boolean keyed, Request... updates) {
+    for (int i = 0; i < updates.length; i++) {
+      old.client("east")
+          .caller()
+          .call(
+              keyed ? updates[i].withIdempotencyKey("key-" + i) : updates[i],
+              answer -> {
+                if (answer instanceof Answer.Tentative it) {
+                  receipts.add(requireNonNull(it.receipt()).token());
+                }
+              });
+    }
+  }
+
+  /** The clients then get their receipts, which rest on nothing later. */
+  private StoppedStore diskAt(Stage stage) {
+    awaitEntries(StoreKeys.outbox(StoreKeys.Role.COPY, LOBBY), true);
+    if (stage == Stage.ORDERED) {
+      awaitEntries(StoreKeys.outbox(StoreKeys.Role.HOME, LOBBY), true);
+    } else if (stage == Stage.RESOLVED) {
+      awaitEntries(StoreKeys.outbox(StoreKeys.Role.COPY, LOBBY), false);
+    }
+    StoppedStore disk = store.asStopped();
+    old.world.runForMs(100);
+    assertThat(receipts).isNotEmpty();
+    return disk;
+  }
+
+  private void awaitEntries(byte[] outbox, boolean any) {
+    assertThat(
+            old.world.runUntil(
+                () ->
+                    store.keys(LOBBY.shard(), outbox).stream()
+                            .anyMatch(it -> it.length > outbox.length)
+                        == any,
+                5000))
+        .isTrue();
+  }
+
+  private BackupFolder backUp(StoppedStore disk) {
+    BackupFolder folder = new BackupFolder(parent.resolve("disk"));
+    StoppedBackup.take(disk, "tern", Instant.EPOCH, folder);
+    next.giveUp("east");
+    return folder;
+  }
+
+  private List<Long> log() {
+    return next.confirm("east", MultiProbeRef.Requests.look("lobby").withView(View.LATEST));
+  }
+
+  private Answer inquire(String receipt) {
+    List<Answer> answers = new ArrayList<>();
+    next.client("east").caller().inquire(receipt, answers::add);
+    assertThat(next.world.runUntil(() -> !answers.isEmpty(), 30_000)).isTrue();
+    return answers.getLast();
+  }
+
+  private static Request append(long tag) {
+    return MultiProbeRef.Requests.append("lobby", tag, 0);
+  }
+}
