@@ -176,7 +176,9 @@ final class OpenShard {
           receipt,
           untilS ->
               visitCopy(receipt.actor(), copy -> copy.inquireInherited(attempt, receipt, untilS)));
-    } else if (cluster.topology().is(receipt.region(), Topology.Standing.LEAVING)) {
+    } else if (cluster
+        .topology()
+        .is(cluster.topology().successor(receipt.region()), Topology.Standing.LEAVING)) {
       attempt.refuse(
           Answer.Cause.REGION_LEAVING,
           "the region that issued this receipt is leaving; ask it, or its heir shortly");
