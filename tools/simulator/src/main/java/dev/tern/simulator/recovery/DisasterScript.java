@@ -1,20 +1,24 @@
 package dev.tern.simulator.recovery;
 
+import dev.tern.core.cluster.StoredRegion;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.store.StoppedStore;
 import dev.tern.recovery.Backup;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.BackupManifest;
 import dev.tern.recovery.LostRegions;
 import dev.tern.recovery.RecoveryClient;
 import dev.tern.recovery.Restore;
+import dev.tern.recovery.StoppedBackup;
 import dev.tern.simulator.recovery.TrackedActor.Rollback;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +37,8 @@ final class DisasterScript {
 
   /** How often in a row a command may fail once nothing is being done to hinder it. */
   private static final int MOST_REPEATS = 3;
+
+  private static final Instant LATER_THAN_ANY_CLOCK = Instant.parse("2100-01-01T00:00:00Z");
 
   /** What may happen while a restore runs. */
   private enum Interference {
@@ -89,9 +95,12 @@ final class DisasterScript {
   }
 
   void run() {
-    found(0, pick(List.of(2, 3, 3, 4, 4, 4, 5)));
+    found(0, pick(List.of(1, 2, 3, 3, 4, 4, 4, 5)));
     workload.start();
     linger();
+    if (current().survivors().size() == 1) {
+      restoreTheOnlyRegionsDisks();
+    }
     for (int rounds = world.chance(0.35) ? 2 : 1; rounds > 0; rounds--) {
       int wanted =
           backups.isEmpty() ? pick(List.of(0, 0, 1, 1, 1, 1, 2)) : world.random().nextInt(2);
@@ -170,10 +179,60 @@ final class DisasterScript {
     return actors.stream().map(it -> SimDeployment.residence(it.id(), in)).toList();
   }
 
+  /** As when two disks of a group are lost. It stops with an update in a journal, if one comes. */
+  private void restoreTheOnlyRegionsDisks() {
+    SimRegion only = current().survivors().getFirst();
+    if (world.chance(0.5)) {
+      backUp();
+    }
+    world.runForMs(current().msUntilCalm());
+    world.runUntil(
+        () ->
+            workload.actors().stream().anyMatch(it -> !KeptReceipts.journalOf(it, only).isEmpty()),
+        3000);
+    world.runForMs(world.random().nextInt(4));
+    if (current().survivors().size() > 1) {
+      return;
+    }
+    KeptReceipts receipts = new KeptReceipts(world, workload, only);
+    backUpStopped(only);
+    TakenBackup disks = backups.getLast();
+    foundSuccessor();
+    recover();
+    if (alwaysGiven.contains(disks)
+        && topology().regions().stream().noneMatch(it -> it.standing().lost() && !it.former())) {
+      receipts.check(current());
+    }
+    current().reconnectCutOff();
+    linger();
+  }
+
+  /** The region must end in the same instant. One that has yet to save its joining has no actor. */
+  private void backUpStopped(SimRegion region) {
+    StoppedStore disks = region.store().asStopped();
+    if (StoredRegion.of(disks).isEmpty()) {
+      return;
+    }
+    world.count("recovery: backup of a stopped region");
+    BackupFolder folder = new BackupFolder(Path.of("disks-" + commands++), new MemoryBackupFiles());
+    StoppedBackup.take(
+        disks, current().name, LATER_THAN_ANY_CLOCK.plusMillis(world.millis()), folder);
+    Set<TrackedActor> holds = new HashSet<>(workload.actors());
+    holds.removeIf(it -> SimDeployment.residence(it.id(), List.of(region)).isEmpty());
+    // The actors' next lives begin in this millisecond.
+    backups.add(new TakenBackup(Restore.Source.verified(folder), world.millis() - 1, holds));
+    alwaysGiven.add(backups.getLast());
+  }
+
   private void replaceCluster() {
+    world.runForMs(current().msUntilCalm());
+    current().survivors().stream().filter(_ -> world.chance(0.3)).forEach(this::backUpStopped);
+    foundSuccessor();
+  }
+
+  private void foundSuccessor() {
     world.count("recovery: restore into a new cluster");
     world.trace(() -> "FAULT every region is destroyed");
-    world.runForMs(current().msUntilCalm());
     // The operator knows how many regions there were, even if the last joined after every backup.
     int formerRegions = topology().regions().size() + current().survivors().size();
     current().destroyAll();
@@ -196,7 +255,11 @@ final class DisasterScript {
     current().cluster.links().add(limp);
     world.runForMs(world.chance(0.5) ? world.random().nextLong(1500) : 0);
     if (members().size() >= 2 && members().contains(victim)) {
-      current().lose(victim, world.chance(0.35));
+      boolean onlyCutOff = world.chance(0.35);
+      if (!onlyCutOff && !topology().awaitsDirectory() && world.chance(0.4)) {
+        backUpStopped(victim);
+      }
+      current().lose(victim, onlyCutOff);
       undeclared.add(victim.name());
       exposeActors();
     }

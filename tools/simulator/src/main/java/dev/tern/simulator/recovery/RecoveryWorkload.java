@@ -14,6 +14,7 @@ import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,9 @@ final class RecoveryWorkload {
   /** An update whose id can be sent again. */
   record Repeatable(TrackedActor actor, long tag, CallId id, SimClient client) {}
 
+  /** The receipt of an update's first attempt. */
+  record Issued(TrackedActor actor, long tag, SimRegion region, String receipt) {}
+
   /** A task that appends three tags in a row, one to each of its actors. */
   private record RelayTask(List<TrackedActor> actors, long firstTag) {}
 
@@ -60,6 +64,7 @@ final class RecoveryWorkload {
   private final List<TrackedActor> actors = new ArrayList<>();
   private final List<TrackedActor> inUse = new ArrayList<>();
   private final List<Repeatable> repeatables = new ArrayList<>();
+  private final List<Issued> issued = new ArrayList<>();
   private final List<SentCall> updates = new ArrayList<>();
   private final List<RelayTask> tasks = new ArrayList<>();
   private final double moveChance;
@@ -78,6 +83,15 @@ final class RecoveryWorkload {
 
   List<Repeatable> repeatables() {
     return repeatables;
+  }
+
+  List<Issued> issued() {
+    return issued;
+  }
+
+  static List<Long> logIn(Request request, Answer confirmed) {
+    byte[] result = Objects.requireNonNull(((Answer.Confirmed) confirmed).result());
+    return ((Sight) ((TypedMethod<?>) request.method()).decode(result)).log();
   }
 
   /** The updates that a client which still runs is owed an answer or a verdict for. */
@@ -250,10 +264,13 @@ final class RecoveryWorkload {
       if (deployment.get().lost(call.client.region())) {
         return;
       }
-      if (answer instanceof Answer.Confirmed it && it.result() instanceof byte[] result) {
-        Sight sight = (Sight) ((TypedMethod<?>) request.method()).decode(result);
+      if (answer instanceof Answer.Confirmed it && it.result() != null) {
         call.actor.shown.add(
-            new ShownLog(source, tag, region, sentMs, world.millis(), sight.log()));
+            new ShownLog(source, tag, region, sentMs, world.millis(), logIn(request, it)));
+      } else if (answer instanceof Answer.Tentative it
+          && it.receipt() != null
+          && source == Source.UPDATE) {
+        issued.add(new Issued(call.actor, tag, call.client.region(), it.receipt().token()));
       } else if (answer instanceof Answer.Rejected && tag != 0) {
         call.actor.rejected.add(tag);
       }

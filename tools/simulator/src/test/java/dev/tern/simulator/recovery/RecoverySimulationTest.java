@@ -17,6 +17,8 @@ final class RecoverySimulationTest {
       List.of(
           "recovery: backup of all regions",
           "recovery: backup of one region",
+          "recovery: backup of a stopped region",
+          "recovery: a journaled update was restored",
           "recovery: a region is destroyed",
           "recovery: a lost region is heard again",
           "recovery: a lost region's name joins again",
