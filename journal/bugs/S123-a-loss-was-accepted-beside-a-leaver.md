@@ -1,6 +1,6 @@
 # S123. A loss was accepted while the only other region was leaving
 
-Partly fixed. It still is if every disk that is left is from before that region joined, and no fix of that is possible.
+Fixed, by deleting the command. All but the last paragraph tells of the time before that.
 
 **Showed** Actors moved to oregon, two of virginia's disks were lost, and oregon began to leave. `tern accept-loss` was granted. While oregon was paused, virginia confirmed a second history for 18 of 24 actors.
 
@@ -25,3 +25,5 @@ If all the others are lost and that region is out of reach, nothing can tell. `K
 If no disk that is left has a sound one, as when none has yet served under this release, the loss cannot be accepted. Save the disks with `tern backup --stopped`, and restore that into a new cluster.
 
 **Attacked** On real processes, a region joined, took actors and left, and then two of three disks were emptied and all nodes restarted. The loss was accepted, as it must be, and the actors had their updates. The refusal beside a leaver was checked only by reading, which found nothing new.
+
+**Closed** There is only [one way back](../one-way-back.md), a restore. A disk from before the other region joined can be restored only into a new cluster of another name, which that region cannot join or be taken for. The file `store/regions` is no longer written or read, and `KnownRegionsTest` went with it. `EmptyDisksIT.anEmptyMajorityWaitsAndTheThirdDiskIsRestoredIntoANewCluster` shows that the command is refused and names what replaces it.

@@ -1,5 +1,7 @@
 # S180. A member that was declared gone counted as an accepted loss, though nothing was lost
 
+Fixed. All but the last paragraph tells of the time before that.
+
 **Showed** Three regions lost power. One node stayed dead and was declared gone, and every other disk was the latest. From then on each new plain name went to the first region, and was refused while that was cut off.
 A keyed task that was half done stayed in doubt for good, and new ones were in doubt for 15 minutes.
 
@@ -24,3 +26,5 @@ To let the tasks run on would trade an answer of *in doubt* for a step that may 
 **Cost** The directory has one more row in disk format 5, which each claim reads.
 
 **Attacked** Only by reading. The note is set only before any loss, and is dropped by the entry that leaves one region, so no way was found for it to stand when a loss is accepted. On real processes a loss was accepted after a region had joined and left, and old and new names were served; no member was declared gone.
+
+**Closed** A gone member is the one bad disk that a group may have. The terms jump by a step that does not count as a loss, so the epochs do not jump, and the shards and the directory see only a restart; see [one way back](../one-way-back.md). The marked case had the simulated store accept a loss in its place, which a gone member no longer causes. `GoneMemberTest` stands for it, and fails with the planted bug `store-gone-member-counts-as-loss`.

@@ -1,5 +1,7 @@
 # S181. After an accepted loss, a reminder or letter gets a second turn at an actor that lost nothing
 
+Fixed. All but the last two paragraphs tell of the time before that.
+
 **Shows** One region had two groups. 40 actors each set a reminder for another, and all fired. One group then accepted a loss, and 6 receivers had a second turn. The operator had agreed to lose updates, and not to have others applied twice.
 
 **Found by** A tester, on real processes.
@@ -15,3 +17,7 @@ That fault is far more common, and an operator cannot tell which dead letters to
 **Left to try** A group could tell its shards which of the two words it was given, and they could set effects aside only after `tern accept-loss`. The sender's disk is the same whether or not the effect had its turn, so Tern cannot decide that for the operator.
 
 **Test** Three cases of `EffectsAfterALossTest` are marked.
+
+**Closed** The command is gone, and a restore sets aside what is in doubt; see [one way back](../one-way-back.md). The three marked cases are now in `DoubtfulEffectsTest`, as restores. They fail with the planted bugs `restore-doubtful-letter-restamped` and `restore-overdue-reminder-fires`.
+
+**What a restore still repeats** If two actors both go back to before a letter between them, it has its turn again, which is its first in the receiver's history. A letter that this turn sends is a new one, though a third actor may have had its like.

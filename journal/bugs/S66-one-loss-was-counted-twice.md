@@ -1,6 +1,6 @@
 # S66. One accepted loss was counted twice
 
-Partly fixed. It still is if a member restarts just then.
+Fixed. All but the last paragraph tells of the time before that.
 
 **Showed** In the simulator, once it again left `store.seeds` empty at a restart. After one `tern accept-loss` the group's members reopened a second time, and it had used two of the 31 losses that it can accept. The second gave up nothing.
 
@@ -19,3 +19,5 @@ The guard hears the same answers in both cases, and in the second only a new los
 **Attacked** By reading: a later loss still reopens the replica if the group has no leader, or once any log is past it. An overlooked verdict does renew the list of those who admitted the replica, which a dropped answer would not. No harm was found in that.
 
 **Found by** A reviewer who was trying to break a neighbouring fix.
+
+**Closed** Losses are no longer accepted or counted; see [one way back](../one-way-back.md). The terms may still jump twice for one gone member, which costs nothing and has no limit. `CountedLossesTest` gave way to `GoneMemberTest`, which restarts a member at that moment, and `RejoinGuardTest.aGoneMemberIsNoLossHoweverOften…`. Both fail with the planted bug `store-gone-member-counts-as-loss`.

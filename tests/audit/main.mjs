@@ -129,7 +129,7 @@ async function runScenario(name, folder) {
   await survive(cluster.cutAllPower((cut) => writeThroughPowerCut(folder, names, cut)));
   await readBack(folder);
   if (loses) await survive(rehearseDisasters(folder, cluster, loses, shape));
-  if (afterwards) await survive(afterwards(cluster, folder));
+  if (afterwards) await survive(afterwards(cluster, folder, shape));
   process.off('exit', destroy);
   destroy();
 

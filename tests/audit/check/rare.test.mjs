@@ -156,7 +156,7 @@ describe('what an operator is shown', () => {
   const minted = { type: 'SingleLog', key: '~1~0' };
   plant({
     stops: seen('node-stops', { exited: true, exitCode: 2, output: 'store.groups is 1', mustSay: 'store.groups', deleted: [] }),
-    status: seen('status-tells', { exitCode: 3, output: 'see tern accept-loss', mustSay: 'accept-loss' }),
+    status: seen('status-tells', { exitCode: 3, output: 'see tern backup --stopped', mustSay: 'backup --stopped' }),
     waits: seen('region-waits', { region: 'east', ready: [], sinceMs: 0, atMs: 35_000 }),
     upgrade: seen('upgrade-refused', { exitCode: 1, output: 'lacks Purse.gold', mustSay: 'Purse.gold', restarted: [] }),
     scrub: seen('scrub-mends', { repairs: 0, rebuilds: 1 }),

@@ -34,6 +34,11 @@ export class LocalCluster {
     return promisify(execFile)(TERN, [command, '--dir', this.folder, ...rest.map(String)], { timeout: 600_000 });
   }
 
+  backUpStopped(...names) {
+    const stopped = names.flatMap((name) => ['--stopped', `${this.node(name).dataDir}/../node.toml`]);
+    return promisify(execFile)(TERN, ['backup', ...stopped, '--to', this.backupFolder], { timeout: 600_000 });
+  }
+
   fault(...rest) {
     return this.tern('fault', ...rest);
   }

@@ -6,6 +6,7 @@ import { readRestored } from '../record/read-back.mjs';
 import { readJson, writeJson } from '../record/run.mjs';
 import { buildApp } from './app.mjs';
 import * as disk from './disk.mjs';
+import { LocalCluster } from './local-cluster.mjs';
 import { readyAmong, seeNodeStop, seeRegionWait, seeScrub, seeStatus, startWithSetting, tryBadUpgrade, until } from './operator.mjs';
 import { between, changeRegions, crash, cut, inTurn, isolate, pause, powerLoss, seconds, silent } from './steps.mjs';
 
@@ -102,7 +103,7 @@ const twoEmptyAndOneBehind = (c, region) =>
     [first, second].forEach((node) => disk.empty(c.node(node).dataDir));
     await startEach(c, first, second, lagging);
     await seconds(5);
-    await seeStatus(c, 'two empty disks', lagging, 'accept-loss', 20);
+    await seeStatus(c, 'two empty disks', lagging, 'backup --stopped', 20);
     await seeRegionWait(c, 'two empty disks', region, sinceMs);
     await putDiskBack(c, region, first);
   });
@@ -118,7 +119,7 @@ const twoDamagedAndOneEmpty = (c, region) =>
     disk.empty(c.node(wiped).dataDir);
     await startEach(c, first, second, wiped);
     if (await until(20, async () => (await readyAmong(c, c.names(region))).length === 3)) return;
-    await seeStatus(c, 'two damaged disks', first, 'accept-loss', 10);
+    await seeStatus(c, 'two damaged disks', first, 'backup --stopped', 10);
     await putDiskBack(c, region, wiped);
   });
 
@@ -126,20 +127,26 @@ const twoDamagedAndOneEmpty = (c, region) =>
  * After the read-back, both survivors are damaged at about the same place, late in their files, and the operator
  * follows the advice. What is left is judged as a restore from a backup of the first ten seconds would be.
  */
-async function acceptLoss(c, folder) {
+async function restoreWhatIsLeft(c, folder, shape) {
   const [first, second, wiped] = c.names();
   await c.kill(first, second, wiped);
   [first, second].forEach((node) => disk.flipOneBit(group(c, node), 0.7));
   disk.empty(c.node(wiped).dataDir);
   await startEach(c, first, second, wiped);
-  for (const node of c.names()) {
-    if ((await readyAmong(c, [node])).length) continue;
-    await seeStatus(c, 'the same damage on two disks', node, 'accept-loss', 10);
-    await c.tern('accept-loss', node);
-    await until(15, async () => (await readyAmong(c, c.names())).length === 3);
+  const restore = { what: 'after the disks that were left were restored', backupStartMs: 10_000, backupEndMs: 1e12 };
+  if (await until(20, async () => (await readyAmong(c, c.names())).length === 3)) return readRestored(folder, restore);
+  await seeStatus(c, 'the same damage on two disks', first, 'backup --stopped', 10);
+  await c.kill(first, second, wiped);
+  await c.backUpStopped(first, second);
+  c.destroy();
+  const successor = new LocalCluster(`${folder}/successor`);
+  process.on('exit', () => successor.destroy());
+  try {
+    await successor.tern('up', ...shape, '--restore', c.backupFolder);
+    await readRestored(folder, restore);
+  } finally {
+    successor.destroy();
   }
-  await c.awaitReady(...c.names());
-  await readRestored(folder, { what: 'after a loss was accepted', backupStartMs: 10_000, backupEndMs: 1e12 });
 }
 
 const rotUnderRunningNode = (c, node) =>
@@ -247,7 +254,7 @@ export const RARE_SCENARIOS = {
     ...LIGHT,
     regions: 1,
     play: inTurn((c) => rotUnderRunningNode(c, 'virginia-3'), (c) => crash(c, 'virginia-1', 1, disk.empty)),
-    afterwards: acceptLoss,
+    afterwards: restoreWhatIsLeft,
   },
   'failing-disks': {
     ...LIGHT,

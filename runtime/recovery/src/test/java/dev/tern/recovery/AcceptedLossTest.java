@@ -14,9 +14,11 @@ import dev.tern.testkit.world.SimStore;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An accepted loss has taken a task's log, and not the actor that the task updated. */
+/**
+ * A loss that an older release accepted has taken a task's log, and not the actor that the task
+ * updated.
+ */
 final class AcceptedLossTest {
   private static final long MINUTE_MS = 60_000;
 
@@ -74,21 +76,6 @@ final class AcceptedLossTest {
     drill.confirm("west", SingleProbeRef.Requests.look("ana").withMoveHere());
 
     assertThat(drill.call("west", task)).hasExactlyElementsOfTypes(Answer.InDoubt.class);
-  }
-
-  /** A group counts it as a loss that a member was declared gone after a power cut. */
-  @Test
-  @ExpectedToFail("S180")
-  void aNewKeyedTaskRunsAmongSeveralRegionsIfNothingWasLost() {
-    drill.rejoin("west");
-    drill.confirm("east", SingleProbeRef.Requests.look("ana"));
-    SimStore store = drill.region("east").store();
-    drill.cluster.nodes().forEach(SimNode::crash);
-    store.acceptLoss(ActorId.of(SingleProbeType.INSTANCE.id(), "ana").shard(), store.copy());
-    drill.cluster.nodes().forEach(SimNode::start);
-    drill.world.runForMs(10_000);
-
-    assertThat(drill.call("east", task)).hasExactlyElementsOfTypes(Answer.Confirmed.class);
   }
 
   private void runTheTaskAndLoseItsLogAfter(int steps) {

@@ -115,10 +115,6 @@ record NodeComponents(
         hosts.isEmpty()
             ? List.of(startGateway(config, transport))
             : hosts.stream().map(HostLoop::gateway).toList();
-    if (store != null) {
-      Gateway first = gateways.getFirst();
-      first.endpoint().execute(() -> passOnTopologies(first.routes(), store));
-    }
     List<Gateway> httpLoops =
         hosts.isEmpty()
             ? gateways
@@ -142,11 +138,6 @@ record NodeComponents(
     } else {
       loop.scheduleMs(CATCH_UP_POLL_MS, () -> noteCatchUp(loop, store, done));
     }
-  }
-
-  private static void passOnTopologies(Routes routes, StoreNode store) {
-    store.learn(routes.topology());
-    routes.onChange(() -> store.learn(routes.topology()));
   }
 
   private static IdentityAgent startIdentity(

@@ -17,13 +17,13 @@ import dev.tern.server.sight.MetricsHistory;
 import dev.tern.server.sight.ObservedNode;
 import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.group.ReplicaHealth;
+import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.identity.FoundingProgress;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -137,7 +137,8 @@ final class NodeOperations implements OperatorApi {
       if (blank.size() > 1) {
         waits.add(
             blank
-                + " run, but came back empty: put their disks back, or run 'tern accept-loss' to go on without what only they held");
+                + " run, but came back empty: put their disks back, or "
+                + RejoinGuard.RESTORE_ADVICE);
       }
       parts.replicas().forEach((group, it) -> waits.add(describe(group, it)));
     }
@@ -323,41 +324,6 @@ final class NodeOperations implements OperatorApi {
                       CompletableFuture.completedFuture(new Progress(false, waiting.reason()));
                   case FoundingProgress.Refused refused -> wrong(refused.reason());
                 });
-  }
-
-  @Override
-  public CompletableFuture<Progress> acceptLoss() {
-    if (!(parts.store() instanceof StoreNode store)) {
-      return wrong("this node keeps no replicas; tell a store node that asks for this");
-    }
-    Gateway first = parts.gateways().getFirst();
-    return first
-        .endpoint()
-        .submit(() -> first.routes().topology())
-        .thenCompose(store::otherRegions)
-        .thenCompose(others -> acceptLoss(store, others));
-  }
-
-  /** Other regions would remember what this one, or the directory, is about to forget. */
-  private CompletableFuture<Progress> acceptLoss(StoreNode store, Optional<List<String>> others) {
-    if (others.isEmpty()) {
-      return CompletableFuture.completedFuture(
-          new Progress(
-              false,
-              "waiting for a store node whose disk shows that the cluster has no other region; if there is none, restore a backup"));
-    }
-    if (!others.get().isEmpty()) {
-      return wrong(
-          "the cluster also has %s, so going on from an older copy could fork actors. Put the lost disks back if you can. If not, and a group of shards waits, stop this region, save what its disks hold with 'tern backup --stopped', and use 'tern lose' and 'tern restore'; if the directory waits, back up each region with --region, and restore into a new cluster"
-              .formatted(others.get()));
-    }
-    return store
-        .acceptLoss()
-        .thenApply(
-            stuck ->
-                stuck.isEmpty()
-                    ? new Progress(true, "every replica of this node serves")
-                    : new Progress(false, "waiting for " + stuck + " " + warnings()));
   }
 
   private static CompletableFuture<Progress> wrong(String reason) {

@@ -1,58 +1,30 @@
 package dev.tern.cli;
 
-import dev.tern.core.access.Role;
-import dev.tern.local.LocalCluster;
-import java.time.Duration;
+import dev.tern.recovery.RecoveryFailed;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
+import picocli.CommandLine.Unmatched;
 
-@Command(
-    name = "accept-loss",
-    description =
-        "Have a node's groups go on from the best copy that is left, after most of their disks were emptied or damaged. Confirmed updates may be lost for good. It is refused in a cluster of several regions.",
-    sortOptions = false)
-final class AcceptLossCommand implements Callable<Integer> {
-  @ArgGroup(multiplicity = "1")
-  CallCommand.Where where;
+/** Tells whoever types the command of earlier releases what to do instead. */
+@Command(name = "accept-loss", hidden = true, description = AcceptLossCommand.INSTEAD)
+final class AcceptLossCommand implements Runnable {
+  static final String INSTEAD =
+      """
+      There is no accept-loss any more. To go on from the disks that are left:
+        1. Stop every node of the region, and keep every disk.
+        2. tern backup --stopped NODE.toml --to DISKS
+           Give a --stopped for each node that has its disk.
+        3. Found a new cluster on empty disks, as that command says.
+        4. tern restore --config NEW.toml --heir REGION --from DISKS --without-backup REGION
+      On one machine, tern up --dir NEW --restore DISKS does steps 3 and 4.
+      If there is an earlier backup, or the cluster has other regions, first read
+      "Most of a group's disks are lost" in docs/operating/runbooks.md.""";
 
-  @Parameters(arity = "0..1", paramLabel = "NODE", description = "With --dir, the node that waits.")
-  @Nullable String node;
-
-  @Mixin AuthorityOption authority;
-
-  @Option(names = "--wait-s", description = "How long to keep trying (default: ${DEFAULT-VALUE}).")
-  int waitS = 60;
-
-  @Spec CommandSpec command;
+  @Unmatched List<String> ignored = new ArrayList<>();
 
   @Override
-  public Integer call() throws InterruptedException {
-    new AdminSteps(
-            "/v1/admin/replicas/accept-loss",
-            Duration.ofSeconds(waitS),
-            command.commandLine().getOut()::println)
-        .follow(List.of(target()));
-    return 0;
-  }
-
-  private NodeHttp target() {
-    if (where.dir == null) {
-      return authority.reach(Objects.requireNonNull(where.url));
-    }
-    if (node == null) {
-      throw new ParameterException(command.commandLine(), "Name the node that waits.");
-    }
-    LocalCluster cluster = LocalCluster.open(where.dir);
-    return NodeHttp.in(cluster, cluster.node(node).http(), Role.ADMIN);
+  public void run() {
+    throw new RecoveryFailed(INSTEAD);
   }
 }

@@ -5,7 +5,7 @@ import dev.tern.api.spi.Output;
 
 /**
  * The time after an accepted loss in which a call may still be repeated that the shard has
- * forgotten.
+ * forgotten. Only a store of disk format 5 or older can have accepted one.
  *
  * @param losses how many its group had accepted when this began
  * @param untilS on the shard's clock

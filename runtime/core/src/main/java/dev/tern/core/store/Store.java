@@ -29,12 +29,13 @@ public interface Store {
   String TOO_EARLY = "a batch came before its turn, or the store has lost earlier ones";
 
   /**
-   * If an operator accepts a loss of data, a store ends every epoch, and goes on from the next
-   * multiple of this. It no longer knows which epochs it had granted.
+   * Up to disk format 5 an operator could accept a loss of data in place. The store then ended
+   * every epoch, and went on from the next multiple of this. No store does so now, but what was
+   * lost then is still missing, so its shards still tell from their epochs how often that was.
    */
   long EPOCHS_BETWEEN_LOSSES = 1 << 22;
 
-  /** A store does that at most so often, since a shard's tickets leave 27 bits for its epoch. */
+  /** A store did that at most so often, since a shard's tickets leave 27 bits for its epoch. */
   long MAX_LOSSES = (1 << 27) / EPOCHS_BETWEEN_LOSSES - 1;
 
   /**

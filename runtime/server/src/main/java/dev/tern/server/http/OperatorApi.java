@@ -61,9 +61,6 @@ public interface OperatorApi {
   /** Founds the region's store, unless it has one. */
   CompletableFuture<Progress> init();
 
-  /** Has this node's groups go on without what only emptied or damaged disks held. */
-  CompletableFuture<Progress> acceptLoss();
-
   /** An operator's word that the region's store is no old copy, while no other region can say. */
   CompletableFuture<Progress> vouch();
 

@@ -139,11 +139,6 @@ final class OperatorRoutes {
     return respond(operations.init(), OperatorRoutes::tell);
   }
 
-  CompletableFuture<Response> acceptLoss(RequestTarget target) {
-    target.allowOnly(List.of());
-    return respond(operations.acceptLoss(), OperatorRoutes::tell);
-  }
-
   CompletableFuture<Response> vouch(RequestTarget target) {
     target.allowOnly(List.of());
     return respond(operations.vouch(), OperatorRoutes::tell);

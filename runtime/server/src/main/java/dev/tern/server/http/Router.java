@@ -170,7 +170,6 @@ final class Router {
       case "/v1/admin/node/evict" -> operator.evictIdle(target);
       case "/v1/admin/quarantine/release" -> operator.releaseBan(target);
       case "/v1/admin/init" -> operator.init(target);
-      case "/v1/admin/replicas/accept-loss" -> operator.acceptLoss(target);
       case "/v1/admin/replicas/gone" -> operator.declareGone(target);
       default -> throw unknown("POST " + path);
     };

@@ -206,11 +206,6 @@ final class ScriptedNode implements Routes, OperatorApi, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Progress> acceptLoss() {
-    return CompletableFuture.completedFuture(new Progress(true, "accepted"));
-  }
-
-  @Override
   public CompletableFuture<Progress> vouch() {
     return CompletableFuture.completedFuture(new Progress(true, "accepted"));
   }

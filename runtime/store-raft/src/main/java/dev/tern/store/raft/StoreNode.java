@@ -1,6 +1,5 @@
 package dev.tern.store.raft;
 
-import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
@@ -29,7 +28,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -47,7 +45,6 @@ public final class StoreNode {
   private final IdentityAgent identity;
   private final CompletableFuture<PlacementAgent> steward = new CompletableFuture<>();
   private volatile @Nullable Running running;
-  private Topology topology = Topology.EMPTY;
   private boolean stopped;
 
   private StoreNode(
@@ -82,7 +79,6 @@ public final class StoreNode {
         new PlacementAgent(loop, network, settings, holdings, platform.workers());
     ReplicaService service =
         new ReplicaService(loop, settings.self().address(), holdings, platform.workers());
-    holdings.learn(topology);
     identity.describeWith(holdings::summary);
     running = new Running(holdings, steward);
     this.steward.complete(steward);
@@ -194,43 +190,6 @@ public final class StoreNode {
         () -> {
           if (running instanceof Running now) {
             now.holdings().declareGone(node.withEndpoint(StoreSettings.ENDPOINT));
-          }
-        });
-  }
-
-  /**
-   * An operator's word that groups which wait for emptied or damaged disks are to go on from the
-   * best log that is left. Confirmed updates may be lost. Repeat it until nothing waits. It mends
-   * only this store, so give it only if there are no {@link #otherRegions}.
-   *
-   * @return what does not serve on this node yet
-   */
-  public CompletableFuture<List<String>> acceptLoss() {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          List<String> stuck =
-              running instanceof Running now ? now.holdings().acceptLoss() : List.of();
-          if (stuck.isEmpty() && ready()) {
-            return stuck;
-          }
-          identity.acceptLoss();
-          return stuck.isEmpty() ? List.of("the region's store") : stuck;
-        },
-        loop::execute);
-  }
-
-  /** See {@link IdentityAgent#otherRegions}. */
-  public CompletableFuture<Optional<List<String>>> otherRegions(Topology known) {
-    return CompletableFuture.supplyAsync(() -> identity.otherRegions(known), loop::execute);
-  }
-
-  /** Notes a topology's regions on the disk, for {@link #otherRegions} after a restart. */
-  public void learn(Topology latest) {
-    loop.execute(
-        () -> {
-          topology = latest;
-          if (running instanceof Running now) {
-            now.holdings().learn(latest);
           }
         });
   }

@@ -7,6 +7,7 @@ import dev.tern.store.raft.group.DiskHealth;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
+import dev.tern.store.raft.node.StoppedReplicas;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -62,7 +63,7 @@ class DiskFaultsIT {
   }
 
   @Test
-  void aLastSurvivorWhoseTablesAreSoundReplacesASnapshotThatIsBeyondRepair() throws IOException {
+  void aBackupOfALastSurvivorWhoseTablesAreSoundDoesWithoutItsSnapshot() throws IOException {
     Owner owner = fillUntilSnapshotsAreNeeded();
     Node survivor = founders.getFirst();
     founders.forEach(rig::stop);
@@ -73,20 +74,10 @@ class DiskFaultsIT {
     }
     rig.wipe(founders.get(1));
     rig.wipe(founders.get(2));
-    founders.forEach(rig::restart);
 
-    rig.eventually(
-        "three serving",
-        () -> {
-          for (Node node : founders) {
-            var _ = rig.store(node).acceptLoss();
-          }
-          return rig.serving(GROUP).size() == 3;
-        });
-
-    assertThat(disk(survivor).rebuilds()).isPositive();
-    owner.outliveColdStart();
-    founders.forEach(node -> owner.verify(rig.callerBeside(node)));
+    try (StoppedReplicas left = StoppedReplicasIT.read(rig, List.of(survivor), _ -> {})) {
+      owner.verify(left);
+    }
   }
 
   @Test
@@ -108,7 +99,6 @@ class DiskFaultsIT {
 
     for (Node node : founders) {
       survivors.forEach(survivor -> rig.store(node).declareGone(survivor.address()));
-      var _ = rig.store(node).acceptLoss();
     }
 
     for (int waitedMs = 0; waitedMs < 5000; waitedMs += 20) {

@@ -160,32 +160,27 @@ class FoundingIT {
   }
 
   @Test
-  void anAcceptedLossEndsEveryEpochAndALostDiskThatTurnsUpIsSetAside() throws IOException {
+  void aMemberThatWasDeclaredGoneCostsNoEpochAndIsSetAsideIfItTurnsUp() throws IOException {
     foundAll();
     Rig.Caller caller = rig.caller(nodes, 1);
-    long kept = fence(caller);
-    Node lagging = nodes.getLast();
-    Node lost = nodes.getFirst();
-    rig.stop(lagging);
-    long forgotten = fence(caller);
-    nodes.subList(0, 2).forEach(rig::stop);
-    Path shelf = Files.move(rig.folder(lost), root.resolve("shelf"));
-    rig.wipe(nodes.get(1));
-    nodes.forEach(rig::restart);
+    Node gone = nodes.getFirst();
+    List<Node> two = nodes.subList(1, 3);
+    long before = fence(caller);
+    nodes.forEach(rig::stop);
+    two.forEach(rig::restart);
 
-    rig.eventually("the loss accepted", () -> Rig.await(rig.store(lagging).acceptLoss()).isEmpty());
-    rig.awaitReady();
+    rig.eventually(
+        "two serving",
+        () -> {
+          two.forEach(node -> rig.store(node).declareGone(gone.address()));
+          return rig.serving("shards-0").size() == 2;
+        });
 
-    for (long epoch : List.of(kept, forgotten)) {
-      assertThat(stale(caller, epoch)).containsExactly(1);
-    }
     long fresh = fence(caller);
-    assertThat(fresh).isGreaterThanOrEqualTo(Store.EPOCHS_BETWEEN_LOSSES);
+    assertThat(fresh).isGreaterThan(before).isLessThan(Store.EPOCHS_BETWEEN_LOSSES);
+    assertThat(stale(caller, before)).containsExactly(1);
 
-    rig.stop(lost);
-    rig.wipe(lost);
-    Files.move(shelf, rig.folder(lost));
-    rig.restart(lost);
+    rig.restart(gone);
     rig.awaitReady();
     assertThat(stale(caller, fresh)).isEmpty();
   }

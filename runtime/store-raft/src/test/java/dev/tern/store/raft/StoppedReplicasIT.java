@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,19 +46,22 @@ class StoppedReplicasIT {
       }
 
       List<String> told = new ArrayList<>();
-      try (StoppedReplicas left =
-          new StoppedReplicas(
-              StoreIdentity.onDisk(rig.folder(founders.getFirst())).orElseThrow(),
-              settings(founders.getFirst(), founders),
-              founders.stream()
-                  .map(it -> new StoppedReplicas.Node(it.address(), rig.folder(it)))
-                  .toList(),
-              Files.createDirectory(folder.resolve("scratch")),
-              told::add)) {
+      try (StoppedReplicas left = read(rig, founders, told::add)) {
         assertThat(told).hasSize(3).noneMatch(it -> it.contains("It is damaged"));
         owner.verify(left);
       }
     }
+  }
+
+  static StoppedReplicas read(Rig rig, List<Node> stopped, Consumer<String> progress)
+      throws IOException {
+    Path first = rig.folder(stopped.getFirst());
+    return new StoppedReplicas(
+        StoreIdentity.onDisk(first).orElseThrow(),
+        settings(stopped.getFirst(), stopped),
+        stopped.stream().map(it -> new StoppedReplicas.Node(it.address(), rig.folder(it))).toList(),
+        Files.createDirectory(first.resolveSibling("scratch")),
+        progress);
   }
 
   private static StoreSettings settings(Node node, List<Node> founders) {

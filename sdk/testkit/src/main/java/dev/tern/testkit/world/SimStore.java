@@ -94,7 +94,10 @@ public final class SimStore {
     }
   }
 
-  /** Takes one shard back, as {@code tern accept-loss} does all those of a group. */
+  /**
+   * Takes one shard back, as the {@code tern accept-loss} of older releases did all those of a
+   * group.
+   */
   public void acceptLoss(int shard, Copy copy) {
     tables.acceptLoss(shard, copy.tables);
   }

@@ -95,6 +95,7 @@ public final class BackupCommand implements Runnable {
       out.printf(
           "The backup is sound. It holds the %d actors that were left of %s in cluster %s, and may lack confirmed updates. Restore it together with the last backup of the running cluster.%n",
           manifest.actors(), manifest.regionNames(), manifest.cluster());
+      adviseNewCluster(manifest, out);
       return;
     }
     List<String> omitted = manifest.omitted();
@@ -105,13 +106,17 @@ public final class BackupCommand implements Runnable {
         manifest.regionNames(),
         manifest.cluster(),
         manifest.startedAt());
-    out.printf(
-        "To restore it into a new cluster, found that with former_regions = %d.%n",
-        manifest.topology().regions().size());
+    adviseNewCluster(manifest, out);
     if (task.taking instanceof Taking it && it.regions.isEmpty() && !omitted.isEmpty()) {
       throw new RecoveryFailed(
           "A lost region awaits its restore, and only earlier backups hold its actors. Keep them.");
     }
+  }
+
+  private static void adviseNewCluster(BackupManifest manifest, PrintWriter out) {
+    out.printf(
+        "To restore it into a new cluster, found that under another name, with former_regions = %d.%n",
+        manifest.topology().regions().size());
   }
 
   private BackupManifest take(Taking taking, PrintWriter out) {

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -64,7 +65,7 @@ public final class RestoreCommand implements Runnable {
   @Option(
       names = "--accept-data-loss",
       description =
-          "Give up the fields that were dropped since a backup, and in a new cluster the letters that passed between separate backups.")
+          "Give up the fields that were dropped since a backup, tentative updates that cannot be ordered, and in a new cluster the letters that passed between separate backups.")
   boolean acceptsLoss;
 
   @Spec CommandSpec command;
@@ -96,11 +97,20 @@ public final class RestoreCommand implements Runnable {
     return Map.of("cluster", "tern-after-" + former, "former_regions", former);
   }
 
-  /** Restores into a local cluster, whose first region is the heir. */
+  /**
+   * Restores into a local cluster, whose first region is the heir. A stopped region's disks need no
+   * other backup beside them.
+   */
   public static void restore(LocalCluster cluster, List<Restore.Source> sources, PrintWriter out) {
     ClusterConnection entrance = new ClusterConnection();
     entrance.dir = cluster.dir();
-    restore(entrance, sources, cluster.regions().getFirst(), Set.of(), false, out);
+    Set<String> stopped =
+        sources.stream()
+            .map(Restore.Source::manifest)
+            .filter(BackupManifest::stopped)
+            .flatMap(it -> it.regionNames().stream())
+            .collect(Collectors.toSet());
+    restore(entrance, sources, cluster.regions().getFirst(), stopped, false, out);
   }
 
   private static void restore(
@@ -119,5 +129,7 @@ public final class RestoreCommand implements Runnable {
     out.printf(
         "Restored %d actors. %d had moved to other regions, and stay as they are. %d that other regions knew of were in no backup, and start afresh.%n",
         tally.restored(), tally.kept(), tally.emptied());
+    out.println(
+        "Run 'tern letters list' in a minute. Any letter or reminder of the cause 'restored' may have had its turn, and waits for you to retry or drop it.");
   }
 }

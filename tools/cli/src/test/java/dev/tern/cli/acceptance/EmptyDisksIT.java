@@ -20,7 +20,7 @@ class EmptyDisksIT {
   /** Many times what it takes to found a group, or to elect its leader, and to serve from it. */
   private static final int WATCH_MS = 12_000;
 
-  private final TestCluster cluster = new TestCluster(EmptyDisksIT.class);
+  private TestCluster cluster = new TestCluster(EmptyDisksIT.class);
 
   @AfterEach
   void destroy() throws IOException {
@@ -64,7 +64,8 @@ class EmptyDisksIT {
   }
 
   @Test
-  void anEmptyMajorityWaitsUntilAnOperatorAcceptsTheLoss() {
+  void anEmptyMajorityWaitsAndTheThirdDiskIsRestoredIntoANewCluster(@TempDir Path spare)
+      throws IOException {
     up("--regions 1");
     append("virginia-1", "everywhere");
     sleepMs(1000);
@@ -75,17 +76,21 @@ class EmptyDisksIT {
     cluster.run("fault start virginia-1 virginia-2 virginia-3");
 
     assertServesNothing("virginia-3");
-    assertThat(get("virginia-1", "/readyz").body()).contains("tern accept-loss");
-    assertThat(get("virginia-3", "/readyz").body()).contains("tern accept-loss");
-    assertThat(cluster.attempt("status").output()).contains("tern accept-loss");
+    assertThat(get("virginia-1", "/readyz").body()).contains("tern backup --stopped");
+    assertThat(get("virginia-3", "/readyz").body()).contains("tern backup --stopped");
+    assertThat(cluster.attempt("status").output()).contains("tern backup --stopped");
 
-    cluster.run("accept-loss virginia-1");
+    TestCluster.Outcome typed = cluster.attempt("accept-loss virginia-1");
+    assertThat(typed.exitCode()).isNotZero();
+    assertThat(typed.output()).contains("tern backup --stopped", "tern restore");
+
+    restoreFromTheThirdDisk(spare);
     append("virginia-2", "afterwards");
     assertThat(entries("virginia-3")).containsExactly("everywhere", "afterwards");
   }
 
   @Test
-  void aSurvivorThatNeverStoppedServesAgainOnceTheLossIsAccepted() {
+  void soIsThatOfASurvivorThatNeverStopped(@TempDir Path spare) throws IOException {
     up("--regions 1");
     append("virginia-3", "before");
     sleepMs(1000);
@@ -94,17 +99,24 @@ class EmptyDisksIT {
     cluster.run("fault start virginia-1 virginia-2");
     assertServesNothing("virginia-3");
 
-    cluster.run("accept-loss virginia-3");
-    cluster.local().awaitServing();
+    restoreFromTheThirdDisk(spare);
     for (String key : Patience.keys("any", 40)) {
       until(key, () -> at("virginia-3").append(key, "x"), Reply::served);
     }
     assertThat(entries("virginia-1")).containsExactly("before");
   }
 
-  /** The region's founding names no other, so the emptied nodes must learn of it from the third. */
+  private void restoreFromTheThirdDisk(Path spare) throws IOException {
+    cluster.run("down");
+    Path disks = spare.resolve("disks");
+    assertThat(cluster.backUpStopped(disks, "virginia-3").output()).contains("former_regions = 1");
+    cluster.close();
+    cluster = new TestCluster(EmptyDisksIT.class);
+    up("--regions 1 --restore " + disks);
+  }
+
   @Test
-  void aLossIsNotAcceptedOnceAnotherRegionHasJoinedAndARestoreEndsTheWait(@TempDir Path spare) {
+  void onceAnotherRegionHasJoinedARestoreIntoThatEndsTheWait(@TempDir Path spare) {
     up("--regions 1");
     append("virginia-3", "backed up");
     cluster.run("region join oregon");
@@ -121,65 +133,12 @@ class EmptyDisksIT {
     cluster.run("fault wipe virginia-2");
     cluster.run("fault start virginia-1 virginia-2");
 
-    for (String node : List.of("virginia-1", "virginia-3")) {
-      assertThat(cluster.attempt("accept-loss " + node).output()).contains("oregon", "tern lose");
-    }
     assertServesNothing("virginia-3");
 
     cluster.run("fault kill virginia-1 virginia-2 virginia-3");
     cluster.run("lose virginia --accept-data-loss");
     cluster.run("restore --heir oregon --from " + spare.resolve("backup"));
     assertThat(entries("oregon-1")).containsExactly("backed up");
-  }
-
-  @Test
-  void norWhileThatRegionIsLeavingAndHasNoReplicaOfTheDirectory() {
-    loseTwoDisksAsOregonLeaves();
-    cluster.run("fault start virginia-1 virginia-2");
-    assertServesNothing("virginia-3");
-
-    assertThat(cluster.attempt("accept-loss virginia-3").output()).contains("oregon", "tern lose");
-  }
-
-  @Test
-  void evenIfEveryNodeHasRestartedSince() {
-    loseTwoDisksAsOregonLeaves();
-    cluster.run("fault kill virginia-3");
-    cluster.run("fault start virginia-1 virginia-2 virginia-3");
-    assertServesNothing("virginia-3");
-
-    assertThat(cluster.attempt("accept-loss virginia-3").output()).contains("oregon", "tern lose");
-  }
-
-  /** The leave cannot end, since its heir is cut off before it can take the actor. */
-  private void loseTwoDisksAsOregonLeaves() {
-    up("--regions 1 --loops 1");
-    cluster.run("region join oregon");
-    append("oregon-1", "in oregon");
-    HttpRequest leave =
-        HttpRequest.newBuilder(
-                cluster.local().node("oregon-1").http().resolve("/v1/admin/region/leave"))
-            .POST(HttpRequest.BodyPublishers.noBody())
-            .build();
-    until(
-        "the leave to begin",
-        () ->
-            HttpEntrance.PLAIN.sendAsync(leave, HttpResponse.BodyHandlers.ofString()).join().body(),
-        it -> it.contains("leaving") || it.contains("handed over"));
-    cluster.run("fault cut oregon virginia");
-    until(
-        "virginia to hear of it",
-        () -> get("virginia-3", "/v1/status").body(),
-        it -> it.contains("LEAVING"));
-    for (String node : List.of("virginia-1", "virginia-2", "virginia-3")) {
-      until(
-          "a replica of the directory on " + node,
-          () -> get(node, "/v1/status").body(),
-          it -> it.matches("(?s).*\"directory\":\\{\"phase\":\"(FOLLOWING|LEADING).*"));
-    }
-    sleepMs(3000);
-    cluster.run("fault wipe virginia-1");
-    cluster.run("fault wipe virginia-2");
   }
 
   @Test

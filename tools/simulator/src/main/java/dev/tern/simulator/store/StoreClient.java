@@ -21,7 +21,7 @@ import java.util.Optional;
  * which each write appends its id, so every answer shows a whole history. It also claims names.
  */
 final class StoreClient {
-  private static final byte[] KEY = {'k'};
+  static final byte[] KEY = {'k'};
   private static final byte[] COPY_KEY = {'c'};
   private static final int LONGEST_GAP_MS = 250;
   private static final int LONGEST_IDLING_MS = 20_000;
@@ -87,15 +87,19 @@ final class StoreClient {
         KEY,
         result -> {
           if (result instanceof Result.Ok<Optional<byte[]>>(Optional<byte[]> value)) {
-            ByteBuffer bytes = ByteBuffer.wrap(value.orElse(new byte[0]));
-            long[] found = new long[bytes.remaining() / Long.BYTES];
-            bytes.asLongBuffer().get(found);
-            hold(found, currentNanos);
+            hold(writesIn(value), currentNanos);
             later(this::act);
           } else {
             later(this::fence);
           }
         });
+  }
+
+  static long[] writesIn(Optional<byte[]> value) {
+    ByteBuffer bytes = ByteBuffer.wrap(value.orElse(new byte[0]));
+    long[] found = new long[bytes.remaining() / Long.BYTES];
+    bytes.asLongBuffer().get(found);
+    return found;
   }
 
   /** Leaves the shard to its new owner for a while. */

@@ -1,7 +1,6 @@
 package dev.tern.simulator.store;
 
 import dev.tern.simulator.disk.SimDisk;
-import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.world.SimLinks;
@@ -14,8 +13,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * What a seed does to a region. Each episode begins with a whole store and must end with one, so
- * that it is known how many copies of a write its faults can destroy.
+ * What a seed does to a region. Each episode begins with a whole store and must end with one or end
+ * the seed, so that it is known how many copies of a write its faults can destroy.
  */
 final class StoreEpisodes {
   enum Episode {
@@ -32,6 +31,7 @@ final class StoreEpisodes {
     OLD_AND_DAMAGED_DISKS_AND_A_LAGGARD,
     TWO_EMPTY_DISKS_AND_A_LAGGARD,
     EMPTY_DISK_AND_A_MEMBER_GIVEN_UP,
+    RESTART_AND_A_MEMBER_GIVEN_UP,
     ADD_NODE,
     DRAIN_NODE,
     LOSE_NODE,
@@ -117,13 +117,16 @@ final class StoreEpisodes {
       case OLD_AND_DAMAGED_DISKS_AND_A_LAGGARD -> hideTheNewestWrites();
       case TWO_EMPTY_DISKS_AND_A_LAGGARD -> loseTheNewestWrites();
       case EMPTY_DISK_AND_A_MEMBER_GIVEN_UP -> giveUpALivingMember();
+      case RESTART_AND_A_MEMBER_GIVEN_UP -> restartWithoutALivingMember();
       case ADD_NODE -> addNode();
       case DRAIN_NODE -> drainNode();
       case LOSE_NODE -> loseNode();
       case LEAVE_AND_REJOIN -> leaveAndRejoin();
       case CHANGE_GROUPS -> changeGroups();
     }
-    operator.heal();
+    if (!operator.gaveUp()) {
+      operator.heal();
+    }
   }
 
   private void storm() {
@@ -248,7 +251,7 @@ final class StoreEpisodes {
     startInAnyOrder();
   }
 
-  /** Two disks go bad while the others have every write, so the operator's word loses nothing. */
+  /** Two disks go bad while the others have every write, so a backup of them loses nothing. */
   private void spoilTwo() {
     holdStill();
     List<StoreMachine> victims = cluster.shuffled().subList(0, 2);
@@ -265,7 +268,7 @@ final class StoreEpisodes {
     startInAnyOrder();
     if (!operator.heals(8_000, operator::replaceRefusedDisks)) {
       world.count("store: waited for an operator, though nothing was lost");
-      operator.heal(operator::acceptLoss);
+      operator.backUpStopped(world.nanos());
     }
   }
 
@@ -308,50 +311,55 @@ final class StoreEpisodes {
     List<StoreMachine> victims = order.subList(0, 2);
     victims.forEach(victim -> victim.halt(false));
     victims.forEach(disks::empty);
-    long destroyedNanos = world.nanos();
     if (world.chance(0.5)) {
       order.get(2).halt(false);
     }
     nemesis.calm();
     startInAnyOrder();
     if (!operator.heals(8_000, () -> {})) {
-      world.count("store: an operator accepted a loss");
-      cluster.history.accept(
-          new StoreHistory.AcceptedLoss(sinceNanos, destroyedNanos, world.nanos()));
-      operator.heal(operator::acceptLoss);
+      operator.backUpStopped(sinceNanos);
     }
   }
 
   /**
-   * The operator takes a node that is only cut off for dead, and it returns with the lost writes.
+   * The operator takes a node that is only cut off for dead. The other two must not go on without
+   * the writes that only it has.
    */
   private void giveUpALivingMember() {
     List<StoreMachine> order = cluster.shuffled();
     StoreMachine emptied = order.getFirst();
     StoreMachine living = order.get(1);
-    long sinceNanos = world.nanos();
     operator.awaitReplication();
     SimLinks.Cut lag = nemesis.isolate(order.get(2));
     cluster.runMs(1_000, 3_000);
     emptied.halt(false);
     disks.empty(emptied);
     nemesis.isolate(living);
-    long destroyedNanos = world.nanos();
     cluster.links.remove(lag);
     emptied.start();
+    giveUp(living, order);
+  }
+
+  /** The other disks are sound, so the group goes on without it, and nothing may be lost. */
+  private void restartWithoutALivingMember() {
+    List<StoreMachine> order = cluster.shuffled();
+    StoreMachine living = order.getFirst();
+    nemesis.isolate(living);
+    order.subList(1, order.size()).forEach(it -> it.crash(world.chance(0.5), 100));
+    giveUp(living, order);
+  }
+
+  private void giveUp(StoreMachine living, List<StoreMachine> order) {
     cluster.runMs(2_000, 4_000);
-    cluster.history.accept(
-        new StoreHistory.AcceptedLoss(sinceNanos, destroyedNanos, world.nanos()));
     for (int times = 0; times < 4; times++) {
       for (StoreMachine machine : cluster.everyone()) {
         if (machine != living) {
           machine.ask(node -> node.declareGone(living.self.address()));
-          machine.ask(StoreNode::acceptLoss);
         }
       }
       cluster.runMs(500, 1_500);
     }
-    operator.heal(operator::acceptLoss);
+    operator.heal();
     for (StoreMachine other : order) {
       // So that the one who was given up may come to lead.
       SimLinks.Cut cut = other == living ? (_, _) -> false : nemesis.isolate(other);
@@ -437,11 +445,6 @@ final class StoreEpisodes {
     startInAnyOrder();
     if (operator.heals(15_000, () -> {})) {
       world.count("store: mended itself with every disk bad");
-    } else {
-      cluster.history.accept(new StoreHistory.AcceptedLoss(0, destroyedNanos, world.nanos()));
-      if (operator.heals(15_000, operator::acceptLoss)) {
-        world.count("store: went on from damaged disks, by an operator's word");
-      }
     }
     cluster.runMs(2_000, 6_000);
     left.removeAll(cluster.writesOnDisks());
@@ -455,6 +458,7 @@ final class StoreEpisodes {
         }
       }
     }
+    DisksLeft.requireWritesBy(cluster, 0); // It may find little, but must not fail.
   }
 
   private void changeGroups() {

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** All that the clients were told, and the losses that the operator accepted. */
+/** All that the clients were told, and the losses that two bad disks of a group excuse. */
 final class StoreHistory {
   /** Something that a client asked for at one time, and was told at a later one. */
   sealed interface Answer {
@@ -31,8 +31,8 @@ final class StoreHistory {
       implements Answer {}
 
   /**
-   * What was confirmed between the first two times may be gone, but only from the third on. No
-   * epoch may be granted again.
+   * What was confirmed between the first two times may be gone, but only from the third on. It
+   * takes a member that was declared gone beside an old disk, which is one bad disk too many.
    *
    * @param sinceNanos all before this was on a disk that survived
    * @param destroyedNanos when the other disks were destroyed
@@ -40,9 +40,7 @@ final class StoreHistory {
    */
   record AcceptedLoss(long sinceNanos, long destroyedNanos, long acceptedNanos) {
     boolean covers(Answer answer) {
-      return answer instanceof View
-          && answer.heardNanos() >= sinceNanos
-          && answer.askedNanos() <= destroyedNanos;
+      return answer.heardNanos() >= sinceNanos && answer.askedNanos() <= destroyedNanos;
     }
   }
 

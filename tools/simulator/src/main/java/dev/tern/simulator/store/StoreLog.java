@@ -43,7 +43,8 @@ final class StoreLog implements AutoCloseable {
               Map.entry("took its snapshot anew", "store: a damaged snapshot was taken anew"),
               Map.entry("has been mended", "store: a snapshot was mended in place"),
               Map.entry(
-                  "accepted while this replica ran", "store: a running replica learned of a loss"),
+                  "without a member while this replica ran",
+                  "store: a running replica learned of a jump"),
               Map.entry("failed on this node", "store: a replica failed and reopened"),
               Map.entry("does not wait for", "store: a member was declared gone"),
               Map.entry("Scrubbing group", "store: a scrub found damage that it could not mend"),

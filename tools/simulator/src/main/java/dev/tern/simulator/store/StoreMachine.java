@@ -37,7 +37,7 @@ final class StoreMachine {
 
   private record Running(SimProcess process, Loop loop, StoreNode node, StoreAdapters adapters) {}
 
-  private static final class FileStorage implements StorePlatform.TableStorage {
+  static final class FileStorage implements StorePlatform.TableStorage {
     @Override
     public TableMachine.Storage storage(int group) {
       return FileTables::new;

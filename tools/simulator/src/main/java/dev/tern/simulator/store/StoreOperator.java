@@ -5,7 +5,6 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.StoreAdapters;
-import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.world.World;
@@ -30,6 +29,7 @@ final class StoreOperator {
   private final StoreCluster cluster;
   private final StoreNemesis nemesis;
   private final World world;
+  private boolean gaveUp;
 
   StoreOperator(StoreCluster cluster, StoreNemesis nemesis) {
     this.cluster = cluster;
@@ -133,8 +133,18 @@ final class StoreOperator {
     cluster.everyone().forEach(it -> it.ask(node -> node.declareGone(dead.self.address())));
   }
 
-  void acceptLoss() {
-    cluster.everyone().forEach(it -> it.ask(StoreNode::acceptLoss));
+  /**
+   * Gives up a region that waits for disks which will not come back, and that ends the seed. A
+   * backup of what is left must have all that had been confirmed by a time.
+   */
+  void backUpStopped(long nanos) {
+    world.count("store: an operator backed up the disks that were left");
+    DisksLeft.requireWritesBy(cluster, nanos);
+    gaveUp = true;
+  }
+
+  boolean gaveUp() {
+    return gaveUp;
   }
 
   /** Does as a node says that cannot run on its disk: moves the data away, and starts it again. */

@@ -47,6 +47,9 @@ public final class StoreSimulation {
     episodes.begin();
     for (int left = cluster.world.random().nextInt(MAX_EPISODES) + 1; left > 0; left--) {
       episodes.play(cluster.any(List.of(StoreEpisodes.Episode.values())));
+      if (episodes.operator.gaveUp()) {
+        return;
+      }
     }
     if (cluster.world.chance(0.15)) {
       episodes.spoilAll();

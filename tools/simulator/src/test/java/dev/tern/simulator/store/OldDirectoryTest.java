@@ -10,6 +10,7 @@ import dev.tern.core.port.Result;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.group.ReplicaHealth;
+import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.table.AtomicFolders;
 import dev.tern.testkit.world.SimLinks;
 import java.io.IOException;
@@ -103,10 +104,10 @@ final class OldDirectoryTest {
   }
 
   @Test
-  void alsoIfAnOperatorHasAcceptedALossOnThem() {
+  void alsoIfTheirTermsHaveJumped() {
     ScriptedStore.play(
         (cluster, episodes) -> {
-          goBack(cluster, episodes, () -> {}, () -> acceptCopiesOfTheFiles(cluster));
+          goBack(cluster, episodes, () -> {}, () -> goOnWithoutAMember(cluster, episodes));
           assertOneDirectory(cluster);
         });
   }
@@ -116,7 +117,7 @@ final class OldDirectoryTest {
     ScriptedStore.play(
         (cluster, episodes) -> {
           StoreMachine asia =
-              goBack(cluster, episodes, () -> {}, () -> acceptCopiesOfTheFiles(cluster));
+              goBack(cluster, episodes, () -> {}, () -> goOnWithoutAMember(cluster, episodes));
           cluster.everyone().forEach(it -> it.crash(false, 100));
           assertOneDirectory(cluster);
           assertThat(claims(cluster, asia, ASIA)).containsOnly(new Location(AMERICA, 1));
@@ -286,12 +287,16 @@ final class OldDirectoryTest {
     }
   }
 
-  private static void acceptCopiesOfTheFiles(StoreCluster cluster) {
-    cluster.machines.forEach(it -> it.halt(false));
-    cluster.machines.forEach(it -> it.disk = it.disk.copyOfFiles());
-    cluster.machines.forEach(StoreMachine::start);
-    cluster.world.runForMs(20_000);
-    cluster.machines.forEach(it -> it.ask(node -> node.acceptLoss()));
+  private static void goOnWithoutAMember(StoreCluster cluster, StoreEpisodes episodes) {
+    StoreMachine away = cluster.machines.getLast();
+    away.halt(false);
+    cluster.machines.forEach(it -> it.crash(false, 100));
+    cluster.world.runForMs(5_000);
+    episodes.operator.declareGone(away);
+    cluster.world.runForMs(15_000);
+    assertThat(cluster.machines.getFirst().health().get("directory").term())
+        .matches(term -> RejoinGuard.jumpsBefore(term) > 0);
+    away.start();
     cluster.world.runForMs(20_000);
   }
 

@@ -40,7 +40,6 @@ final class OldDisksTest {
           episodes.nemesis.isolate(order.get(2));
           cluster.world.runForMs(6_000);
           order.forEach(machine -> machine.halt(true));
-          long cutNanos = cluster.world.nanos();
           SimDisk newer = old.disk;
           old.disk = copy;
           forgetSightings(cluster);
@@ -57,9 +56,7 @@ final class OldDisksTest {
             old.start();
             episodes.operator.heal();
           } else {
-            cluster.history.accept(
-                new StoreHistory.AcceptedLoss(sinceNanos, cutNanos, cluster.world.nanos()));
-            episodes.operator.heal(episodes.operator::acceptLoss);
+            episodes.operator.backUpStopped(sinceNanos);
           }
         });
   }
@@ -211,9 +208,9 @@ final class OldDisksTest {
 
           assertThat(two.getFirst().health().get(GROUP).detail()).contains("may have grown");
           cluster.machines.forEach(StoreMachine::start);
-          // The third cannot know that it missed nothing, but the word gives nothing up.
+          // The third cannot know that it missed nothing, but a backup gives nothing up.
           assertThat(episodes.operator.heals(20_000, () -> {})).isFalse();
-          episodes.operator.heal(episodes.operator::acceptLoss);
+          episodes.operator.backUpStopped(cluster.world.nanos());
         });
   }
 

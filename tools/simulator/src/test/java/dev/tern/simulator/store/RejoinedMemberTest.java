@@ -66,7 +66,7 @@ final class RejoinedMemberTest {
 
   private static void assertWaitsForAnOperator(StoreCluster cluster, StoreMachine member) {
     cluster.world.runForMs(20_000);
-    assertThat(member.health().get(GROUP).detail()).contains("tern accept-loss");
+    assertThat(member.health().get(GROUP).detail()).contains("tern backup --stopped");
   }
 
   /** The first machine is a member again when this returns, but is down and has no entry. */

@@ -65,7 +65,7 @@ final class SilentLossesTest {
 
   /** As when the folders are moved to other file systems while the region is stopped. */
   @Test
-  void aGroupThatStartsOnFreshCopiesSaysSoAndItsAcceptedLossGivesUpNothing() {
+  void aGroupThatStartsOnFreshCopiesSaysSoAndTheirBackupLacksNothing() {
     play(
         (cluster, episodes) -> {
           cluster.machines.forEach(machine -> machine.halt(false));
@@ -73,9 +73,9 @@ final class SilentLossesTest {
           cluster.machines.forEach(StoreMachine::start);
           cluster.world.runForMs(20_000);
           assertThat(cluster.machines.getFirst().health().get(GROUP).detail())
-              .contains("as copies", "accept-loss");
+              .contains("as copies", "tern backup --stopped");
 
-          episodes.operator.heal(episodes.operator::acceptLoss);
+          episodes.operator.backUpStopped(cluster.world.nanos());
         });
   }
 
@@ -157,7 +157,9 @@ final class SilentLossesTest {
             old.halt(false);
             old.disk = newer;
             old.start();
-            episodes.operator.heal(episodes.operator::acceptLoss); // Which now gives up nothing.
+            if (!episodes.operator.heals(20_000, () -> {})) {
+              episodes.operator.backUpStopped(cluster.world.nanos()); // Which now lacks nothing.
+            }
           }
         });
   }
@@ -258,11 +260,11 @@ final class SilentLossesTest {
 
   /** The survivor is only down, and nobody has declared it gone. */
   @Test
-  void anAcceptedLossDoesNotGoOnFromAReplacedMemberWhileItsReplacementIsDown() {
+  void aGroupDoesNotGoOnFromAReplacedMemberWhileItsReplacementIsDown() {
     play(
         (cluster, episodes) -> {
           List<StoreMachine> three = leaderFirst(cluster);
-          StoreMachine survivor = replace(cluster, three.getLast());
+          replace(cluster, three.getLast());
           cluster.quiet = true;
           cluster.world.runForMs(3_000);
           cluster.machines.forEach(machine -> machine.halt(false));
@@ -270,9 +272,8 @@ final class SilentLossesTest {
           cluster.quiet = false;
           three.forEach(machine -> startWithAllListed(cluster, machine));
 
-          episodes.operator.heals(20_000, episodes.operator::acceptLoss);
-          survivor.start();
-          episodes.operator.heal(episodes.operator::acceptLoss);
+          assertThat(episodes.operator.heals(20_000, () -> {})).isFalse();
+          episodes.operator.backUpStopped(cluster.world.nanos());
         });
   }
 
@@ -292,12 +293,9 @@ final class SilentLossesTest {
           emptied.disk = new SimDisk();
           startWithAllListed(cluster, emptied);
           startWithAllListed(cluster, replaced);
-          long nowNanos = cluster.world.nanos();
-          cluster.history.accept(new StoreHistory.AcceptedLoss(0, nowNanos, nowNanos));
 
           for (int round = 0; round < 80; round++) {
             episodes.operator.declareGone(given);
-            episodes.operator.acceptLoss();
             cluster.world.runForMs(250);
           }
 

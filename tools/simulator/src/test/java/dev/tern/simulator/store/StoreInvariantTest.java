@@ -41,9 +41,9 @@ final class StoreInvariantTest {
   }
 
   @Test
-  void anAcceptedLossDoesNotLetAnEpochBeGrantedAgain() {
+  void aLossDoesNotLetAnEpochFromBeforeItBeGrantedAgain() {
     history.accept(new AcceptedLoss(30, 50, 70));
-    granted(35, 40, 7);
+    granted(15, 20, 7);
     granted(75, 80, 6);
 
     assertThat(broken()).containsExactly("EpochGrantedOnce");

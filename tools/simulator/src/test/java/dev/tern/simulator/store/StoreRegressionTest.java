@@ -7,7 +7,6 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Network;
 import dev.tern.simulator.disk.SimDisk;
-import dev.tern.simulator.store.StoreEpisodes.Episode;
 import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.guard.RejoinGuard;
@@ -40,18 +39,6 @@ final class StoreRegressionTest {
   private static final String RETIRED = "store: a replica was retired";
 
   @Test
-  void anOperatorsWordDoesNotCoverASecondLoss() {
-    play(
-        3,
-        (cluster, episodes) -> {
-          episodes.play(Episode.TWO_EMPTY_DISKS_AND_A_LAGGARD);
-          episodes.play(Episode.TWO_EMPTY_DISKS_AND_A_LAGGARD);
-          assertThat(cluster.world.counters())
-              .containsEntry("store: an operator accepted a loss", 2L);
-        });
-  }
-
-  @Test
   void theWaitForReplicationCoversAnEntryThatNoHealthShowsYet() {
     String group = GroupView.nameOf(0);
     play(
@@ -82,57 +69,46 @@ final class StoreRegressionTest {
   }
 
   @Test
-  void aMemberThatRanThroughAnAcceptedLossSetsItsLogAside() {
+  void aMemberThatRanOnAfterItWasDeclaredGoneSetsItsLogAside() {
     play(
         3,
         (cluster, episodes) -> {
-          StoreMachine emptied = cluster.machines.get(0);
+          StoreMachine old = cluster.machines.get(0);
           StoreMachine living = cluster.machines.get(1);
           StoreMachine lagging = cluster.machines.get(2);
+          SimDisk copy = old.disk.copy();
           SimLinks.Cut lag = episodes.nemesis.isolate(lagging);
           cluster.world.runForMs(4_000);
-          emptied.halt(false);
-          emptied.disk = new SimDisk();
+          old.halt(false);
+          old.disk = copy.copy();
           episodes.nemesis.isolate(living);
           cluster.links.remove(lag);
-          emptied.start();
+          old.start();
           long nowNanos = cluster.world.nanos();
           cluster.history.accept(new StoreHistory.AcceptedLoss(0, nowNanos, nowNanos));
           episodes.operator.require(
-              "the two did not go on",
-              () -> {
-                episodes.operator.declareGone(living);
-                List.of(emptied, lagging).forEach(it -> it.ask(StoreNode::acceptLoss));
-              },
-              emptied::isReady);
+              "the two did not go on", () -> episodes.operator.declareGone(living), old::isReady);
 
-          episodes.operator.heal(episodes.operator::acceptLoss);
+          episodes.operator.heal();
 
           assertThat(cluster.world.counters()).containsKey("store: damaged data was set aside");
         });
   }
 
   @Test
-  void membersThatWereAdmittedBeforeALossGoOnInTheTermAfterIt() {
+  void membersThatWereAdmittedBeforeAJumpGoOnInTheTermAfterIt() {
     String group = GroupView.nameOf(0);
     play(
         3,
         (cluster, episodes) -> {
-          StoreMachine emptied = cluster.machines.get(0);
-          StoreMachine holder = cluster.machines.get(1);
-          StoreMachine lagging = cluster.machines.get(2);
-          List<StoreMachine> survivors = List.of(emptied, lagging);
-          lagging.halt(false);
-          cluster.world.runForMs(4_000);
-          emptied.halt(false);
-          holder.halt(false);
-          emptied.disk = new SimDisk();
+          StoreMachine holder = haltAllWithTheLeaderAhead(cluster);
+          List<StoreMachine> survivors = followers(cluster, holder);
           holder.start();
-          lagging.start();
+          survivors.getFirst().start();
           cluster.world.runForMs(3_000);
           // Both are admitted to catch up from the holder, which is lost before it can lead.
           holder.diskNanos = 5_000 * World.MS;
-          emptied.start();
+          survivors.getLast().start();
           BooleanSupplier admitted =
               () ->
                   survivors.stream()
@@ -144,68 +120,50 @@ final class StoreRegressionTest {
           holder.halt(false);
           cluster.machines.remove(holder);
           cluster.addMachine().start();
-          long nowNanos = cluster.world.nanos();
-          cluster.history.accept(new StoreHistory.AcceptedLoss(0, nowNanos, nowNanos));
 
-          episodes.operator.heal(
-              () -> {
-                episodes.operator.declareGone(holder);
-                episodes.operator.acceptLoss();
-              });
+          episodes.operator.heal(() -> episodes.operator.declareGone(holder));
 
-          assertThat(survivors).allMatch(StoreRegressionTest::hasPassedALoss);
+          assertThat(survivors).allMatch(StoreRegressionTest::hasJumped);
         });
   }
 
   @Test
-  void aMemberThatWasAdmittedPastALossSetsItsLogAsideIfAShorterOneWins() {
+  void aMemberThatWasAdmittedPastAJumpSetsItsLogAsideIfAShorterOneWins() {
     play(
         3,
         (cluster, episodes) -> {
-          StoreMachine emptied = cluster.machines.get(0);
-          StoreMachine living = cluster.machines.get(1);
-          StoreMachine lagging = cluster.machines.get(2);
-          SimLinks.Cut lag = episodes.nemesis.isolate(lagging);
-          cluster.world.runForMs(4_000);
-          emptied.halt(false);
-          living.halt(false);
-          emptied.disk = new SimDisk();
-          emptied.start();
+          StoreMachine living = haltAllWithTheLeaderAhead(cluster);
+          StoreMachine old = followers(cluster, living).getFirst();
+          StoreMachine lagging = followers(cluster, living).getLast();
+          SimDisk copy = old.disk.copy();
+          old.start();
           living.start();
           cluster.world.runForMs(3_000);
           // The survivor is admitted, but cut off before it can win a vote.
-          long usualNanos = emptied.diskNanos;
-          emptied.diskNanos = 1_000 * World.MS;
-          for (int ms = 0; !hasPassedALoss(living); ms++) {
+          long usualNanos = old.diskNanos;
+          old.diskNanos = 1_000 * World.MS;
+          for (int ms = 0; !hasJumped(living); ms++) {
             assertThat(ms).isLessThan(10_000);
             episodes.operator.declareGone(lagging);
-            living.ask(StoreNode::acceptLoss);
             cluster.world.runForMs(1);
           }
           episodes.nemesis.isolate(living);
-          emptied.halt(false);
-          emptied.diskNanos = usualNanos;
-          emptied.disk = new SimDisk();
-          cluster.links.remove(lag);
-          emptied.start();
-          long nowNanos = cluster.world.nanos();
-          cluster.history.accept(new StoreHistory.AcceptedLoss(0, nowNanos, nowNanos));
+          old.halt(false);
+          old.diskNanos = usualNanos;
+          old.disk = copy.copy();
+          old.start();
+          lagging.start();
           episodes.operator.require(
-              "the two did not go on",
-              () -> {
-                episodes.operator.declareGone(living);
-                List.of(emptied, lagging).forEach(it -> it.ask(StoreNode::acceptLoss));
-              },
-              emptied::isReady);
+              "the two did not go on", () -> episodes.operator.declareGone(living), old::isReady);
 
-          episodes.operator.heal(episodes.operator::acceptLoss);
+          episodes.operator.heal();
 
           assertThat(cluster.world.counters()).containsKey("store: damaged data was set aside");
         });
   }
 
   @Test
-  void aLossIsNotAcceptedOverTheHeadOfAMemberThatTheLaggardNeverHeardOf() {
+  void noGroupGoesOnOverTheHeadOfAMemberThatTheLaggardNeverHeardOf() {
     String group = GroupView.nameOf(0);
     play(
         3,
@@ -224,13 +182,7 @@ final class StoreRegressionTest {
           cluster.links.remove(lag);
           emptied.start();
           cluster.world.runForMs(3_000);
-          long nowNanos = cluster.world.nanos();
-          cluster.history.accept(new StoreHistory.AcceptedLoss(0, nowNanos, nowNanos));
-          Runnable giveUp =
-              () -> {
-                episodes.operator.declareGone(living);
-                episodes.operator.acceptLoss();
-              };
+          Runnable giveUp = () -> episodes.operator.declareGone(living);
 
           // The laggard answers first, and names only the members from before the move.
           SimLinks.Cut late = oneWay(newcomer, emptied);
@@ -238,20 +190,30 @@ final class StoreRegressionTest {
           giveUp.run();
           cluster.world.runForMs(1_000);
           cluster.links.remove(late);
-          episodes.operator.require("the two did not go on", giveUp, emptied::isReady);
-          cluster.world.runForMs(1_000);
+          giveUp.run();
+          cluster.world.runForMs(20_000);
 
-          assertThat(RejoinGuard.lossesBefore(newcomer.health().get(group).term()))
-              .as("the newcomer can no longer elect the member that was given up")
-              .isOne();
-          assertThat(RejoinGuard.lossesBefore(emptied.health().get(group).term())).isOne();
-          episodes.operator.heal(episodes.operator::acceptLoss);
+          assertThat(List.of(emptied, lagging, newcomer)).noneMatch(ScriptedStore::leads);
+          episodes.operator.heal();
         });
   }
 
-  private static boolean hasPassedALoss(StoreMachine machine) {
+  /** Returns the leader, whose log ends in entries that were never committed. */
+  private static StoreMachine haltAllWithTheLeaderAhead(StoreCluster cluster) {
+    StoreMachine leader = leaderOfFirstGroup(cluster);
+    String group = GroupView.nameOf(0);
+    followers(cluster, leader).forEach(it -> it.halt(false));
+    long end = leader.logEnd(group);
+    leader.askAdapters(it -> it.store().fence(2, 1, _ -> {}));
+    cluster.world.runForMs(200);
+    assertThat(leader.logEnd(group)).isGreaterThan(end);
+    leader.halt(false);
+    return leader;
+  }
+
+  private static boolean hasJumped(StoreMachine machine) {
     return machine.health().values().stream()
-        .anyMatch(it -> RejoinGuard.lossesBefore(it.term()) > 0);
+        .anyMatch(it -> RejoinGuard.jumpsBefore(it.term()) > 0);
   }
 
   @ParameterizedTest
@@ -290,7 +252,7 @@ final class StoreRegressionTest {
   }
 
   @Test
-  void nobodyIsAdvisedToAcceptALossThatASalvageThenAverts() {
+  void nobodyIsAdvisedToRestoreAfterALossThatASalvageThenAverts() {
     play(
         3,
         (cluster, episodes) -> {
@@ -314,7 +276,7 @@ final class StoreRegressionTest {
 
           episodes.operator.heal(() -> said.append(cluster.status()));
 
-          assertThat(said).doesNotContain("accept-loss").contains("are salvaging");
+          assertThat(said).doesNotContain("restore").contains("are salvaging");
         });
   }
 
@@ -563,31 +525,22 @@ final class StoreRegressionTest {
           cluster.world.runForMs(120_000);
           newcomer.start();
 
-          // The newcomer cannot know that it missed nothing, but the word gives nothing up.
+          // The newcomer cannot know that it missed nothing, but a backup gives nothing up.
           assertThat(episodes.operator.heals(20_000, () -> {})).isFalse();
-          episodes.operator.heal(episodes.operator::acceptLoss);
+          episodes.operator.backUpStopped(cluster.world.nanos());
         });
   }
 
   @Test
-  void twoOldDisksFromBeforeAMoveGoOnAloneOnlyByAnAcceptedLoss() {
+  void twoOldDisksFromBeforeAMoveDoNotGoOnAlone() {
     play(
         3,
         (cluster, episodes) -> {
           StoreMachine newcomer = moveAndRollBackThoseWhoStayed(cluster);
-          long destroyedNanos = cluster.world.nanos();
           cluster.machines.remove(newcomer);
           Runnable giveUp = () -> episodes.operator.declareGone(newcomer);
           assertThat(episodes.operator.heals(40_000, giveUp)).isFalse();
-          assertThat(cluster.status()).contains("tern accept-loss");
-
-          cluster.history.accept(
-              new StoreHistory.AcceptedLoss(0, destroyedNanos, cluster.world.nanos()));
-          episodes.operator.heal(
-              () -> {
-                giveUp.run();
-                episodes.operator.acceptLoss();
-              });
+          assertThat(cluster.status()).contains("tern backup --stopped");
         });
   }
 

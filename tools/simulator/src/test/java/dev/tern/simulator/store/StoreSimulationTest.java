@@ -45,7 +45,7 @@ final class StoreSimulationTest {
           "store: a fault just after a delicate step",
           "store: a founder lost its disk during the founding",
           "store: a node refused its disk or its settings",
-          "store: an operator accepted a loss",
+          "store: an operator backed up the disks that were left",
           "store: mended itself with every disk bad",
           "store: one founder grew to three",
           "store: waited for an operator, though nothing was lost");

@@ -63,7 +63,9 @@ final class AdmittedReplica {
     this.admission = admission;
     this.verdict = verdict;
     onOutdated =
-        () -> onFailure.accept(new IOException("a loss was accepted while this replica ran"));
+        () ->
+            onFailure.accept(
+                new IOException("the group went on without a member while this replica ran"));
     applier = new LogApplier(wire, disk, onFailure, onProgress);
     engine = new RaftEngine(jraftId, wire, disk, applier);
     patience = new AdaptiveTimeout(wire.loop(), wire.timeoutMs(), wire.tickMs());
@@ -165,18 +167,17 @@ final class AdmittedReplica {
   }
 
   /**
-   * Whether this run may take part in a term. If a loss has been accepted since it was admitted,
-   * its log and its machine may hold what was given up, so it ends, and the next run asks the
-   * guard.
+   * Whether this run may take part in a term. If the terms have jumped since it was admitted, its
+   * log and its machine may hold what was given up, so it ends, and the next run asks the guard.
    */
   private boolean mayEnter(long term) {
-    if (!outdated && RejoinGuard.lossesBefore(term) > RejoinGuard.lossesBefore(verdict.term())) {
+    if (!outdated && RejoinGuard.jumpsBefore(term) > RejoinGuard.jumpsBefore(verdict.term())) {
       outdate();
     }
     return !outdated;
   }
 
-  /** Ends the run, because a loss has been accepted since it was admitted. */
+  /** Ends the run, because the terms have jumped since it was admitted. */
   void outdate() {
     outdated = true;
     onOutdated.run();

@@ -56,7 +56,6 @@ final class ClosedReplicaStatus {
         empty,
         roster,
         List.of(),
-        false,
         0,
         false,
         mark.position(),

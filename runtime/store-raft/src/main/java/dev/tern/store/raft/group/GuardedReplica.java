@@ -51,7 +51,6 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   private long reopenMs;
   private boolean stopping;
   private long stopByMs;
-  private long lossAcceptedUntilMs = Long.MIN_VALUE;
   private volatile ReplicaView view = ReplicaView.CLOSED;
   private volatile ReplicaHealth health = new ReplicaHealth(Phase.OPENING, 0, 0, 0, 0, "starting");
 
@@ -152,10 +151,6 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
                   member.engine.servingTerm() != 0,
                   member.caughtUp(),
                   members);
-    }
-    if (now.caughtUp() && now.leader() != null) {
-      // The word was about a loss that is now behind, and must not cover the next one.
-      lossAcceptedUntilMs = Long.MIN_VALUE;
     }
     if (!now.equals(view)) {
       view = now;
@@ -293,16 +288,6 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   public List<Address> declaredGone() {
     goneUntilMs.values().removeIf(untilMs -> wire.nowMs() >= untilMs);
     return List.copyOf(goneUntilMs.keySet());
-  }
-
-  @Override
-  public void acceptLoss(long forMs) {
-    lossAcceptedUntilMs = wire.nowMs() + forMs;
-  }
-
-  @Override
-  public boolean lossAccepted() {
-    return wire.nowMs() < lossAcceptedUntilMs;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.tern.store.raft.group;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.group.guard.RejoinDecision;
+import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.group.guard.ReplicaStatus;
 import java.util.HashMap;
 import java.util.List;
@@ -48,8 +49,8 @@ final class MemberHistories {
     for (Address best : furthest) {
       for (Address other : members) {
         if (of(best).wouldUndo(of(other), verdict.term())) {
-          return "%s is of another history than %s, and each may hold confirmed updates that the other lacks: save both with 'tern backup --stopped', or move the disks of one history away, keep them, start their nodes empty, and run 'tern accept-loss'"
-              .formatted(best, other);
+          return "%s is of another history than %s, and each may hold confirmed updates that the other lacks: %s"
+              .formatted(best, other, RejoinGuard.RESTORE_ADVICE);
         }
       }
     }

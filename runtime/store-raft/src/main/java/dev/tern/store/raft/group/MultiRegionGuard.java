@@ -156,8 +156,8 @@ final class MultiRegionGuard {
   }
 
   /**
-   * Whether the disk has gone on from there, so that the other regions have left or been lost. An
-   * accepted loss excuses nothing, for the operator's word was not about those regions.
+   * Whether the disk has gone on from there, so that the other regions have left or been lost. A
+   * jump of the terms excuses nothing, for the operator's word was not about those regions.
    */
   private static boolean isPast(ReplicaStorage disk, ReplicaHistory since) {
     ReplicaHistory own = ReplicaHistory.of(disk);

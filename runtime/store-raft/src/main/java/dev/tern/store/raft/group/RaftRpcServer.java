@@ -155,7 +155,7 @@ final class RaftRpcServer {
 
   /**
    * Ends the run if the leader's log cannot hold an entry that was applied here. Every leader has
-   * all that is committed, unless it has been deposed, or a loss was accepted, or nobody noticed
+   * all that is committed, unless it has been deposed, or the terms have jumped, or nobody noticed
    * one. In the last case this disk may be the only copy, so the next run keeps it whole.
    */
   private boolean endIfDiverged(
@@ -211,7 +211,7 @@ final class RaftRpcServer {
   }
 
   /**
-   * Ends the run if the leader has an entry from after an accepted loss where this disk has one
+   * Ends the run if the leader has an entry from after a jump of the terms where this disk has one
    * from before it. The machine may have applied that one, and would skip the leader's. The next
    * run sets the disk aside.
    */

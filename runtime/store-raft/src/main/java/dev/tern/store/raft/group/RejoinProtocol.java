@@ -349,12 +349,12 @@ final class RejoinProtocol {
 
   private void admit(RejoinDecision.Admit verdict) {
     if (admitted != null
-        && RejoinGuard.lossesBefore(verdict.term()) > RejoinGuard.lossesBefore(admitted.term())) {
+        && RejoinGuard.jumpsBefore(verdict.term()) > RejoinGuard.jumpsBefore(admitted.term())) {
       // Only a run's first verdict sets its term, and this mark is safe only in the new one.
-      // But a leader that came of the loss which this run has passed is no cause to accept another.
+      // But a leader that came of the jump which this run has passed is no cause for another.
       if (verdict.leaderless()
-          || RejoinGuard.lossesBefore(verdict.mark().term())
-              > RejoinGuard.lossesBefore(admitted.term())) {
+          || RejoinGuard.jumpsBefore(verdict.mark().term())
+              > RejoinGuard.jumpsBefore(admitted.term())) {
         onOutdated.run();
       }
       return;
@@ -377,7 +377,7 @@ final class RejoinProtocol {
     if (!disk.end().equals(LogPosition.NONE)
         && RejoinGuard.predatesLoss(disk.end(), verdict.mark())) {
       // Its machine may have applied entries that the group has given up.
-      return new CorruptData("the disk is from before a loss was accepted");
+      return new CorruptData("the disk is from before the group went on without it");
     }
     return null;
   }

@@ -74,13 +74,6 @@ public interface Replica {
    */
   void declareGone(Address member);
 
-  /**
-   * An operator's word that the group is to go on from the best log that is left, though emptied or
-   * damaged disks may have held more. Telling one replica is enough, and the word holds for so
-   * long.
-   */
-  void acceptLoss(long forMs);
-
   /** Finds out whether a group of these members, who are in several regions, has outgrown it. */
   void compareWith(List<Address> members);
 

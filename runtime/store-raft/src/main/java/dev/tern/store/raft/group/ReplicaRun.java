@@ -32,8 +32,6 @@ final class ReplicaRun {
     void failed(ReplicaRun run, Exception cause, ReplicaStorage.Doubt doubt);
 
     List<Address> declaredGone();
-
-    boolean lossAccepted();
   }
 
   private interface Blocking {
@@ -122,7 +120,10 @@ final class ReplicaRun {
       return;
     }
     if (RejoinGuard.predatesLoss(verdict.mark(), new LogPosition(verdict.term(), 0))) {
-      LOG.warn("By an operator's word, group {} gives up all after {}", name(), verdict.mark());
+      LOG.warn(
+          "Group {} goes on from {} without a member that was declared gone",
+          name(),
+          verdict.mark());
     }
     LOG.info("Group {} resumes in term {}, at {} or later", name(), verdict.term(), verdict.mark());
     if (hasForgotten && admission.isNewcomer() && emptied instanceof CatchUpMarker mark) {
@@ -258,7 +259,6 @@ final class ReplicaRun {
             hasForgotten && role == Role.RETURNING,
             roster(),
             owner.declaredGone(),
-            owner.lossAccepted(),
             disk.log.syncMs(),
             supports,
             disk.commitMark.position(),

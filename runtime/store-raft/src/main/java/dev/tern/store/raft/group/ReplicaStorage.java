@@ -27,7 +27,9 @@ final class ReplicaStorage {
     NONE,
     /** Rebuild the machine from the snapshot and the log, if the snapshot is sound. */
     MACHINE,
-    /** The group has since grown from this one member, or accepted a loss: set everything aside. */
+    /**
+     * The group has since grown from this one member, or gone on without it: set everything aside.
+     */
     OUTGROWN,
     /** It has applied entries that the group lacks: keep it whole, and begin on an empty folder. */
     DIVERGED,
@@ -233,8 +235,8 @@ final class ReplicaStorage {
 
   /**
    * A snapshot's machine may hold entries that the log lacks. They are committed, so the disk then
-   * ends with them. Otherwise, after an accepted loss, their indexes could go to new entries, which
-   * this machine alone would skip.
+   * ends with them. Otherwise, if the group goes on without it, their indexes could go to new
+   * entries, which this machine alone would skip.
    */
   private void advanceSnapshot() throws IOException {
     if (!(snapshot instanceof SnapshotManifest saved) || holdsSince(saved, saved.reachIndex())) {
@@ -317,8 +319,8 @@ final class ReplicaStorage {
   }
 
   /**
-   * For a replica that has caught up. Deletes what was set aside, unless a loss was accepted since.
-   * To hold its last known entry is not enough then, for damage may hide later ones.
+   * For a replica that has caught up. Deletes what was set aside, unless the terms have jumped
+   * since. To hold its last known entry is not enough then, for damage may hide later ones.
    */
   void forgetDamage() throws IOException {
     long groupTerm = term();

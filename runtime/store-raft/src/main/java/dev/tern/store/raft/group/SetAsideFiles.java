@@ -38,7 +38,7 @@ public final class SetAsideFiles {
 
   /**
    * Whether a log may hold confirmed entries that its group, which has a leader in a term, lacks.
-   * Raft and the guard see to it that it cannot, unless an operator has accepted a loss since.
+   * Raft and the guard see to it that it cannot, unless it has since gone on without a member.
    */
   static boolean mayBeLastCopy(LogPosition end, long groupTerm) {
     return !end.equals(LogPosition.NONE)
@@ -47,7 +47,7 @@ public final class SetAsideFiles {
 
   /** Takes out of a closed replica's folder whatever must not be deleted with it. */
   public static void keepLastCopies(Path replica, long groupTerm) throws IOException {
-    if (RejoinGuard.lossesBefore(groupTerm) > 0) {
+    if (RejoinGuard.jumpsBefore(groupTerm) > 0) {
       new DamagedFiles(replica).forget(end -> !mayBeLastCopy(end, groupTerm));
       if (mayBeLastCopy(ReplicaStorage.furthest(replica), groupTerm)) {
         keep(replica, replica);

@@ -1,6 +1,7 @@
 package dev.tern.store.raft.identity;
 
 import dev.tern.core.port.Address;
+import dev.tern.store.raft.group.guard.RejoinGuard;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,8 +24,7 @@ record AdoptionRules(Address self, NodeIdentity own, Map<Address, NodeIdentity> 
     FoundingDisk disk = new FoundingDisk(self, own.disk().id());
     return only(heard.stream().filter(store -> store.names(disk)))
         .or(() -> only(heard.stream().filter(this::serves)))
-        .or(() -> only(heard.stream().filter(this::holdsFirstGroup)))
-        .or(() -> isLossAccepted() ? only(heard.stream()) : Optional.empty());
+        .or(() -> only(heard.stream().filter(this::holdsFirstGroup)));
   }
 
   /** Why there is no {@link #storeToAdopt}, and what an operator can do. */
@@ -38,8 +38,9 @@ record AdoptionRules(Address self, NodeIdentity own, Map<Address, NodeIdentity> 
           + heard.stream().map(store -> holdersOf(store) + " to " + store).toList()
           + "; stop those that are out of place";
     }
-    return "this node's disk is empty, and only %s of the members %s can show the region's store: start the others on their own disks, or, if those are lost, run 'tern accept-loss' to go on without what only they held"
-        .formatted(holdersOf(heard.getFirst()), membersOf(heard.getFirst()));
+    return "this node's disk is empty, and only %s of the members %s can show the region's store: start the others on their own disks, or, if those are lost, %s"
+        .formatted(
+            holdersOf(heard.getFirst()), membersOf(heard.getFirst()), RejoinGuard.RESTORE_ADVICE);
   }
 
   /** The store that has taken the place of this disk's own, if the neighbours leave no doubt. */
@@ -123,10 +124,6 @@ record AdoptionRules(Address self, NodeIdentity own, Map<Address, NodeIdentity> 
 
   private List<Address> membersOf(StoreIdentity store) {
     return holders(store).flatMap(node -> node.replicas().members().stream()).distinct().toList();
-  }
-
-  private boolean isLossAccepted() {
-    return everyone().anyMatch(NodeIdentity::lossAccepted);
   }
 
   private Stream<NodeIdentity> holders(StoreIdentity store) {

@@ -2,7 +2,6 @@ package dev.tern.store.raft.identity;
 
 import dev.tern.api.spi.Input;
 import dev.tern.core.Check;
-import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
@@ -11,11 +10,11 @@ import dev.tern.core.port.Protocol;
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.group.SetAsideFiles;
 import dev.tern.store.raft.group.guard.LogPosition;
+import dev.tern.store.raft.wire.GroupView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -31,9 +30,6 @@ import org.slf4j.LoggerFactory;
  * be called from any thread.
  */
 public final class IdentityAgent {
-  /** An operator's word lapses, so that it cannot cover a loss that comes later. */
-  public static final int LOSS_ACCEPTED_MS = 30_000;
-
   private static final Logger LOG = LoggerFactory.getLogger(IdentityAgent.class);
   private static final long ROUND_MS = 100;
 
@@ -66,7 +62,6 @@ public final class IdentityAgent {
   private boolean confirmed;
   private long strangerHeardAtMs;
   private @Nullable String refusal;
-  private long lossAcceptedUntilMs = Long.MIN_VALUE;
   private volatile DiskIdentity disk;
   private volatile @Nullable String waitingFor;
   private volatile List<Address> blankMembers = List.of();
@@ -163,28 +158,9 @@ public final class IdentityAgent {
     return CompletableFuture.supplyAsync(this::advanceFounding, loop::execute);
   }
 
-  /** An operator's word that blank disks are to join whatever is left of the region's store. */
-  public void acceptLoss() {
-    loop.execute(() -> lossAcceptedUntilMs = loop.millis() + LOSS_ACCEPTED_MS);
-  }
-
   /** On the loop: says where to learn of this node's replicas. */
   public void describeWith(Supplier<ReplicaSummary> summary) {
     replicas = summary;
-  }
-
-  /**
-   * On the loop: the other regions, by a topology and by what this node or any neighbour knows.
-   * Empty if they know too little to say that there are none.
-   */
-  public Optional<List<String>> otherRegions(Topology topology) {
-    return reports().otherRegions(topology);
-  }
-
-  private RegionReports reports() {
-    Stream<NodeIdentity> nodes =
-        Stream.concat(Stream.of(own()), poll.neighbours().values().stream());
-    return new RegionReports(fixed.region(), nodes.map(NodeIdentity::replicas).toList());
   }
 
   /** The configuration's {@code store.seeds} as they are now, and will be at the next start. */
@@ -203,9 +179,19 @@ public final class IdentityAgent {
 
   /** In the only region of a cluster, the founders stand for an empty list of seeds. */
   private Stream<Address> listed() {
-    return seeds.isEmpty() && reports().directoryIsAtHome()
+    return seeds.isEmpty() && directoryIsAtHome()
         ? settings.founders().stream().map(StoreSettings.Node::address)
         : seeds.stream();
+  }
+
+  /** Whether this node or a neighbour knows the directory's members, and all are in this region. */
+  private boolean directoryIsAtHome() {
+    return Stream.concat(Stream.of(own()), poll.neighbours().values().stream())
+        .flatMap(it -> it.replicas().membersOf(GroupView.DIRECTORY).stream())
+        .map(Address::region)
+        .distinct()
+        .toList()
+        .equals(List.of(fixed.region()));
   }
 
   /**
@@ -272,13 +258,7 @@ public final class IdentityAgent {
   }
 
   private NodeIdentity own() {
-    return new NodeIdentity(
-        disk,
-        fixed,
-        settings.directoryFounders(),
-        replicas.get(),
-        loop.millis() < lossAcceptedUntilMs,
-        keepsData());
+    return new NodeIdentity(disk, fixed, settings.directoryFounders(), replicas.get(), keepsData());
   }
 
   private void weigh() {

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fixed as its configuration has them
  * @param directory its {@code store.directory}
- * @param lossAccepted whether an operator has just told it to go on without what emptied disks held
  * @param keepsData whether its disk is blank, but has data of some store set aside
  */
 record NodeIdentity(
@@ -19,7 +18,6 @@ record NodeIdentity(
     FixedSettings fixed,
     List<Address> directory,
     ReplicaSummary replicas,
-    boolean lossAccepted,
     boolean keepsData) {
   @Nullable StoreIdentity store() {
     return disk.store();
@@ -31,7 +29,6 @@ record NodeIdentity(
         FixedSettings.read(in),
         in.readList(Address::read),
         ReplicaSummary.read(in),
-        in.readBoolean(),
         in.readBoolean());
   }
 
@@ -39,6 +36,6 @@ record NodeIdentity(
     disk.write(out);
     fixed.write(out);
     replicas.write(out.writeList(directory, Address::write));
-    out.writeBoolean(lossAccepted).writeBoolean(keepsData);
+    out.writeBoolean(keepsData);
   }
 }

@@ -17,17 +17,15 @@ import java.util.List;
  * @param groups the groups of which it has a replica
  * @param members of group 0, as far as it knows
  * @param layout where it believes each group to be, or empty if its new disk has not been told
- * @param regions those of which its disk has a note
  */
 public record ReplicaSummary(
     boolean serving,
     boolean asking,
     List<Integer> groups,
     List<Address> members,
-    List<GroupView> layout,
-    KnownRegions regions) {
+    List<GroupView> layout) {
   public static final ReplicaSummary NONE =
-      new ReplicaSummary(false, false, List.of(), List.of(), List.of(), KnownRegions.NONE);
+      new ReplicaSummary(false, false, List.of(), List.of(), List.of());
 
   /** The members that it knows the group to have, or none. */
   List<Address> membersOf(int group) {
@@ -49,14 +47,12 @@ public record ReplicaSummary(
         in.readBoolean(),
         in.readList(Input::readVarInt),
         in.readList(Address::read),
-        in.readList(GroupView::read),
-        KnownRegions.read(in));
+        in.readList(GroupView::read));
   }
 
   void write(Output out) {
     out.writeBoolean(serving).writeBoolean(asking);
     out.writeList(groups, (group, to) -> to.writeVarLong(group));
     out.writeList(members, Address::write).writeList(layout, GroupView::write);
-    regions.write(out);
   }
 }

@@ -71,7 +71,7 @@ final class UnidentifiedReplicas {
     }
     DurableFolders.sync(kept);
     for (Path part : DurableFolders.list(partial)) {
-      if (Files.isDirectory(part) || part.endsWith(KnownRegions.FILE)) {
+      if (Files.isDirectory(part)) {
         Files.move(part, store.resolve(part.getFileName()));
         DurableFolders.sync(store);
         DurableFolders.sync(partial);

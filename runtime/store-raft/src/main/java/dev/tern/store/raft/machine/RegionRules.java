@@ -71,7 +71,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
     return new byte[0];
   }
 
-  /** Every epoch from before an accepted loss has ended: its host may know more than the store. */
+  /** A loss that was accepted under an older release ended every epoch, and must when replayed. */
   private static long leastEpoch(long term) {
     return RejoinGuard.lossesBefore(term) * Store.EPOCHS_BETWEEN_LOSSES;
   }

@@ -2,7 +2,6 @@ package dev.tern.store.raft.node;
 
 import static dev.tern.store.raft.wire.GroupView.DIRECTORY;
 
-import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
@@ -29,7 +28,6 @@ import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.PlacementPlan;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -60,7 +58,6 @@ public final class LocalReplicas implements ReplicaOwner {
   private final Address self;
   private final DiskWorkers workers;
   private final StoreFolder folder;
-  private final KnownRegionsFile regions;
   private final ForkedDirectoryClaims keptClaims;
   private final StorePlatform.TableStorage memory;
   private final Replicas replicas;
@@ -113,7 +110,6 @@ public final class LocalReplicas implements ReplicaOwner {
     workers = platform.workers();
     self = settings.self().address();
     folder = new StoreFolder(root);
-    regions = new KnownRegionsFile(folder, loop, workers);
     ranSecondDirectory = SetAsideFiles.ranApart(folder.of(DIRECTORY));
     keptClaims = new ForkedDirectoryClaims(folder.of(DIRECTORY), self, loop, platform);
     monitor = new DiskMonitor(root, loop, workers, settings.replaceAfterMs());
@@ -183,10 +179,6 @@ public final class LocalReplicas implements ReplicaOwner {
     return monitor.status();
   }
 
-  public void learn(Topology topology) {
-    regions.learn(topology);
-  }
-
   public boolean ranSecondDirectory() {
     return ranSecondDirectory;
   }
@@ -209,20 +201,6 @@ public final class LocalReplicas implements ReplicaOwner {
     held.values().forEach(group -> group.replica().declareGone(node));
   }
 
-  /** Passes the word to each replica that does not serve, and returns their groups' names. */
-  public List<String> acceptLoss() {
-    List<String> stuck = new ArrayList<>();
-    new TreeMap<>(held)
-        .forEach(
-            (number, group) -> {
-              if (!group.replica().caughtUp() || group.replica().leader() == null) {
-                group.replica().acceptLoss(IdentityAgent.LOSS_ACCEPTED_MS);
-                stuck.add(GroupView.nameOf(number));
-              }
-            });
-    return stuck;
-  }
-
   public ReplicaSummary summary() {
     List<Integer> groups =
         Stream.concat(held.keySet().stream(), closing.stream()).sorted().toList();
@@ -235,8 +213,7 @@ public final class LocalReplicas implements ReplicaOwner {
             .anyMatch(it -> !it.replica().caughtUp() && it.replica().leader() == null),
         groups,
         members.isEmpty() ? hint(0).members() : members,
-        informed ? List.copyOf(known.values()) : List.of(),
-        regions.known());
+        informed ? List.copyOf(known.values()) : List.of());
   }
 
   @Override
@@ -450,7 +427,7 @@ public final class LocalReplicas implements ReplicaOwner {
         base.withSnapshotLogBytes(settings.snapshotLogBytes()).withScrub(settings.scrub());
     GroupRules rules =
         group == DIRECTORY
-            ? new DirectoryRules(regions::learn)
+            ? new DirectoryRules(_ -> {})
             : new RegionRules(group, settings.groups());
     GroupSettings paced =
         group == DIRECTORY ? sized.wideArea() : sized.withBatchGapUs(settings.batchGapUs());

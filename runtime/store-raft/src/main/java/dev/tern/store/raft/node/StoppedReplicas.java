@@ -32,7 +32,8 @@ public final class StoppedReplicas implements StoppedStore {
 
   private final StoreIdentity store;
   private final Path scratch;
-  private final MemoryBudget memory;
+  private final StorePlatform.TableStorage memory;
+  private final BackgroundJobs background;
   private final List<StoppedReplica> open = new ArrayList<>();
 
   /** For each group, a machine for each of its histories. */
@@ -49,9 +50,28 @@ public final class StoppedReplicas implements StoppedStore {
       Path scratch,
       Consumer<String> progress)
       throws IOException {
+    this(
+        store,
+        new MemoryBudget(settings, scratch),
+        BackgroundJobs.threads(),
+        nodes,
+        scratch,
+        progress);
+  }
+
+  /** The same, on other tables and threads than a real node's. */
+  public StoppedReplicas(
+      StoreIdentity store,
+      StorePlatform.TableStorage memory,
+      BackgroundJobs background,
+      List<Node> nodes,
+      Path scratch,
+      Consumer<String> progress)
+      throws IOException {
     this.store = store;
     this.scratch = scratch;
-    memory = new MemoryBudget(settings, scratch);
+    this.memory = memory;
+    this.background = background;
     try {
       for (int group = 0; group < store.fixed().groups(); group++) {
         machines.add(read(group, nodes, progress));
@@ -110,7 +130,7 @@ public final class StoppedReplicas implements StoppedStore {
             folder,
             copy,
             node.address().withEndpoint(StoreSettings.ENDPOINT),
-            BackgroundJobs.threads(),
+            background,
             path -> new TableMachine(path, rules, memory.storage(group))));
     return open.getLast();
   }

@@ -7,7 +7,6 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.store.raft.group.SetAsideFiles;
 import dev.tern.store.raft.group.log.DurableFolders;
-import dev.tern.store.raft.identity.KnownRegions;
 import dev.tern.store.raft.identity.StoreIdFile;
 import dev.tern.store.raft.table.AtomicFolders;
 import dev.tern.store.raft.wire.GroupView;
@@ -23,21 +22,16 @@ import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * A node's store on disk: a folder for each replica, the last known place of every group, and the
- * regions.
- */
+/** A node's store on disk: a folder for each replica, and the last known place of every group. */
 final class StoreFolder {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
 
   private final Path root;
   private final Path layout;
-  private final Path regions;
 
   StoreFolder(Path root) throws IOException {
     this.root = DurableFolders.create(root);
     layout = root.resolve("layout");
-    regions = root.resolve(KnownRegions.FILE);
   }
 
   Path of(int group) {
@@ -90,14 +84,6 @@ final class StoreFolder {
 
   void writeLayout(List<PlacementPlan> plans) throws IOException {
     write(layout, out -> out.writeList(plans, PlacementPlan::write));
-  }
-
-  KnownRegions readRegions() {
-    return read(regions, KnownRegions::read, KnownRegions.NONE);
-  }
-
-  void writeRegions(KnownRegions known) throws IOException {
-    write(regions, known::write);
   }
 
   /** A file that is missing or damaged counts as empty, as it would on an emptied disk. */

@@ -103,7 +103,7 @@ class DamagedDiskTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void theLastSurvivorReplacesASnapshotThatIsBeyondRepair(boolean machineIsBehindIt)
+  void aBackupOfTheLastSurvivorDoesWithoutASnapshotThatIsBeyondRepair(boolean machineIsBehindIt)
       throws IOException {
     group.tuning = settings -> settings.withSnapshotLogBytes(64 << 10);
     group.start();
@@ -131,15 +131,8 @@ class DamagedDiskTest {
       other.start();
     }
 
-    group.await(
-        () -> {
-          group.nodes.forEach(node -> node.tell(replica -> replica.acceptLoss(1000)));
-          return group.nodes.stream().allMatch(node -> node.replica.caughtUp());
-        });
-
-    group.assertNothingLost(group.nodes);
-    survivor.ledger.verify(survivor.folder.snapshot().resolve(LEDGER));
-    assertThat(SetAsideFiles.folders(root)).isEmpty();
+    group.assertWaits("tern backup --stopped");
+    group.assertBackupLacksNothing(root);
   }
 
   @Test
@@ -214,11 +207,7 @@ class DamagedDiskTest {
     leader.folder.wipe();
 
     group.nodes.forEach(Node::start);
-    group.await(
-        () -> {
-          group.nodes.forEach(node -> node.tell(replica -> replica.acceptLoss(1000)));
-          return group.nodes.stream().allMatch(node -> node.replica.caughtUp());
-        });
+    group.await(() -> group.nodes.stream().allMatch(node -> node.replica.caughtUp()));
 
     group.write(100);
     group.await(() -> group.nodes.stream().map(it -> it.ledger.numbers()).distinct().count() == 1);

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,60 +20,35 @@ class EmptiedMajorityGapsTest {
   /** The one damaged entry is in the snapshot too, so the survivor's disk still has everything. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void anAcceptedLossGivesUpNothingThatTheSurvivorCanSalvage(boolean saidWhenAsked)
-      throws IOException {
+  void aBackupGivesUpNothingThatTheSurvivorCanSalvage(boolean ranSince) throws IOException {
     try (LocalGroup group = new LocalGroup(root, 3)) {
-      Node survivor = damageOneAndEmptyTwo(group);
+      damageOneAndEmptyTwo(group);
 
-      group.nodes.forEach(Node::start);
-      if (saidWhenAsked) {
-        group.assertWaits("accept-loss");
+      if (ranSince) {
+        group.nodes.forEach(Node::start);
+        group.assertWaits("tern backup --stopped");
       }
-      survivor.tell(replica -> replica.acceptLoss(30_000));
 
-      group.assertNothingLost(group.nodes);
+      group.assertBackupLacksNothing(root);
     }
   }
 
-  /** The first step bears fruit only after dozens of election timeouts. */
+  /** The note of what was committed lags by up to a second, so it is from before the jump. */
   @Test
-  void anAcceptedLossWaitsForAVerySlowSalvage() throws IOException {
+  void aPowerCutJustAfterAMemberWasDeclaredGoneNeedsNoOperatorOnceItIsBack() throws IOException {
     try (LocalGroup group = new LocalGroup(root, 3)) {
-      Node survivor = damageOneAndEmptyTwo(group);
-      AtomicInteger finds = new AtomicInteger();
-      group.arrives =
-          (_, message) ->
-              message.kind() != RaftEnvelope.Kind.SALVAGED || finds.incrementAndGet() > 200;
-
-      group.nodes.forEach(Node::start);
-      survivor.tell(replica -> replica.acceptLoss(60_000));
-
-      group.assertNothingLost(group.nodes);
-      assertThat(finds).as("the salvage was waited for").hasValueGreaterThan(200);
-    }
-  }
-
-  /** The note of what was committed lags by up to a second, so it still names what was given up. */
-  @Test
-  void aPowerCutJustAfterAnAcceptedLossNeedsNoOperator() throws IOException {
-    try (LocalGroup group = new LocalGroup(root, 3)) {
-      Node survivor = group.start();
+      Node gone = group.start();
+      List<Node> two = group.others(gone);
       group.write(20);
       group.assertNothingLost(group.nodes);
       group.cutPower();
-      survivor.folder.flipBitIn(Ledger.entry(group.confirmed.get(5), 100));
-      group.confirmed.subList(5, group.confirmed.size()).clear();
-      for (Node other : group.others(survivor)) {
-        other.folder.wipe();
-      }
-      Path note = survivor.folder.path().resolve("committed");
+      Path note = two.getFirst().folder.path().resolve("committed");
       byte[] lagging = Files.readAllBytes(note);
-      group.nodes.forEach(Node::start);
-      survivor.tell(replica -> replica.acceptLoss(30_000));
-      group.nodes.forEach(Node::awaitCaughtUp);
-      group.await(() -> group.nodes.stream().noneMatch(it -> CatchUpMarker.isIn(it.folder.path())));
+      two.forEach(Node::start);
+      two.getFirst().tell(replica -> replica.declareGone(gone.address));
+      two.forEach(Node::awaitCaughtUp);
 
-      group.cutPower();
+      two.forEach(Node::stop);
       Files.write(note, lagging);
       group.nodes.forEach(Node::start);
 
@@ -107,7 +81,7 @@ class EmptiedMajorityGapsTest {
     }
   }
 
-  private static Node damageOneAndEmptyTwo(LocalGroup group) throws IOException {
+  private static void damageOneAndEmptyTwo(LocalGroup group) throws IOException {
     group.tuning = settings -> settings.withSnapshotLogBytes(128 << 10);
     Node survivor = group.start();
     Path snapshots = survivor.folder.path().resolve("snapshots");
@@ -122,6 +96,5 @@ class EmptiedMajorityGapsTest {
     for (Node other : group.others(survivor)) {
       other.folder.wipe();
     }
-    return survivor;
   }
 }

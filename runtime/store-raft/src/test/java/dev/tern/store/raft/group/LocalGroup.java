@@ -15,6 +15,7 @@ import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -175,6 +176,17 @@ final class LocalGroup implements AutoCloseable {
       assertThat(nodes).noneMatch(Node::leads);
       Await.ms(10);
     }
+  }
+
+  /**
+   * Stops the nodes. A backup of their disks must have one history, with all that was confirmed.
+   */
+  void assertBackupLacksNothing(Path room) throws IOException {
+    nodes.forEach(Node::stop);
+    List<Path> folders = nodes.stream().map(it -> it.folder.path()).filter(Files::exists).toList();
+    assertThat(StoppedReplicaTest.historiesIn(room, nodes.getFirst(), folders))
+        .singleElement()
+        .satisfies(history -> assertThat(history).containsAll(confirmed));
   }
 
   void await(BooleanSupplier condition) {

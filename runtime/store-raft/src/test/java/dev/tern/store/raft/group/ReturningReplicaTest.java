@@ -170,8 +170,7 @@ class ReturningReplicaTest {
       assertLeaderless(group, "waiting for a member of the group to answer");
       keeper.start();
       assertLeaderless(group, "came back empty");
-      keeper.tell(replica -> replica.acceptLoss(60_000));
-      group.assertNothingLost(group.nodes);
+      group.assertBackupLacksNothing(root);
     }
   }
 

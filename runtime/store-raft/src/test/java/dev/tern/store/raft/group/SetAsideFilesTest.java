@@ -18,13 +18,13 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An operator who accepts a loss lets the group go on. That is no reason to delete anything. */
+/** A group may wait, or go on without what a disk holds. Neither is a reason to delete anything. */
 @Execution(ExecutionMode.CONCURRENT)
 class SetAsideFilesTest {
   @TempDir Path root;
 
   @Test
-  void damagedLogsOutliveTheAcceptedLossOfTheirEntries() throws IOException {
+  void damagedLogsOutliveTheWaitAndABackupOfWhatComesBeforeTheDamage() throws IOException {
     try (LocalGroup group = new LocalGroup(root, 3)) {
       group.start();
       group.write(20);
@@ -35,23 +35,18 @@ class SetAsideFilesTest {
         node.folder.flipBitIn(Ledger.entry(group.confirmed.get(5), 100));
         node.start();
       }
-      group.assertWaits("accept-loss");
+      group.assertWaits("tern backup --stopped");
 
-      group.nodes.forEach(node -> node.tell(replica -> replica.acceptLoss(60_000)));
       group.confirmed.subList(5, group.confirmed.size()).clear();
-      group.assertNothingLost(group.nodes);
+      group.assertBackupLacksNothing(root);
 
-      group.await(
-          () ->
-              group.nodes.stream()
-                  .noneMatch(it -> Files.exists(it.folder.path().resolve("damaged"))));
-      assertThat(SetAsideFiles.folders(root)).hasSize(3).allMatch(it -> Folder.holds(it, givenUp));
+      assertThat(group.nodes).allMatch(it -> Folder.holds(it.folder.path(), givenUp));
     }
   }
 
   /** Its folder is named after an entry that the group has, and yet it holds one more. */
   @Test
-  void aDamagedLogThatCannotTellHowFarItWentOutlivesAnAcceptedLoss() throws IOException {
+  void soDoesADamagedLogThatCannotTellHowFarItWent() throws IOException {
     try (LocalGroup group = new LocalGroup(root, 3)) {
       group.start();
       group.write(20);
@@ -66,15 +61,11 @@ class SetAsideFilesTest {
         node.folder.flipBitBefore(givenUp);
         node.start();
       }
-      group.assertWaits("accept-loss");
+      group.assertWaits("tern backup --stopped");
 
-      group.nodes.forEach(node -> node.tell(replica -> replica.acceptLoss(60_000)));
-      group.assertNothingLost(group.nodes);
+      group.assertBackupLacksNothing(root);
 
-      group.await(() -> !Files.exists(unsure.path().resolve("damaged")));
-      assertThat(SetAsideFiles.folderFor(unsure.path()))
-          .isDirectory()
-          .matches(it -> Folder.holds(it, givenUp));
+      assertThat(Folder.holds(unsure.path(), givenUp)).isTrue();
     }
   }
 

@@ -45,8 +45,7 @@ class AdoptionRulesTest {
         new DiskIdentity(0, new StoreIdentity(cluster, store, FIXED, List.of(), "")),
         FIXED,
         List.of(),
-        new ReplicaSummary(false, true, List.of(0), members, List.of(), KnownRegions.NONE),
-        false,
+        new ReplicaSummary(false, true, List.of(0), members, List.of()),
         false);
   }
 }

@@ -1,7 +1,6 @@
 package dev.tern.store.raft.group.guard;
 
 import dev.tern.core.port.Address;
-import dev.tern.core.store.Store;
 import dev.tern.store.raft.group.guard.ReplicaStatus.Role;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,21 +19,36 @@ import org.jspecify.annotations.Nullable;
  * @param founders the group's first members, if this very disk is to found it; else unknown
  */
 public record RejoinGuard(Address self, GroupMembers founders) {
+  /** What an operator does about a group that may lack confirmed updates on every disk. */
+  public static final String RESTORE_ADVICE =
+      "stop the region, save its disks with 'tern backup --stopped' and go on with 'tern restore', as the runbook on lost disks says";
+
   /**
-   * An accepted loss moves the term up to the next multiple of this. The lost disks may have
-   * reached terms that nobody else saw, and if one turns up again, its log must not pass for the
-   * better.
+   * Up to disk format 5, a group that went on without a disk moved to the next multiple of this.
    */
   private static final long TERMS_BETWEEN_LOSSES = 1_000_000_000;
 
-  /** Whether a loss was accepted after the one log ended, so that it may hold what was given up. */
+  /**
+   * A group that goes on without a member now skips this many terms. That member may have reached
+   * terms that nobody else saw, and if it turns up again, its log must not pass for the better.
+   */
+  private static final long TERMS_A_JUMP = 100 * TERMS_BETWEEN_LOSSES;
+
+  /**
+   * Whether the group went on without a disk after the one log ended, which may be of that disk.
+   */
   public static boolean predatesLoss(LogPosition log, LogPosition newer) {
-    return lossesBefore(log.term()) < lossesBefore(newer.term());
+    return jumpsBefore(log.term()) < jumpsBefore(newer.term());
   }
 
-  /** How many losses were accepted before a term. */
-  public static long lossesBefore(long term) {
+  /** Rises each time that the group goes on without a disk, and is 0 until then. */
+  public static long jumpsBefore(long term) {
     return term / TERMS_BETWEEN_LOSSES;
+  }
+
+  /** How many losses the group had accepted under disk formats up to 5. It no longer rises. */
+  public static long lossesBefore(long term) {
+    return term % TERMS_A_JUMP / TERMS_BETWEEN_LOSSES;
   }
 
   /**
@@ -105,13 +119,13 @@ public record RejoinGuard(Address self, GroupMembers founders) {
       }
       loss = loss != null ? loss : missingCommit(roster, answers, admit.mark());
       if (loss != null) {
-        return unlessAccepted(loss, admit, answers, longest);
+        return nothingLeft(admit, answers) ? noCopy(roster) : loss;
       }
       // If a disk here is old, one who is gone may have held entries and terms that nobody else
       // has.
       boolean mayLose =
           !led && !answers.keySet().containsAll(everyone) && !roster.meetsEveryMajority(remembers);
-      return mayLose ? afterLoss(admit, answers, longest) : admit;
+      return mayLose ? afterJump(admit, answers, longest) : admit;
     }
     boolean cannotHaveVoted = oldVotesExpired || !everyone.contains(self);
     if (led && cannotHaveVoted && roster.meetsEveryMajority(remembers)) {
@@ -146,12 +160,13 @@ public record RejoinGuard(Address self, GroupMembers founders) {
       return null;
     }
     return new RejoinDecision.Wait(
-        "%s %s, and the other members may lack confirmed updates: put the newest disks back, or run 'tern accept-loss' to go on without what only they held"
+        "%s %s, and the other members may lack confirmed updates: put the newest disks back, or %s"
             .formatted(
                 empty,
                 showsAnOldCopy(answers)
                     ? "lack what they were seen to hold, so some disk is an old copy"
-                    : "came back empty or as copies"));
+                    : "came back empty or as copies",
+                RESTORE_ADVICE));
   }
 
   private static boolean showsAnOldCopy(Map<Address, ReplicaStatus> answers) {
@@ -171,8 +186,8 @@ public record RejoinGuard(Address self, GroupMembers founders) {
       return null;
     }
     return new RejoinDecision.Wait(
-        "only a node that has left the group holds %s: put the disks of %s back, or run 'tern accept-loss' to go on without it"
-            .formatted(mark, newest.members()));
+        "only a node that has left the group holds %s: put the disks of %s back, or %s"
+            .formatted(mark, newest.members(), RESTORE_ADVICE));
   }
 
   /**
@@ -194,10 +209,7 @@ public record RejoinGuard(Address self, GroupMembers founders) {
     }
     for (Address member : roster.everyone()) {
       if (answers.get(member) instanceof ReplicaStatus answer && !mark.reaches(answer.lost())) {
-        String advice =
-            mark.equals(LogPosition.NONE)
-                ? "restore a backup"
-                : "restore a backup, or run 'tern accept-loss' to go on from " + mark;
+        String advice = mark.equals(LogPosition.NONE) ? "restore a backup" : RESTORE_ADVICE;
         String old =
             showsAnOldCopy(answers)
                 ? "some disk is an old copy, so put the newer one back, or "
@@ -222,47 +234,34 @@ public record RejoinGuard(Address self, GroupMembers founders) {
       if (answers.get(member) instanceof ReplicaStatus answer
           && !mark.reaches(answer.knownCommitted())) {
         return new RejoinDecision.Mend(
-            "%s knows that %s was confirmed, and no member has it now, so some disk is an old copy: put the newer one back. If there is none and nothing can be salvaged, a cluster of one region can go on from %s with 'tern accept-loss', and one of several must restore a backup (see 'tern lose' and 'tern restore')"
-                .formatted(member, answer.knownCommitted(), mark),
+            "%s knows that %s was confirmed, and no member has it now, so some disk is an old copy: put the newer one back. If there is none and nothing can be salvaged, %s"
+                .formatted(member, answer.knownCommitted(), RESTORE_ADVICE),
             roster);
       }
     }
     return null;
   }
 
-  /** No word of an operator's puts an empty group in the place of data that may yet be salvaged. */
-  private static RejoinDecision unlessAccepted(
-      RejoinDecision loss,
-      RejoinDecision.Admit admit,
-      Map<Address, ReplicaStatus> answers,
-      LogPosition longest) {
-    boolean nothingLeft =
-        admit.mark().equals(LogPosition.NONE)
-            && answers.values().stream().anyMatch(it -> !it.lost().equals(LogPosition.NONE));
-    if (nothingLeft) {
-      return new RejoinDecision.Mend(
-          "every member's disk is empty or damaged, so there is no copy to go on from: put a lost disk back, or restore a backup",
-          admit.roster());
-    }
-    if (answers.values().stream().noneMatch(ReplicaStatus::lossAccepted)) {
-      return loss;
-    }
-    return afterLoss(admit, answers, longest);
+  private static boolean nothingLeft(
+      RejoinDecision.Admit admit, Map<Address, ReplicaStatus> answers) {
+    return admit.mark().equals(LogPosition.NONE)
+        && answers.values().stream().anyMatch(it -> !it.lost().equals(LogPosition.NONE));
   }
 
-  private static RejoinDecision afterLoss(
+  private static RejoinDecision noCopy(GroupMembers roster) {
+    return new RejoinDecision.Mend(
+        "every member's disk is empty or damaged, so there is no copy to go on from: put a lost disk back, or restore a backup",
+        roster);
+  }
+
+  private static RejoinDecision afterJump(
       RejoinDecision.Admit admit, Map<Address, ReplicaStatus> answers, LogPosition longest) {
-    // The members' logs may be old, or cut back by damage, and so from before an earlier loss.
+    // The members' logs may be old, or cut back by damage, and so from before an earlier jump.
     LogPosition reached =
         answers.values().stream()
             .map(it -> it.lost().max(it.knownCommitted()))
             .reduce(longest, LogPosition::max);
-    if (lossesBefore(reached.term()) >= Store.MAX_LOSSES) {
-      return new RejoinDecision.Wait(
-          "this group has gone on without a member's disk %d times, which is the most that it can: put the disk back, or restore a backup"
-              .formatted(Store.MAX_LOSSES));
-    }
-    long nextTerm = (lossesBefore(reached.term()) + 1) * TERMS_BETWEEN_LOSSES;
+    long nextTerm = jumpsBefore(reached.term()) * TERMS_BETWEEN_LOSSES + TERMS_A_JUMP;
     return new RejoinDecision.Admit(
         Math.max(admit.term(), nextTerm), admit.mark(), admit.roster(), admit.leaderless());
   }

@@ -14,7 +14,6 @@ import java.util.List;
  * @param emptied whether its disk was found empty or shown to be old, and it has not caught up
  *     since. A founder's first disk is not: it has forgotten nothing.
  * @param gone the members that an operator has told this replica not to wait for
- * @param lossAccepted whether an operator has told it to go on without what no sound disk holds
  * @param syncMs how long its fsyncs take just now
  * @param supports whether it would vote for the one who asked
  * @param committed an entry that it knows to be committed, even if damage has taken it from its log
@@ -30,7 +29,6 @@ public record ReplicaStatus(
     boolean emptied,
     GroupMembers roster,
     List<Address> gone,
-    boolean lossAccepted,
     long syncMs,
     boolean supports,
     LogPosition committed,
@@ -53,7 +51,6 @@ public record ReplicaStatus(
       boolean emptied,
       GroupMembers roster,
       List<Address> gone,
-      boolean lossAccepted,
       long syncMs,
       boolean supports,
       LogPosition committed,
@@ -66,7 +63,6 @@ public record ReplicaStatus(
         emptied,
         roster,
         gone,
-        lossAccepted,
         syncMs,
         supports,
         committed,
@@ -85,20 +81,8 @@ public record ReplicaStatus(
 
   private ReplicaStatus with(boolean emptied, List<Address> listed, LogPosition joinedAt) {
     return new ReplicaStatus(
-        role,
-        term,
-        log,
-        lost,
-        emptied,
-        roster,
-        gone,
-        lossAccepted,
-        syncMs,
-        supports,
-        committed,
-        sightings,
-        listed,
-        joinedAt);
+        role, term, log, lost, emptied, roster, gone, syncMs, supports, committed, sightings,
+        listed, joinedAt);
   }
 
   /** Of a node that holds no entries, but knows who the members were when one was committed. */
@@ -111,7 +95,6 @@ public record ReplicaStatus(
         true,
         roster,
         List.of(),
-        false,
         0,
         false,
         LogPosition.NONE,
@@ -157,7 +140,6 @@ public record ReplicaStatus(
         in.readBoolean(),
         GroupMembers.read(in),
         in.readList(Address::read),
-        in.readBoolean(),
         in.readVarLong(),
         in.readBoolean(),
         LogPosition.read(in),
@@ -171,7 +153,7 @@ public record ReplicaStatus(
     log.write(out);
     lost.write(out);
     roster.write(out.writeBoolean(emptied));
-    out.writeList(gone, Address::write).writeBoolean(lossAccepted);
+    out.writeList(gone, Address::write);
     committed.write(out.writeVarLong(syncMs).writeBoolean(supports));
     out.writeList(sightings, PeerCommit::write).writeList(listed, Address::write);
     joinedAt.write(out);

@@ -30,7 +30,6 @@ class RejoinGuardTest {
           true,
           GroupMembers.UNKNOWN,
           List.of(),
-          false,
           0,
           false,
           LogPosition.NONE,
@@ -101,7 +100,6 @@ class RejoinGuardTest {
             false,
             THREE,
             List.of(),
-            false,
             0,
             false,
             LogPosition.NONE,
@@ -115,7 +113,6 @@ class RejoinGuardTest {
             false,
             THREE,
             List.of(A),
-            false,
             0,
             false,
             LogPosition.NONE,
@@ -127,8 +124,6 @@ class RejoinGuardTest {
     assertThat(guard.weigh(damaged, Map.of(B, excusing, C, EMPTY), false))
         .as("calling a member gone says nothing of what it is known to have lost")
         .isInstanceOf(RejoinDecision.Mend.class);
-    assertThat(guard.weigh(damaged, Map.of(B, accepting(sound), C, EMPTY), false))
-        .isInstanceOf(RejoinDecision.Admit.class);
   }
 
   @Test
@@ -144,7 +139,6 @@ class RejoinGuardTest {
             false,
             two,
             List.of(),
-            false,
             0,
             false,
             LogPosition.NONE,
@@ -165,46 +159,8 @@ class RejoinGuardTest {
       assertThat(guard.weigh(EMPTY, Map.of(B, EMPTY, C, third), true))
           .isInstanceOfSatisfying(
               RejoinDecision.Wait.class,
-              wait -> assertThat(wait.reason()).contains("tern accept-loss"));
+              wait -> assertThat(wait.reason()).contains("tern backup --stopped", "tern restore"));
     }
-  }
-
-  @Test
-  void anAcceptedLossLeavesTheTermsOfTheLostDisksFarBehind() {
-    ReplicaStatus survivor = accepting(says(RETURNING, 4, 80, THREE));
-
-    RejoinDecision.Admit admit =
-        (RejoinDecision.Admit) guard.weigh(EMPTY, Map.of(B, EMPTY, C, survivor), false);
-
-    assertThat(admit.mark()).isEqualTo(survivor.log());
-    assertThat(
-            RejoinGuard.predatesLoss(
-                new LogPosition(90_000, 500), new LogPosition(admit.term() + 1, 81)))
-        .isTrue();
-  }
-
-  @Test
-  void anAcceptedLossAlsoLeavesBehindDamagedLogsFromAfterAnEarlierLoss() {
-    LogPosition lost = new LogPosition(1_000_000_001, 200);
-    ReplicaStatus cut =
-        new ReplicaStatus(
-            RETURNING,
-            lost.term(),
-            new LogPosition(2, 23),
-            lost,
-            false,
-            THREE,
-            List.of(),
-            true,
-            0,
-            false,
-            LogPosition.NONE,
-            List.of());
-
-    RejoinDecision.Admit admit =
-        (RejoinDecision.Admit) guard.weigh(cut, Map.of(B, cut, C, EMPTY), false);
-
-    assertThat(RejoinGuard.predatesLoss(lost, new LogPosition(admit.term() + 1, 24))).isTrue();
   }
 
   @Test
@@ -215,7 +171,11 @@ class RejoinGuardTest {
     assertThat(guard.weigh(maybeOld, Map.of(B, says(VOTING, 4, 80, THREE)), false))
         .isInstanceOfSatisfying(
             RejoinDecision.Admit.class,
-            admit -> assertThat(RejoinGuard.lossesBefore(admit.term())).isOne());
+            admit ->
+                assertThat(
+                        RejoinGuard.predatesLoss(
+                            new LogPosition(90_000, 500), new LogPosition(admit.term() + 1, 81)))
+                    .isTrue());
     assertThat(
             guard.weigh(
                 without(C, says(RETURNING, 4, 80, FIVE)),
@@ -224,23 +184,35 @@ class RejoinGuardTest {
         .isEqualTo(new RejoinDecision.Admit(4, voting.log(), FIVE, true));
   }
 
+  /** Older releases counted it as one, so the epochs rose with it, and allowed only 31. */
   @Test
-  void lossesEndBeforeAnEpochWouldOverflowAShardsTickets() {
-    long term = 4;
-    for (int tries = 0; tries < 100; tries++) {
-      ReplicaStatus survivor = accepting(says(RETURNING, term, 80, THREE));
-      if (guard.weigh(EMPTY, Map.of(B, EMPTY, C, survivor), false)
-          instanceof RejoinDecision.Admit admit) {
-        term = admit.term() + 1;
+  void aGoneMemberIsNoLossHoweverOftenAndLeavesTheCountOfAnOlderReleaseAsItIs() {
+    for (long accepted : List.of(0L, 1L, Store.MAX_LOSSES)) {
+      LogPosition log = new LogPosition(accepted * 1_000_000_000 + 4, 80);
+      for (int times = 0; times < 200; times++) {
+        ReplicaStatus other = says(RETURNING, log.term(), 80, THREE);
+        var admit = (RejoinDecision.Admit) guard.weigh(without(C, other), Map.of(B, other), false);
+        LogPosition next = new LogPosition(admit.term() + 1, 80);
+
+        assertThat(RejoinGuard.predatesLoss(log, next)).isTrue();
+        assertThat(RejoinGuard.lossesBefore(next.term())).isEqualTo(accepted);
+        log = next;
       }
     }
-
-    long lastEpoch = (RejoinGuard.lossesBefore(term) + 1) * Store.EPOCHS_BETWEEN_LOSSES - 1;
-    assertThat(lastEpoch).isEqualTo(Long.MAX_VALUE >> 36);
   }
 
   @Test
-  void noWordOfAnOperatorsPutsAnEmptyGroupInPlaceOfDamagedData() {
+  void aJumpAlsoLeavesBehindWhatAMemberKnowsOfAnEarlierOne() {
+    ReplicaStatus old = says(RETURNING, 4, 70, THREE);
+    ReplicaStatus later = says(RETURNING, 100_000_000_002L, 90, THREE);
+
+    var admit = (RejoinDecision.Admit) guard.weigh(without(C, old), Map.of(B, later), false);
+
+    assertThat(RejoinGuard.predatesLoss(later.log(), new LogPosition(admit.term(), 0))).isTrue();
+  }
+
+  @Test
+  void withNoCopyLeftTheAdviceIsAnEarlierBackup() {
     ReplicaStatus setAside =
         new ReplicaStatus(
             RETURNING,
@@ -250,7 +222,6 @@ class RejoinGuardTest {
             false,
             THREE,
             List.of(),
-            true,
             0,
             false,
             LogPosition.NONE,
@@ -262,9 +233,7 @@ class RejoinGuardTest {
         .isInstanceOfSatisfying(
             RejoinDecision.Mend.class,
             mend ->
-                assertThat(mend.reason())
-                    .contains("restore a backup")
-                    .doesNotContain("accept-loss"));
+                assertThat(mend.reason()).contains("restore a backup").doesNotContain("--stopped"));
   }
 
   @Test
@@ -279,9 +248,8 @@ class RejoinGuardTest {
         .isEqualTo(new RejoinDecision.Admit(4, joint.log(), after, true));
     assertThat(guard.weigh(unaware, Map.of(B, unaware, C, leaver, D, unaware), false))
         .isInstanceOf(RejoinDecision.Wait.class);
-    assertThat(guard.weigh(EMPTY, Map.of(B, accepting(unaware), C, leaver, D, EMPTY), false))
-        .isInstanceOfSatisfying(
-            RejoinDecision.Admit.class, admit -> assertThat(admit.mark()).isEqualTo(unaware.log()));
+    assertThat(guard.weigh(EMPTY, Map.of(B, unaware, C, leaver, D, EMPTY), false))
+        .isInstanceOf(RejoinDecision.Wait.class);
   }
 
   @Test
@@ -293,19 +261,6 @@ class RejoinGuardTest {
     assertThat(guard.weigh(EMPTY, Map.of(B, joint, C, leaver, D, joint), false))
         .isInstanceOfSatisfying(
             RejoinDecision.Admit.class, admit -> assertThat(admit.mark()).isEqualTo(leaver.log()));
-  }
-
-  @Test
-  void anAcceptedLossCountsAnEarlierOneThatOnlyAFormerMemberKnowsOf() {
-    ReplicaStatus old = says(RETURNING, 4, 70, THREE);
-    ReplicaStatus leaver =
-        ReplicaStatus.withoutLog(
-            new LogPosition(1_000_000_002, 90), GroupMembers.of(List.of(A, B, D)));
-
-    assertThat(guard.weigh(accepting(old), Map.of(B, old, C, leaver, D, EMPTY), false))
-        .isInstanceOfSatisfying(
-            RejoinDecision.Admit.class,
-            admit -> assertThat(RejoinGuard.lossesBefore(admit.term())).isEqualTo(2));
   }
 
   @Test
@@ -358,7 +313,6 @@ class RejoinGuardTest {
         false,
         it.roster(),
         it.gone(),
-        false,
         0,
         false,
         LogPosition.NONE,
@@ -374,23 +328,6 @@ class RejoinGuardTest {
         false,
         it.roster(),
         List.of(gone),
-        false,
-        0,
-        false,
-        LogPosition.NONE,
-        List.of());
-  }
-
-  private static ReplicaStatus accepting(ReplicaStatus it) {
-    return new ReplicaStatus(
-        it.role(),
-        it.term(),
-        it.log(),
-        it.lost(),
-        it.emptied(),
-        it.roster(),
-        it.gone(),
-        true,
         0,
         false,
         LogPosition.NONE,
@@ -406,7 +343,6 @@ class RejoinGuardTest {
         false,
         roster,
         List.of(),
-        false,
         0,
         false,
         LogPosition.NONE,

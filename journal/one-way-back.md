@@ -1,0 +1,62 @@
+# One way back in time
+
+Tern had two. A restore took actors back under a new era. `tern accept-loss` let a store group go on in place from the best disk that was left, and told the shards
+through their epochs. Each thing that a restore had learned to distrust had to be learned again for the second way: names (S120), letters' numbers (S121), tasks' logs (S122, S150),
+backups (O160) and topologies (G62). Two wrong answers were left that it could not mend. It could not know that the cluster had no other region
+([S123](bugs/S123-a-loss-was-accepted-beside-a-leaver.md)), and it gave letters and reminders a second turn ([S181](bugs/S181-a-letter-gets-a-second-turn-after-a-loss.md)).
+
+So the command was deleted. That was only fair once `tern backup --stopped` and a restore kept what it kept.
+
+## The gap
+
+We took it to be three things: tentative updates, receipts, and the idempotency keys of multi-instance actors. The third was a wrong guess, which the documents shared.
+A sequencer keeps its verdicts on keys among its actor's outcomes, and every restore already brought those back.
+
+| option (weighed, not measured) | why not, or why |
+| --- | --- |
+| Fill the new cluster's store with the old rows as they are | That is the old command under another name. Shards of different ages would need all its guards, and the directory its names. |
+| Put the old copy in place of the heir's, under the heir's id | The heir may have used the actor already, since a copy takes updates before its sequencer is restored. Two journals cannot be merged by position. |
+| Submit each journaled update anew at the heir, under a key made of its id | Before the actor is installed, an attempt that is cut short and repeated with a later backup applies it twice. After, such an attempt loses it. In one batch with the actor, a long journal does not fit. |
+| **Submit the journal to the restored sequencer in the lost region's name** | A sequencer stores each region's position with its state, and never forgets one. So any attempt may offer any batch to whichever state was restored, and it is applied once. |
+
+The restore then does what a leaving region does. It folds the new verdicts into the copy's accounts, and bequeaths those, the archive and the named outcomes to the heir, whose code for a
+leaver's receipts answers for them. A sequencer keeps a lost region's verdicts until the restore ends, so that a repeat finds them again.
+
+A copy is used only if its actor goes on from the same snapshot, or has no state in any backup of a new cluster. Otherwise its verdicts could be of a state that was not restored. In a cluster of one
+region the copy and the sequencer are in one shard, so this leaves out only a disk that is older than another backup. Positions would make it safe to send a journal to a sequencer
+that survived in another region, too. The old command never did that, and it was not built.
+
+### What is still different
+
+| | accepted loss | restore |
+| --- | --- | --- |
+| the cluster's name | stays | is new, and Java clients must be told |
+| a receipt of an update that no disk holds | rejected | not known |
+| a task that had begun, in a group that lost nothing | went on, though its callees might have lost its earlier steps | in doubt |
+| bans of methods | stay | are made again when the method next has to be stopped |
+
+## Letters and reminders
+
+Deleting the command would only have moved S181, for a restore had the same fault.
+
+A receiver forgets a sender once all is acknowledged, and then turns away any stamp as old as the one that it forgot. A live sender takes a later stamp and comes again. That is sound only because it knows that
+those letters had no turn, and a restored sender does not. So its channel keeps its stamp for as long as it has letters from before the restore. If the receiver remembers them or accepts the stamp, all is as usual.
+If it asks for a later one, they become dead letters. Their `orElse` is not sent, since a refund beside a payment would make gold.
+
+To set every waiting letter aside would have needed no stored state. But a backup holds letters back, so it has many, and those between two restored actors would all have waited for an operator.
+
+A reminder that is overdue may have fired, and nothing can tell. It becomes a dead letter too, even one to the actor itself, whose update may send letters. An earlier attempt at this failed because it also struck after a gone member,
+when nothing was lost. Now only a restore does it, and not one in which a whole cluster goes back to a live backup ([U7](bugs/U7-letter-between-two-reads-of-a-backup.md)).
+
+## A gone member
+
+A restarted group that goes on without a member must skip terms, or that member's log could later pass for the better one. The step was 10⁹, and the store derived its epochs from the number of steps, so the shards took it
+for a loss (S180) and there could be only 31 (S66). It is now 10¹¹, and the count of losses is taken modulo that. So an old log replays as it did, and the count never rises again.
+
+The price lies outside the fault model. If a second disk is a snapshot just then, the group may grant an epoch again, as it may whenever two disks go back.
+
+## What could not be deleted
+
+We had meant to delete the shards' guards too: the window of 15 minutes, the mark on task logs from before a loss, the skipped numbers of letters, and the least epoch. But what an old store lost is still missing from it. A sender that has slept since
+still has to skip, a log that was cut short can be repeated for a week, and old entries must replay under the epochs that they had. Converting all that at the upgrade would have taken more code than it saves. The guards stay, and nothing new reaches them.
+They can go with the support for disk format 5.
