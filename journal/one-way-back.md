@@ -26,6 +26,18 @@ A copy is used only if its actor goes on from the same snapshot, or has no state
 region the copy and the sequencer are in one shard, so this leaves out only a disk that is older than another backup. Positions would make it safe to send a journal to a sequencer
 that survived in another region, too. The old command never did that, and it was not built.
 
+### On real processes
+
+Twenty-four clients sent 13,799 updates to a cluster of one region of the last release, three quarters of them tentative. All three nodes were killed under that load, and two disks emptied. The same third disk then went three ways.
+
+| | entries | the last 446 receipts | repeated keys that got their first outcome |
+| --- | --- | --- | --- |
+| `tern accept-loss` | 13,800 | confirmed | 394 of 394 |
+| a stopped backup of the last release, restored | 13,786 | invalid | 387 of 387 |
+| a stopped backup of this one, restored | 13,800, in the same order | confirmed, at the same versions | 394 of 394 |
+
+The backup took 6 s and the new cluster 15 s, against 3 s for the command, on three busy cores. That grows with the data.
+
 ### What is still different
 
 | | accepted loss | restore |

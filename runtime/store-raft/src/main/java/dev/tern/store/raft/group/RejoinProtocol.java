@@ -284,8 +284,8 @@ final class RejoinProtocol {
 
   /**
    * Finds out whether the replica is {@linkplain ColdStart cold}. If so, it resumes above the term
-   * of any member that is warm. That one may lead, and not know that the others deposed it
-   * before they went back.
+   * of any member that is warm. That one may lead, and not know that the others deposed it before
+   * they went back.
    */
   private RejoinDecision.Admit noteColdStart(RejoinDecision.Admit verdict) {
     if (verdict.roster().meetsEveryMajority(poll::isWarm)) {

@@ -69,6 +69,34 @@ class SetAsideFilesTest {
     }
   }
 
+  /** Its folder is named after an entry that the group has, and yet it holds later ones. */
+  @Test
+  void andOneWhoseGroupWentOnWithoutIt() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3)) {
+      Node gone = group.start();
+      List<Node> two = group.others(gone);
+      group.write(20);
+      group.write(1);
+      group.assertNothingLost(group.nodes);
+      group.cutPower();
+      byte[] last = Ledger.entry(group.confirmed.getLast(), 100);
+      gone.folder.flipBitIn(Ledger.entry(group.confirmed.get(5), 100));
+      Files.delete(gone.folder.path().resolve("log/synced"));
+      gone.folder.flipBitBefore(last);
+      two.forEach(Node::start);
+      two.getFirst().tell(replica -> replica.declareGone(gone.address));
+      two.forEach(Node::awaitCaughtUp);
+
+      gone.start();
+      group.assertNothingLost(group.nodes);
+
+      group.await(() -> !Files.exists(gone.folder.path().resolve("damaged")));
+      assertThat(SetAsideFiles.folderFor(gone.folder.path()))
+          .isDirectory()
+          .matches(it -> Folder.holds(it, last));
+    }
+  }
+
   /** Every disk goes back, which nobody can notice, and later one of the newer disks returns. */
   @ParameterizedTest
   @ValueSource(strings = {"its log", "its snapshot", "its machine alone"})
