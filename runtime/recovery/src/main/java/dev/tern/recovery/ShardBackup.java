@@ -101,9 +101,10 @@ final class ShardBackup {
                     under(StoreKeys.archives(actor)).toList()));
   }
 
-  /** What the region knew of an actor's named updates, for their receipts. */
-  Stream<Store.Entry> receipts(ActorId actor) {
-    return under(StoreKeys.memories(actor)).filter(it -> !StoreKeys.isOutcome(it.key()));
+  /** The outcomes of an actor's named updates, in regions that can no longer answer for them. */
+  Stream<Store.Entry> receipts(ActorId actor, Topology now) {
+    return under(StoreKeys.memories(actor))
+        .filter(it -> now.gone(StoreKeys.regionOfMemory(it.key())));
   }
 
   /** Entries with no value are only marks, which the actor's next home makes for itself. */

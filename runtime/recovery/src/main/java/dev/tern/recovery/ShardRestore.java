@@ -303,7 +303,7 @@ final class ShardRestore {
                     .thenAccept(pages -> pages.forEach(it -> verdicts.put(it.first(), it))))
         .thenRun(
             () -> {
-              left.snapshot().receipts(copy.actor()).forEach(receipts::add);
+              left.snapshot().receipts(copy.actor(), topology).forEach(receipts::add);
               receipts.addAll(copy.bequest(List.copyOf(verdicts.values())));
             });
   }

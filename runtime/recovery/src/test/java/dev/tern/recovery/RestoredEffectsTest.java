@@ -2,6 +2,7 @@ package dev.tern.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
@@ -11,6 +12,7 @@ import dev.tern.testkit.market.Books.Fate;
 import dev.tern.testkit.market.Books.Gift;
 import dev.tern.testkit.market.Books.Plan;
 import dev.tern.testkit.market.Market;
+import dev.tern.testkit.market.MultiTraderRef;
 import dev.tern.testkit.market.SingleTraderRef.Requests;
 import dev.tern.testkit.world.SimLinks;
 import java.nio.file.Path;
@@ -89,6 +91,26 @@ final class RestoredEffectsTest {
 
     assertThat(drill.region("east").nodes().stream().mapToLong(SimNode::deadLetters).sum())
         .isEqualTo(1);
+  }
+
+  @Test
+  void aSharedActorsOverdueReminderIsSetAsideToo(@TempDir Path folder) {
+    Plan plan = new Plan(1, "wake", 60_000, true);
+    drill.call("west", MultiTraderRef.Requests.plan("guild-multi", plan));
+    drill.world.runForMs(3000);
+    BackupFolder backup = drill.backUp(folder, "west");
+    drill.world.runForMs(60_000);
+    drill.region("west").destroy();
+    drill.declareLost("west");
+
+    drill.restore("east", backup);
+    drill.region("east").nodes().forEach(SimNode::crash);
+    drill.region("east").nodes().forEach(SimNode::start);
+    drill.world.runForMs(20_000);
+
+    assertThat(drill.region("east").nodes().stream().mapToLong(SimNode::deadLetters).sum()).isOne();
+    Request books = MultiTraderRef.Requests.books("guild-multi").withView(View.LATEST);
+    assertThat(confirm("south", books).version()).isOne();
   }
 
   private Answer.Confirmed confirm(String region, Request request) {
