@@ -176,10 +176,17 @@ final class OpenShard {
           receipt,
           untilS ->
               visitCopy(receipt.actor(), copy -> copy.inquireInherited(attempt, receipt, untilS)));
-    } else if (cluster.topology().is(receipt.region(), Topology.Standing.LEAVING)) {
+    } else if (cluster
+        .topology()
+        .is(cluster.topology().successor(receipt.region()), Topology.Standing.LEAVING)) {
       attempt.refuse(
           Answer.Cause.REGION_LEAVING,
           "the region that issued this receipt is leaving; ask it, or its heir shortly");
+    } else if (cluster.topology().awaitsDirectory()
+        || cluster.topology().is(receipt.region(), Topology.Standing.RECOVERING)) {
+      attempt.refuse(
+          Answer.Cause.REGION_UNREACHABLE,
+          "the region that issued this receipt is being restored; ask its heir afterwards");
     } else {
       attempt.answer(
           new Answer.Invalid(

@@ -284,8 +284,8 @@ final class RejoinProtocol {
 
   /**
    * Finds out whether the replica is {@linkplain ColdStart cold}. If so, it resumes above the term
-   * of any member that is warm. That one may lead, and not know that the others deposed it
-   * before they went back.
+   * of any member that is warm. That one may lead, and not know that the others deposed it before
+   * they went back.
    */
   private RejoinDecision.Admit noteColdStart(RejoinDecision.Admit verdict) {
     if (verdict.roster().meetsEveryMajority(poll::isWarm)) {
@@ -349,12 +349,12 @@ final class RejoinProtocol {
 
   private void admit(RejoinDecision.Admit verdict) {
     if (admitted != null
-        && RejoinGuard.lossesBefore(verdict.term()) > RejoinGuard.lossesBefore(admitted.term())) {
+        && RejoinGuard.jumpsBefore(verdict.term()) > RejoinGuard.jumpsBefore(admitted.term())) {
       // Only a run's first verdict sets its term, and this mark is safe only in the new one.
-      // But a leader that came of the loss which this run has passed is no cause to accept another.
+      // But a leader that came of the jump which this run has passed is no cause for another.
       if (verdict.leaderless()
-          || RejoinGuard.lossesBefore(verdict.mark().term())
-              > RejoinGuard.lossesBefore(admitted.term())) {
+          || RejoinGuard.jumpsBefore(verdict.mark().term())
+              > RejoinGuard.jumpsBefore(admitted.term())) {
         onOutdated.run();
       }
       return;
@@ -377,7 +377,7 @@ final class RejoinProtocol {
     if (!disk.end().equals(LogPosition.NONE)
         && RejoinGuard.predatesLoss(disk.end(), verdict.mark())) {
       // Its machine may have applied entries that the group has given up.
-      return new CorruptData("the disk is from before a loss was accepted");
+      return new CorruptData("the disk is from before the group went on without it");
     }
     return null;
   }
