@@ -40,7 +40,7 @@ record RegionLeave(HostLoop host, String name) {
                       + Limits.SHARDS
                       + " shards handed over"
                       + (status.problem() == null ? "" : ". " + status.problem())));
-      case LOST, RECOVERING, RECOVERED ->
+      case FENCING, LOST, RECOVERING, RECOVERED ->
           throw new IllegalArgumentException(name + " has been declared lost; stop its nodes");
       case LEFT ->
           ask(host.stores()::directoryMembers)

@@ -174,6 +174,13 @@ final class TopologyUpdater {
       return null;
     }
     if (topology.regions().stream()
+        .anyMatch(it -> it.name().equals(name) && it.standing() == Standing.FENCING)) {
+      report(
+          "The last region named %s is not fenced yet, and its fence might stop these nodes too. Repeat 'tern lose %s'."
+              .formatted(name, name));
+      return null;
+    }
+    if (topology.regions().stream()
         .noneMatch(region -> region.name().equals(name) && !region.standing().gone())) {
       problem = "";
       return new Region(topology.regions().size() + 1, name, Standing.ACTIVE, 0, seeds(), token);

@@ -20,7 +20,7 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
 
   private static final int ERAS_A_LOSS = 1 << 10;
 
-  /** A region's standing. It only moves forward. */
+  /** A region's standing. It only moves forward, but for the last. Ordinals are stored. */
   public enum Standing {
     ACTIVE,
     /** Sealing its shards and handing all they hold to its heir. */
@@ -32,7 +32,9 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
     /** Lost, and being restored. No actor anywhere moves between regions meanwhile. */
     RECOVERING,
     /** Lost and restored. Its heir knows where each of its actors is, or else may create it. */
-    RECOVERED;
+    RECOVERED,
+    /** Comes before {@link #LOST}, and is like it, but it may still confirm, so is not restored. */
+    FENCING;
 
     public boolean lost() {
       return compareTo(LOST) >= 0;

@@ -57,6 +57,8 @@ public final class RecoveryHandler {
       case RecoveryRequest.Propose it -> propose(it.next(), answer);
       case RecoveryRequest.Hold it ->
           enter(request.shard(), answer, contents -> hold(contents.shard(), it, answer));
+      case RecoveryRequest.Bind it ->
+          enter(request.shard(), answer, contents -> bind(contents.shard(), it, answer));
       case RecoveryRequest.Capture _ ->
           enter(request.shard(), answer, contents -> capture(contents.shard(), answer));
       case RecoveryRequest.Survey it ->
@@ -114,6 +116,16 @@ public final class RecoveryHandler {
     }
     shard.afterCommit(
         () -> answer.accept(lapsed ? new RecoveryResponse.Lapsed() : new RecoveryResponse.Done()));
+  }
+
+  private void bind(Shard shard, RecoveryRequest.Bind bind, Consumer<RecoveryResponse> answer) {
+    Topology known = site.cluster().topology();
+    if (known.version() < bind.topologyVersion()) {
+      answer.accept(new RecoveryResponse.Trouble("the host has not yet heard of the loss", false));
+      return;
+    }
+    shard.meta().bindTo(known);
+    shard.afterCommit(() -> answer.accept(new RecoveryResponse.Done()));
   }
 
   private void capture(Shard shard, Consumer<RecoveryResponse> answer) {

@@ -36,6 +36,7 @@ public sealed interface RecoveryMessage extends Message {
                 .write(out.writeByte(5).writeVarLong(it.session()));
         case RecoveryRequest.Hold it ->
             out.writeByte(6).writeLong(it.backup()).writeByte(it.step().ordinal());
+        case RecoveryRequest.Bind it -> out.writeByte(7).writeVarLong(it.topologyVersion());
       }
     }
 
@@ -59,6 +60,7 @@ public sealed interface RecoveryMessage extends Message {
             case 6 ->
                 new RecoveryRequest.Hold(
                     in.readLong(), in.readEnum(RecoveryRequest.Hold.Step.values()));
+            case 7 -> new RecoveryRequest.Bind(in.readVarLong());
             default -> throw new Malformed("unknown kind of errand");
           };
       return new Request(ticket, region, shard, errand);

@@ -23,6 +23,9 @@ public sealed interface RecoveryRequest {
     }
   }
 
+  /** Has a shard durably refuse to serve on any host that has not heard of a topology. */
+  record Bind(long topologyVersion) implements RecoveryRequest {}
+
   /** Begins to read a shard's actors as of one instant. */
   record Capture() implements RecoveryRequest {}
 

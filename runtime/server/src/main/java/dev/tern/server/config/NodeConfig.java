@@ -22,6 +22,7 @@ public record NodeConfig(
     StoreConfig store,
     SightConfig sight,
     RateLimits limits,
+    FenceConfig fence,
     @Nullable SecurityConfig security) {
 
   /** What a node does. Every node also answers HTTP. */
@@ -64,6 +65,7 @@ public record NodeConfig(
             StoreConfig.read(settings, self),
             SightConfig.read(settings),
             readLimits(settings),
+            FenceConfig.read(settings, base),
             security);
     settings.rejectUnknown();
     config.checkRoles();

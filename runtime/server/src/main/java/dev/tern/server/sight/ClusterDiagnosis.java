@@ -100,6 +100,8 @@ final class ClusterDiagnosis {
   private void examine(Region region) {
     String name = region.name();
     switch (region.standing()) {
+      case FENCING ->
+          add(CRITICAL, name + " is not fenced yet; repeat 'tern lose'", "TernRegionLost");
       case LOST -> add(CRITICAL, name + " is lost, and has not been restored", "TernRegionLost");
       case RECOVERING ->
           add(WARNING, name + " is being restored; no actor moves meanwhile", "TernRegionLost");
