@@ -2,10 +2,8 @@ package dev.tern.server;
 
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
-import dev.tern.core.cluster.Membership;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.cluster.RemoteRoutes;
-import dev.tern.core.cluster.RollbackState;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.port.Address;
@@ -287,25 +285,11 @@ final class NodeOperations implements OperatorApi {
   }
 
   @Override
-  public CompletableFuture<Progress> vouch() {
+  public CompletableFuture<Progress> vouch(boolean notLost) {
     if (parts.hosts().isEmpty()) {
       return wrong("this node hosts no actors; tell a host of the region");
     }
-    HostLoop first = parts.hosts().getFirst();
-    return first.endpoint().submit(() -> vouch(first.membership())).thenCompose(it -> it);
-  }
-
-  private static CompletableFuture<Progress> vouch(Membership host) {
-    RollbackState trust = host.storeTrust();
-    if (trust.stopped()) {
-      return wrong(trust.problem());
-    }
-    if (!host.ready()) {
-      return CompletableFuture.completedFuture(
-          new Progress(false, "waiting for this node to be ready"));
-    }
-    trust.vouch();
-    return CompletableFuture.completedFuture(new Progress(true, "the region confirms again"));
+    return new Vouching(parts.hosts().getFirst(), notLost).run();
   }
 
   @Override

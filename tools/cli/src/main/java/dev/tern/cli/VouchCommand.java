@@ -33,6 +33,12 @@ final class VouchCommand implements Callable<Integer> {
 
   @Mixin AuthorityOption authority;
 
+  @Option(
+      names = "--not-lost",
+      description =
+          "Also say that nobody has run 'tern lose' for this region. Needed if it cannot reach the directory.")
+  boolean notLost;
+
   @Option(names = "--wait-s", description = "How long to keep trying (default: ${DEFAULT-VALUE}).")
   int waitS = 60;
 
@@ -41,7 +47,7 @@ final class VouchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     new AdminSteps(
-            "/v1/admin/region/vouch",
+            "/v1/admin/region/vouch" + (notLost ? "?not_lost=true" : ""),
             Duration.ofSeconds(waitS),
             command.commandLine().getOut()::println)
         .follow(List.of(target()));

@@ -64,8 +64,12 @@ public interface OperatorApi {
   /** Has this node's groups go on without what only emptied or damaged disks held. */
   CompletableFuture<Progress> acceptLoss();
 
-  /** An operator's word that the region's store is no old copy, while no other region can say. */
-  CompletableFuture<Progress> vouch();
+  /**
+   * An operator's word that the region's store is no old copy, while no other region can say.
+   *
+   * @param notLost and that it has not been declared lost, if the directory cannot say
+   */
+  CompletableFuture<Progress> vouch(boolean notLost);
 
   /** False from the node's start until it is fit to answer calls in time. */
   boolean warm();

@@ -145,8 +145,9 @@ final class OperatorRoutes {
   }
 
   CompletableFuture<Response> vouch(RequestTarget target) {
-    target.allowOnly(List.of());
-    return respond(operations.vouch(), OperatorRoutes::tell);
+    target.allowOnly(List.of("not_lost"));
+    boolean notLost = "true".equals(target.parameters().get("not_lost"));
+    return respond(operations.vouch(notLost), OperatorRoutes::tell);
   }
 
   CompletableFuture<Response> declareGone(RequestTarget target) {

@@ -211,7 +211,7 @@ final class ScriptedNode implements Routes, OperatorApi, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Progress> vouch() {
+  public CompletableFuture<Progress> vouch(boolean notLost) {
     return CompletableFuture.completedFuture(new Progress(true, "accepted"));
   }
 

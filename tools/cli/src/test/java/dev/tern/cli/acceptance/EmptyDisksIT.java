@@ -231,7 +231,7 @@ class EmptyDisksIT {
     // For all that oregon can tell, its disk is from before the log was handed to frankfurt.
     until("the wait", () -> cluster.attempt("status").output(), it -> it.contains("tern vouch"));
     assertThat(at("oregon-1").entries("log")).matches(it -> !it.served(), "not served");
-    cluster.run("vouch oregon-1");
+    cluster.run("vouch oregon-1 --not-lost");
     assertThat(entries("oregon-1")).containsExactly("at home");
     until("oregon-1 to be ready", () -> get("oregon-1", "/readyz").statusCode(), it -> it == 200);
     assertThat(get("oregon-1", "/readyz").body()).contains("directory is ASKING", "frankfurt");

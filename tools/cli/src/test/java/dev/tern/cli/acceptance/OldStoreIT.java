@@ -37,7 +37,8 @@ class OldStoreIT {
     cluster.run("fault start virginia-1");
     untilStatusSays("tern vouch");
     assertThat(at("virginia-1").entries("log")).matches(it -> !it.served(), "not served");
-    cluster.run("vouch virginia-1");
+    assertThat(cluster.attempt("vouch virginia-1").output()).contains("--not-lost");
+    cluster.run("vouch virginia-1 --not-lost");
     until("an append", () -> at("virginia-1").append("log", "new"), Reply::served);
     cluster.run("fault heal");
     until("a move", () -> at("oregon-1").appendHere("log", "moved"), Reply::served);

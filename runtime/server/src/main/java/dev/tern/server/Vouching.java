@@ -1,0 +1,72 @@
+package dev.tern.server;
+
+import dev.tern.core.cluster.Membership;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Result;
+import dev.tern.server.http.OperatorApi.Progress;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Takes an operator's word that the region's store is no old copy. That ends the wait which also
+ * keeps a fenced region from confirming, so the directory is asked whether this one is lost.
+ */
+final class Vouching {
+  private static final String LOST =
+      "this region has been declared lost, and will never serve again; stop its nodes";
+  private static final String MAY_BE_LOST =
+      "the directory is out of reach, so this region cannot tell whether it has been declared lost. If it has, it would confirm updates of actors that live elsewhere. Run 'tern status' in another region, or make sure otherwise that nobody has run 'tern lose' for this one, and then add --not-lost";
+
+  private final HostLoop loop;
+  private final Membership host;
+  private final boolean notLost;
+
+  /**
+   * @param notLost whether the operator also says that the region has not been declared lost
+   */
+  Vouching(HostLoop loop, boolean notLost) {
+    this.loop = loop;
+    this.host = loop.membership();
+    this.notLost = notLost;
+  }
+
+  /** Fails with an {@link IllegalArgumentException} if the word must not be taken. */
+  CompletableFuture<Progress> run() {
+    return loop.endpoint().submit(this::begin).thenCompose(it -> it);
+  }
+
+  private CompletableFuture<Progress> begin() {
+    Topology known = host.topology();
+    refuseIfEnded(known);
+    if (!host.ready()) {
+      return CompletableFuture.completedFuture(
+          new Progress(false, "waiting for this node to be ready"));
+    }
+    CompletableFuture<Result<Topology>> latest = new CompletableFuture<>();
+    if (known.othersThan(host.region()).length == 0) {
+      // A cluster's only region cannot be declared lost.
+      latest.complete(new Result.Ok<>(known));
+    } else {
+      // A version that is already installed changes nothing, and is answered with the latest.
+      loop.stores().directory().propose(known, latest::complete);
+    }
+    return latest.thenApply(this::finish);
+  }
+
+  private Progress finish(Result<Topology> latest) {
+    refuseIfEnded(latest instanceof Result.Ok<Topology>(Topology it) ? it : host.topology());
+    if (latest instanceof Result.Failed && !notLost) {
+      throw new IllegalArgumentException(MAY_BE_LOST);
+    }
+    host.storeTrust().vouch();
+    return new Progress(true, "the region confirms again");
+  }
+
+  private void refuseIfEnded(Topology topology) {
+    if (host.storeTrust().stopped()) {
+      throw new IllegalArgumentException(host.storeTrust().problem());
+    }
+    if (topology.lost(host.region())) {
+      throw new IllegalArgumentException(LOST);
+    }
+  }
+}
