@@ -129,7 +129,7 @@ groups:
         annotations: { summary: "{{ $value }} letters in {{ $labels.region }} have failed, and wait for an operator" }
 
       - alert: TernRegionLost
-        expr: max by (name, standing) (tern_region_standing{standing=~"lost|recovering"}) == 1
+        expr: max by (name, standing) (tern_region_standing{standing=~"fencing|lost|recovering"}) == 1
         for: 15m
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.name }} is still {{ $labels.standing }}" }

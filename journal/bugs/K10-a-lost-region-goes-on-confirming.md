@@ -1,7 +1,7 @@
 # K10. A region that was declared lost, but is only cut off, goes on confirming
 
-**Shows** A cut-off region is declared lost, and its actors are restored elsewhere. Both sides then confirm updates of one actor. Those of the cut-off side never reach the cluster.
-It takes an operator who runs `tern lose --accept-data-loss` without the runbook's first step, which is to keep clients away from the region.
+**Showed** A cut-off region was declared lost, and its actors were restored elsewhere. Both sides then confirmed updates of one actor. Those of the cut-off side never reached the cluster.
+It took an operator who ran `tern lose --accept-data-loss` without the runbook's first step, which was to keep clients away from the region.
 
 **Cause** A region confirms by its own store alone, and no word of its loss can reach it.
 
@@ -9,7 +9,7 @@ It takes an operator who runs `tern lose --accept-data-loss` without the runbook
 But a region that was merely cut off stopped confirming after 10 minutes, or at once if it restarted (`aRegionThatIsOnlyCutOffGoesOnConfirming` failed, and so did `SilentDirectoryTest`).
 By the same rule, 10 minutes without the directory's majority would stop every region. The lease was taken out: it made an ordinary partition break a promise, to guard against one mistake of an operator's.
 
-**Why no fix keeps the promises** Tern promises these three things, besides the one that is broken:
+**Why no fix keeps all the promises** Tern promised these three things, besides the one that is broken:
 
 1. A region that is cut off serves the actors that it owns, and their updates wait for no other region.
 2. A region that is destroyed can be declared lost, and its actors restored.
@@ -24,12 +24,13 @@ A lease gives up 1 for long cuts only, and gives up 3 besides. Nor does it end t
 Without a clock, the west must hear from the majority of the directory between each call and its answer. Every update would then cross an ocean, and any partition would stop a region's own actors.
 Only something outside Tern, such as stopping the west's machines, tells B from C.
 
-**What helps** `tern lose` refuses a region that answers. What the cut-off side confirmed is not out of reach: `tern backup --stopped` [reads its disks](S9-the-third-disk-is-useless.md). Before the restore,
-that backup saves it all. Afterwards it can be restored into a cluster of its own, and looked at. A region that heard of its loss used to tell its operator only to start again on empty disks,
-which would have destroyed the one copy. It now says to save them first.
+**Fix** Tern gives up 2 for a region that cannot be stopped: `tern lose` has the region [powered off](../fence.md), or refuses. One that starts again confirms nothing,
+and `tern vouch` asks the directory first. What the cut-off side confirmed until then is on its disks, and `tern backup --stopped` [reads those](S9-the-third-disk-is-useless.md).
 
-**Test** `SafeguardsTest#aRegionThatIsOnlyCutOffConfirmsNothingOnceItsActorsLiveElsewhere` is run B, and is expected to fail. `aRegionThatIsOnlyCutOffGoesOnConfirming` is run A.
-`onceItHearsThatItIsLostItSaysHowToSaveWhatItConfirmed` checks the advice.
+**Test** `FencingTest#aRegionThatIsOnlyCutOffConfirmsNothingOnceItsActorsLiveElsewhere` is run B. It was marked as failing, and passes. `aRegionThatIsOnlyCutOffGoesOnConfirming` is run A.
+`FenceIT` does it with real processes, and the recovery seeds check it.
+
+**Remains** A fence that exits with 0 while a node runs, and a false `tern vouch --not-lost`, are outside the fault model.
 
 **Attacked** By reading. None of the five promises asks a cut-off region to confirm, so they alone would allow a fix; it is 1 and 3 that forbid it. A region that
 [restarts while cut off](K7-disks-that-go-back-together.md) does confirm nothing, but a restart is an event that it can see, and there is none in B.

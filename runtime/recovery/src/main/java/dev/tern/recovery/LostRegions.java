@@ -12,15 +12,22 @@ import java.util.function.UnaryOperator;
 public final class LostRegions {
   private LostRegions() {}
 
-  /** Declares a region lost, which cannot be undone. Repeating it changes nothing. */
-  public static CompletableFuture<Topology> declare(RecoveryClient envoy, String name) {
-    return RetryPolicy.retry(envoy.loop(), "reach the cluster", envoy::look)
+  /**
+   * Fences a region and declares it lost, which cannot be undone. Repeating it finishes what was
+   * interrupted, and otherwise changes nothing.
+   */
+  public static CompletableFuture<Topology> declare(
+      RecoveryClient envoy, String name, RegionFence fence) {
+    // A region must not be powered off only to find that the directory cannot record its loss.
+    return RetryPolicy.retry(envoy.loop(), "read the topology", envoy::latest)
         .thenCompose(
             topology -> {
               List<Topology.Region> named =
                   topology.regions().stream().filter(it -> it.name().equals(name)).toList();
               if (!named.isEmpty() && named.getLast().standing().lost()) {
-                return completedFuture(topology);
+                return named.getLast().standing() == Topology.Standing.FENCING
+                    ? fenceAndLose(envoy, fence, topology, named.getLast())
+                    : completedFuture(topology);
               }
               Topology.Region region = member(topology, name);
               return envoy
@@ -34,23 +41,42 @@ public final class LostRegions {
                               name
                                   + " answers, so it is not lost. Have it leave, which loses nothing, or else stop its nodes first.");
                         }
-                        return envoy.amend(latest -> lose(latest, region.id()));
+                        requireOtherActive(topology, region);
+                        return fenceAndLose(envoy, fence, topology, region);
                       });
             });
   }
 
-  private static List<Topology.Region> lose(Topology topology, int id) {
+  private static CompletableFuture<Topology> fenceAndLose(
+      RecoveryClient envoy, RegionFence fence, Topology topology, Topology.Region region) {
+    return new Fencing(envoy, fence, topology, region)
+        .run(() -> envoy.amend(latest -> shun(latest, region.id())))
+        .thenCompose(_ -> envoy.amend(latest -> lose(latest, region.id())));
+  }
+
+  private static List<Topology.Region> shun(Topology topology, int id) {
     Topology.Region region = requireNonNull(topology.region(id));
     if (region.standing().gone()) {
       return topology.regions();
     }
+    requireOtherActive(topology, region);
+    return topology.with(region.with(Topology.Standing.FENCING, 0)).regions();
+  }
+
+  private static List<Topology.Region> lose(Topology topology, int id) {
+    Topology.Region region = requireNonNull(topology.region(id));
+    return region.standing() == Topology.Standing.FENCING
+        ? topology.with(region.with(Topology.Standing.LOST, 0)).regions()
+        : topology.regions();
+  }
+
+  private static void requireOtherActive(Topology topology, Topology.Region region) {
     if (topology.regions().stream()
-        .allMatch(it -> it.id() == id || it.standing() != Topology.Standing.ACTIVE)) {
+        .allMatch(it -> it.id() == region.id() || it.standing() != Topology.Standing.ACTIVE)) {
       throw new RecoveryFailed(
           region.name()
               + " is the last active region. Restore its backup into a new cluster instead.");
     }
-    return topology.with(region.with(Topology.Standing.LOST, 0)).regions();
   }
 
   /** The regions that are lost and not yet recovered. */
@@ -63,6 +89,13 @@ public final class LostRegions {
   /** The topology's regions, with the same change made to every open loss. */
   static List<Topology.Region> advance(Topology topology, UnaryOperator<Topology.Region> change) {
     List<Topology.Region> open = open(topology);
+    for (Topology.Region region : open) {
+      if (region.standing() == Topology.Standing.FENCING) {
+        throw new RecoveryFailed(
+            "%s is not fenced yet, so it may still confirm. Repeat 'tern lose %s' first."
+                .formatted(region.name(), region.name()));
+      }
+    }
     return topology.regions().stream()
         .map(it -> open.contains(it) ? change.apply(it) : it)
         .toList();

@@ -153,8 +153,22 @@ final class Drill {
   }
 
   void declareLost(String region) {
-    await(LostRegions.declare(envoy, region));
+    declareLost(region, this::powerOff);
+  }
+
+  void declareLost(String region, RegionFence fence) {
+    await(LostRegions.declare(envoy, region, fence));
     world.runForMs(2000);
+  }
+
+  /** With a fence that lies, which no promise covers. The other regions must still be safe. */
+  void declareLostUnfenced(String region) {
+    declareLost(region, _ -> CompletableFuture.completedFuture(null));
+  }
+
+  CompletableFuture<Void> powerOff(String region) {
+    region(region).nodes().forEach(SimNode::losePower);
+    return CompletableFuture.completedFuture(null);
   }
 
   /** Lets every later restore go without a backup of these regions. */

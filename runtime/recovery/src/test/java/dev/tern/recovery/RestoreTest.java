@@ -170,7 +170,7 @@ final class RestoreTest {
         .isTrue();
     SimLinks.Cut out = drill.silence("west", "east", "south");
     List<SimLinks.Cut> in = List.of(drill.silence("east", "west"), drill.silence("south", "west"));
-    drill.declareLost("west");
+    drill.declareLostUnfenced("west");
     drill.restore("east");
     assertThat(drill.confirm("west", single("bo", 2)))
         .as("it cannot know yet")

@@ -29,7 +29,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of these goes wrong, by a fork or by going back in time, if one safeguard is taken out. */
 final class SafeguardsTest {
@@ -54,7 +53,7 @@ final class SafeguardsTest {
         List.of(drill.silence("west", "south"), drill.silence("south", "west"));
     drill.silence("west", "east");
     drill.silence("east", "west");
-    drill.declareLost("west");
+    drill.declareLostUnfenced("west");
     drill.restore("east");
     assertThat(drill.confirm("east", append("ana", 3))).containsExactly(3L);
 
@@ -78,33 +77,6 @@ final class SafeguardsTest {
   }
 
   @Test
-  @ExpectedToFail("K10")
-  void aRegionThatIsOnlyCutOffConfirmsNothingOnceItsActorsLiveElsewhere() {
-    drill.confirm("west", append("ana", 1));
-    BackupFolder backup = drill.backUp(folder);
-    drill.silence("west", "east", "south");
-    drill.silence("east", "west");
-    drill.silence("south", "west");
-    drill.declareLost("west");
-    drill.restore("east", backup);
-    assertThat(drill.confirm("east", append("ana", 2))).containsExactly(1L, 2L);
-
-    assertThat(drill.call("west", append("ana", 3))).noneMatch(Answer.Confirmed.class::isInstance);
-  }
-
-  /** The west sees just what it sees in the case above, so a lease would end this too. */
-  @Test
-  void aRegionThatIsOnlyCutOffGoesOnConfirming() {
-    drill.confirm("west", append("ana", 1));
-    drill.silence("west", "east", "south");
-    drill.silence("east", "west");
-    drill.silence("south", "west");
-    drill.world.runForMs(11 * 60_000);
-
-    assertThat(drill.confirm("west", append("ana", 3))).containsExactly(1L, 3L);
-  }
-
-  @Test
   void onceItHearsThatItIsLostItSaysHowToSaveWhatItConfirmed() {
     List<SimLinks.Cut> cuts =
         List.of(
@@ -112,6 +84,7 @@ final class SafeguardsTest {
             drill.silence("east", "west"),
             drill.silence("south", "west"));
     drill.declareLost("west");
+    drill.region("west").nodes().forEach(SimNode::start);
     cuts.forEach(drill.cluster.links()::remove);
     drill.world.runForMs(10_000);
 

@@ -29,6 +29,14 @@ public final class NodeFaults {
     folder.change(ledger -> launcher.kill(ledger, nodes.stream().map(ledger::seat).toList()));
   }
 
+  /** SIGKILL for whatever nodes the region still has. */
+  public void killRegion(String region) {
+    folder.change(
+        ledger ->
+            launcher.kill(
+                ledger, ledger.seats.stream().filter(it -> it.region.equals(region)).toList()));
+  }
+
   /** Kills the node and empties its disk. */
   public void wipe(String node) {
     folder.change(

@@ -6,6 +6,7 @@ import dev.tern.core.Catalog;
 import dev.tern.local.LocalCluster;
 import dev.tern.recovery.RecoveryClient;
 import dev.tern.recovery.RecoveryFailed;
+import dev.tern.recovery.RegionFence;
 import dev.tern.server.config.ConfigFile;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.security.NodeAuthentication;
@@ -33,7 +34,31 @@ final class ClusterConnection {
 
   /** Runs a job, which is given the cluster's name and an envoy, on the envoy's loop. */
   <T> T run(BiFunction<String, RecoveryClient, CompletableFuture<T>> job) {
-    NodeConfig node = ConfigFile.read(configFile());
+    return run(ConfigFile.read(configFile("")), job);
+  }
+
+  /** The same for a job that fences a region, which it therefore does not enter by. */
+  <T> T runFencing(
+      String region, BiFunction<RecoveryClient, RegionFence, CompletableFuture<T>> job) {
+    NodeConfig node = ConfigFile.read(configFile(region));
+    if (node.region().equals(region)) {
+      throw new RecoveryFailed(
+          "That is the configuration of a node in %s. Give that of a region which goes on."
+              .formatted(region));
+    }
+    RegionFence fence =
+        dir == null ? new CommandFence(node.cluster(), node.fence()) : this::killLocalNodes;
+    return run(node, (_, envoy) -> job.apply(envoy, fence));
+  }
+
+  private CompletableFuture<Void> killLocalNodes(String region) {
+    LocalCluster cluster = LocalCluster.open(requireNonNull(dir));
+    return CompletableFuture.runAsync(
+        () -> cluster.faults().killRegion(region), Thread::startVirtualThread);
+  }
+
+  private static <T> T run(
+      NodeConfig node, BiFunction<String, RecoveryClient, CompletableFuture<T>> job) {
     try (NodeAuthentication access = new NodeAuthentication(node, new Catalog(List.of()));
         Transport transport =
             Transport.client(
@@ -50,18 +75,19 @@ final class ClusterConnection {
     }
   }
 
-  private Path configFile() {
+  private Path configFile(String notIn) {
     if (config != null) {
       return config;
     }
     LocalCluster cluster = LocalCluster.open(requireNonNull(dir));
     return cluster.nodes().stream()
-        .filter(node -> cluster.isReady(node.name()))
+        .filter(node -> !node.region().equals(notIn) && cluster.isReady(node.name()))
         .map(node -> cluster.configFile(node.name()))
         .findFirst()
         .orElseThrow(
             () ->
                 new RecoveryFailed(
-                    "No node in " + dir + " is ready. Start the cluster with 'tern up'."));
+                    "No node in %s%s is ready. Start the cluster with 'tern up'."
+                        .formatted(dir, notIn.isEmpty() ? "" : " outside " + notIn)));
   }
 }

@@ -12,7 +12,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "lose",
     description = {
-      "Declare a region lost for good. This cannot be undone.",
+      "Power a region off, and declare it lost for good. This cannot be undone.",
+      "It runs the configuration's fence.command. In a local cluster it kills the region's nodes.",
       "Its actors stay out of reach until 'tern restore'."
     })
 public final class LoseCommand implements Runnable {
@@ -33,12 +34,12 @@ public final class LoseCommand implements Runnable {
 
   @Override
   public void run() {
-    entrance.run((_, envoy) -> LostRegions.declare(envoy, region));
+    entrance.runFencing(region, (envoy, fence) -> LostRegions.declare(envoy, region, fence));
     command
         .commandLine()
         .getOut()
         .printf(
-            "%s is lost, and no other region will heed it again. If you want it back, start new nodes under its name, at other addresses. Then run 'tern restore'.%n",
+            "%s is fenced and lost, and no other region will heed it again. If you want it back, start new nodes under its name, at other addresses. Then run 'tern restore'.%n",
             region);
   }
 }

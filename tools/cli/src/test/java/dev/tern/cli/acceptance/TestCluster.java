@@ -65,6 +65,12 @@ final class TestCluster implements AutoCloseable {
     return execute(words);
   }
 
+  /** Declares a region lost as in production, where no local cluster does the fencing. */
+  Outcome loseByConfigOf(String node, String region) {
+    String config = local().configFile(node).toString();
+    return execute(List.of("lose", "--config", config, region, "--accept-data-loss"));
+  }
+
   private static Outcome execute(List<String> words) {
     var output = new StringWriter();
     var writer = new PrintWriter(output);

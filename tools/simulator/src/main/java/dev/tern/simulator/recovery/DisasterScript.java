@@ -8,6 +8,7 @@ import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.BackupManifest;
 import dev.tern.recovery.LostRegions;
 import dev.tern.recovery.RecoveryClient;
+import dev.tern.recovery.RegionFence;
 import dev.tern.recovery.Restore;
 import dev.tern.simulator.recovery.TrackedActor.Rollback;
 import dev.tern.testkit.cluster.SimRegion;
@@ -68,6 +69,7 @@ final class DisasterScript {
   private final List<SimCommandRun<?>> restores = new ArrayList<>();
   private final Set<String> askedToLeave = new HashSet<>();
   private int commands;
+  private int failedFences;
   private int interferencesLeft;
   private boolean heirLeavesEarly;
 
@@ -222,6 +224,7 @@ final class DisasterScript {
         throw new Violation("Progress", "repeating the command did not help: " + last);
       }
       int interferencesBefore = interferencesLeft;
+      int failedBefore = failedFences;
       boolean calm = current().msUntilCalm() == 0;
       if (current().survivors(Standing.ACTIVE).isEmpty()) {
         join();
@@ -232,6 +235,7 @@ final class DisasterScript {
         world.count("recovery: an heir that has just begun to leave is refused");
         repeats--;
       }
+      repeats -= failedFences - failedBefore;
       repeats = calm && interferencesLeft == interferencesBefore ? repeats : -1;
     }
     for (TrackedActor actor : workload.actors()) {
@@ -267,11 +271,16 @@ final class DisasterScript {
 
   private SimCommandRun<Topology> declare() {
     String name = undeclared.getFirst();
+    SimDeployment deployment = current();
+    RegionFence fence = region -> deployment.fence(region, fenceFails());
     SimCommandRun<Topology> lose =
-        command("lose " + name, envoy -> LostRegions.declare(envoy, name));
+        command("lose " + name, envoy -> LostRegions.declare(envoy, name, fence));
     await(lose);
     if (topology().regions().stream()
-        .noneMatch(it -> it.name().equals(name) && !it.standing().gone())) {
+        .noneMatch(
+            it ->
+                it.name().equals(name)
+                    && (!it.standing().gone() || it.standing() == Standing.FENCING))) {
       undeclared.removeFirst();
       if (current().vacant(name) && world.chance(0.4)) {
         world.count("recovery: a lost region's name joins again");
@@ -280,6 +289,13 @@ final class DisasterScript {
       }
     }
     return lose;
+  }
+
+  /** A command that is hindered so may fail without counting as a repeat that did not help. */
+  private boolean fenceFails() {
+    boolean fails = world.chance(0.1);
+    failedFences += fails ? 1 : 0;
+    return fails;
   }
 
   private SimCommandRun<?> restore() {

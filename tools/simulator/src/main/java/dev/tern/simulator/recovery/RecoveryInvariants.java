@@ -16,6 +16,10 @@ final class RecoveryInvariants {
 
   static void check(TrackedActor actor) {
     RecoveryInvariants invariants = new RecoveryInvariants(actor);
+    if (!actor.confirmedWhenFenced.isEmpty()) {
+      throw invariants.broken(
+          "FencedRegionConfirmsNothing", "it confirmed " + actor.confirmedWhenFenced);
+    }
     actor.shown.forEach(invariants::checkAlone);
     for (int life = 0; life <= actor.rollbacks.size(); life++) {
       invariants.checkWithin(invariants.shownIn(life));

@@ -235,6 +235,7 @@ final class RecoveryWorkload {
   private Consumer<Answer> listen(SentCall call, Request request, Source source, long tag) {
     long sentMs = world.millis();
     String region = call.client.region().name();
+    boolean fenced = deployment.get().fencedAt(call.client.region(), sentMs);
     world.trace(
         () ->
             "CALL %s %d of %s from %s%s"
@@ -246,7 +247,15 @@ final class RecoveryWorkload {
           () ->
               "ANSWER %s %d of %s in %s: %s"
                   .formatted(source, tag, call.actor, region, describe(answer)));
-      // A region that is cut off cannot know that it is lost, and confirms what nobody will keep.
+      if (fenced) {
+        world.count("recovery: a fenced region is called");
+        // A copy still tells what it had heard before, as in any cut: its view, and old verdicts.
+        if (answer instanceof Answer.Confirmed && (source.upToDate() || !call.actor.multi)) {
+          call.actor.confirmedWhenFenced.add(
+              "%s %d, sent in %s at %d ms".formatted(source, tag, region, sentMs));
+        }
+      }
+      // Until it is fenced, a region that is cut off confirms what the operator has given up.
       if (deployment.get().lost(call.client.region())) {
         return;
       }

@@ -8,6 +8,7 @@ import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Store;
+import dev.tern.recovery.RecoveryFailed;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -20,10 +21,14 @@ import dev.tern.testkit.simulation.PassingFaults;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** One cluster of a seed, with a client in each region. Regions join it, leave it and are lost. */
 final class SimDeployment {
@@ -43,6 +48,11 @@ final class SimDeployment {
   private final List<SimRegion> survivors = new ArrayList<>();
   private final Set<SimRegion> lost = new HashSet<>();
   private final List<CutOff> cutOffs = new ArrayList<>();
+
+  /** Since when each region has been replaceable, unless its fence lied. */
+  private final Map<SimRegion, Long> fencedAtMs = new HashMap<>();
+
+  private final Set<SimRegion> liedAbout = new HashSet<>();
   private int started;
   private long calmAtMs;
   private boolean keepsLeavers;
@@ -132,11 +142,55 @@ final class SimDeployment {
               (from, to) -> from.region().equals(place) && !to.region().equals(place),
               (from, to) -> !from.region().equals(place) && to.region().equals(place));
       cutOffs.add(cutOff);
+      if (world.chance(0.4)) {
+        note("a region's fence will lie", region);
+        liedAbout.add(region);
+      }
       cluster.links().add(cutOff.out());
       cluster.links().add(cutOff.in());
     } else {
       note("a region is destroyed", region);
       region.destroy();
+    }
+  }
+
+  /**
+   * Powers a region off, or fails to. Its machines may then come back at any time. A fence that
+   * lies is outside the fault model, but the other regions must bear that too.
+   */
+  CompletableFuture<Void> fence(String regionName, boolean fails) {
+    if (fails) {
+      world.count("recovery: a fence fails");
+      return CompletableFuture.failedFuture(new RecoveryFailed("the fence failed"));
+    }
+    for (CutOff it : cutOffs) {
+      SimRegion region = it.region();
+      if (region.name().equals(regionName) && !region.destroyed() && !liedAbout.contains(region)) {
+        note("a region that runs is powered off", region);
+        region.nodes().forEach(SimNode::losePower);
+        if (world.chance(0.8)) {
+          long afterMs = (long) Math.pow(10, world.random().nextDouble(1, 4.3));
+          world.after(afterMs * World.MS, () -> region.nodes().forEach(SimNode::start));
+        }
+      }
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** Whether a region could already be replaced at this time, and so must confirm nothing. */
+  boolean fencedAt(SimRegion region, long ms) {
+    return fencedAtMs.getOrDefault(region, Long.MAX_VALUE) <= ms;
+  }
+
+  /** Notes the regions that the topology allows to be restored, whatever the command has done. */
+  private void noteFenced() {
+    for (CutOff it : cutOffs) {
+      SimRegion region = it.region();
+      if (!liedAbout.contains(region)
+          && Stream.of(Standing.LOST, Standing.RECOVERING, Standing.RECOVERED)
+              .anyMatch(region::is)) {
+        fencedAtMs.putIfAbsent(region, world.millis());
+      }
     }
   }
 
@@ -181,6 +235,7 @@ final class SimDeployment {
   }
 
   private void poll() {
+    noteFenced();
     for (SimRegion region : keepsLeavers ? List.<SimRegion>of() : survivors(Standing.LEFT)) {
       // Until it has joined, a region's name stands for the last that bore it.
       if (region.nodes().stream()

@@ -67,6 +67,9 @@ final class TrackedActor {
   /** The tags that clients sent inside a region after it had been cut off for good. */
   final Set<Long> sentInLostRegion = new HashSet<>();
 
+  /** The calls that a region confirmed, though it could be replaced before they were sent. */
+  final List<String> confirmedWhenFenced = new ArrayList<>();
+
   TrackedActor(String key, boolean multi) {
     this.key = key;
     this.multi = multi;

@@ -1,0 +1,94 @@
+package dev.tern.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.core.directory.Topology;
+import dev.tern.core.recovery.RecoveryRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Sees to it that a region never confirms again.
+ *
+ * <p>A region that has been powered off confirms nothing until the others have answered it. So
+ * enough of them are first bound never to answer, and then it is powered off. It is also powered
+ * off before anything is changed, so that a fence which does not work changes nothing. That alone
+ * would not do: its machines may come back, and be answered, before the others have heard.
+ */
+final class Fencing {
+  private static final int SHARDS_AT_ONCE = 256;
+
+  /** From this many regions on, one that restarts goes on without the answer of one other. */
+  private static final int REGIONS_THAT_SPARE_ONE = 4;
+
+  private final RecoveryClient envoy;
+  private final RegionFence fence;
+  private final Topology.Region region;
+  private final List<Topology.Region> others;
+  private final int needed;
+
+  Fencing(RecoveryClient envoy, RegionFence fence, Topology topology, Topology.Region region) {
+    this.envoy = envoy;
+    this.fence = fence;
+    this.region = region;
+    this.others =
+        topology.regions().stream()
+            .filter(it -> it.id() != region.id() && !it.standing().gone())
+            .toList();
+    // The region may not have heard that some have gone since.
+    long everJoined = topology.regions().stream().filter(it -> !it.former()).count();
+    this.needed = Math.min(others.size(), everJoined >= REGIONS_THAT_SPARE_ONE ? 2 : 1);
+  }
+
+  /**
+   * @param shun installs a topology in which no host heeds the region
+   */
+  CompletableFuture<Void> run(Supplier<CompletableFuture<Topology>> shun) {
+    return ShardSweep.together(others, envoy::reaches)
+        .thenApply(reached -> enough(others, reached, "answer"))
+        .thenCompose(
+            reached ->
+                powerOff()
+                    .thenCompose(_ -> shun.get())
+                    .thenCompose(topology -> ShardSweep.together(reached, it -> bind(it, topology)))
+                    .thenApply(bound -> enough(reached, bound, "have recorded the loss")))
+        .thenCompose(_ -> powerOff());
+  }
+
+  private CompletableFuture<Void> powerOff() {
+    return fence.powerOff(region.name()).thenRunAsync(() -> {}, envoy.loop()::execute);
+  }
+
+  /** Whether every shard of a region has durably bound itself to the topology. */
+  private CompletableFuture<Boolean> bind(Topology.Region other, Topology topology) {
+    RecoveryRequest bind = new RecoveryRequest.Bind(topology.version());
+    return ShardSweep.run(
+            envoy.loop(),
+            "tell",
+            SHARDS_AT_ONCE,
+            shard -> envoy.ask(other, shard, bind).thenAccept(_ -> {}),
+            _ -> {})
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof RecoveryFailed
+                    ? completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private List<Topology.Region> enough(
+      List<Topology.Region> asked, List<Boolean> did, String what) {
+    List<Topology.Region> those = asked.stream().filter(it -> did.get(asked.indexOf(it))).toList();
+    if (those.size() < needed) {
+      throw new RecoveryFailed(
+          "To keep %s out, %d of the regions %s must serve, and only %s %s. Mend that, and repeat the command."
+              .formatted(region.name(), needed, names(others), names(those), what));
+    }
+    return those;
+  }
+
+  private static List<String> names(List<Topology.Region> regions) {
+    return regions.stream().map(Topology.Region::name).toList();
+  }
+}

@@ -1,0 +1,58 @@
+package dev.tern.cli.acceptance;
+
+import static dev.tern.cli.acceptance.Patience.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.local.ClusterSpec;
+import dev.tern.local.NodeState;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Oregon is only cut off, and still runs, when an operator declares it lost. */
+class FenceIT {
+  private final TestCluster cluster = new TestCluster(FenceIT.class);
+
+  @AfterEach
+  void destroy() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aRegionIsReplacedOnlyOnceItIsFencedAndThenConfirmsNothing(@TempDir Path spare) {
+    cluster.run(
+        "up --regions 3 --nodes 1 --heap-mib 384 --base-port " + ClusterSpec.freeBasePort());
+    until("an append", () -> in("oregon").append("log", "saved"), Reply::served);
+    cluster.run("backup --to " + spare.resolve("backup"));
+    cluster.run("fault cut oregon");
+
+    assertThat(cluster.loseByConfigOf("virginia-1", "oregon").output())
+        .contains("oregon is not fenced", "fence.command");
+    assertThat(cluster.loseByConfigOf("oregon-1", "oregon").output())
+        .contains("a region which goes on");
+    until("an append", () -> in("oregon").append("log", "given up"), Reply::served);
+
+    cluster.run("lose oregon --accept-data-loss");
+    assertThat(cluster.local().node("oregon-1").state()).isEqualTo(NodeState.STOPPED);
+    cluster.run("restore --heir virginia --from " + spare.resolve("backup"));
+    until("an append", () -> in("virginia").append("log", "restored"), Reply::served);
+
+    cluster.run("fault start oregon-1");
+    assertThat(cluster.attempt("vouch oregon-1").output()).contains("--not-lost");
+    assertThat(in("oregon").append("log", "forked")).matches(it -> !it.served(), "not served");
+
+    cluster.run("fault heal");
+    until(
+        "oregon to hear",
+        () -> cluster.attempt("vouch oregon-1").output(),
+        it -> it.contains("this region has been declared lost"));
+    assertThat(cluster.attempt("vouch oregon-1 --not-lost").output()).contains("never serve");
+    assertThat(in("oregon").append("log", "forked")).matches(it -> !it.served(), "not served");
+  }
+
+  private HttpEntrance in(String region) {
+    return cluster.http(region).getFirst();
+  }
+}

@@ -1,0 +1,86 @@
+package dev.tern.cli.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.recovery.RecoveryFailed;
+import dev.tern.server.config.FenceConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class CommandFenceTest {
+  private static final Path EXAMPLE = Path.of("../../deploy/fence/ec2.sh").toAbsolutePath();
+  private static final Duration AMPLE = Duration.ofMinutes(1);
+
+  @TempDir Path folder;
+
+  @Test
+  void theNamesArriveAsTwoArgumentsWhateverTheyHold() throws IOException {
+    Path program = script("power off", "printf '%s|' \"$@\" >\"${0%/*}/seen\"");
+
+    powerOff(program, AMPLE, "a b; $(echo c)");
+
+    assertThat(folder.resolve("seen")).hasContent("game|a b; $(echo c)|");
+  }
+
+  @Test
+  void onlyAProgramThatExitsWithZeroInTimeHasFenced() throws IOException {
+    assertNotFenced(null, AMPLE, "no fence.command");
+    assertNotFenced(folder.resolve("absent"), AMPLE, "cannot be run");
+    assertNotFenced(script("fails", "exit 3"), AMPLE, "exited with 3");
+    assertNotFenced(script("hangs", "exec sleep 600"), Duration.ofSeconds(1), "fence.limit_s");
+  }
+
+  @Test
+  void theExampleStopsWhatRunsAndFailsUnlessItKnowsThatAllHaveStopped() throws IOException {
+    powerOff(example("i-1 i-2", "i-2", 0), AMPLE, "oregon");
+    assertThat(folder.resolve("asked"))
+        .content()
+        .containsSubsequence(
+            "tern-region,Values=oregon",
+            "stop-instances --force --no-hibernate --instance-ids i-2",
+            "wait instance-stopped --instance-ids i-2");
+
+    powerOff(example("i-1 i-2", "", 1), AMPLE, "oregon");
+    assertNotFenced(example("i-1 i-2", "i-2", 255), AMPLE, "exited with 255");
+    assertNotFenced(example("", "", 0), AMPLE, "exited with 1");
+  }
+
+  /** The example, with a stand-in for the {@code aws} command. */
+  private Path example(String all, String running, int waitStatus) throws IOException {
+    script(
+        "aws",
+        """
+        echo "$*" >>"${0%%/*}/asked"
+        case "$*" in
+          *describe-instances*instance-state-name*) echo %s ;;
+          *describe-instances*) echo %s ;;
+          *wait*) exit %d ;;
+        esac
+        """
+            .formatted(running, all, waitStatus));
+    return script("example", "PATH=${0%/*}:$PATH exec '" + EXAMPLE + "' \"$@\"");
+  }
+
+  private void assertNotFenced(@Nullable Path program, Duration limit, String why) {
+    assertThatThrownBy(() -> powerOff(program, limit, "oregon"))
+        .cause()
+        .isInstanceOf(RecoveryFailed.class)
+        .hasMessageContainingAll("oregon is not fenced", why);
+  }
+
+  private static void powerOff(@Nullable Path program, Duration limit, String region) {
+    new CommandFence("game", new FenceConfig(program, limit)).powerOff(region).join();
+  }
+
+  private Path script(String name, String text) throws IOException {
+    Path file = Files.writeString(folder.resolve(name), "#!/bin/sh\n" + text + "\n");
+    return Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwx------"));
+  }
+}
