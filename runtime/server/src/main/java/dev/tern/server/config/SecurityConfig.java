@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@code [security]} table. It names files, and holds no secret itself.
  *
- * @param issuer that a token must name, or null for any
+ * @param tokenKeys the keys of {@code tern certs}, which may give any role
  */
 public record SecurityConfig(
     Path authority,
@@ -21,7 +21,7 @@ public record SecurityConfig(
     Path httpCertificate,
     Path httpKey,
     Path tokenKeys,
-    @Nullable String issuer,
+    List<IssuerConfig> issuers,
     String audience,
     List<AccessRule> rules) {
   private static final Set<String> RULE_FIELDS = Set.of("role", "actor", "key", "methods");
@@ -46,7 +46,7 @@ public record SecurityConfig(
         settings.secretPath("security.http_certificate", base, certificate),
         settings.secretPath("security.http_key", base, key),
         settings.secretPath("security.token_keys", base, null),
-        settings.optional("security.issuer", ValueParsers::text),
+        IssuerConfig.read(settings, base),
         settings.get("security.audience", cluster, ValueParsers::text),
         settings.list("security.rules", List.of(), SecurityConfig::rule));
   }

@@ -7,6 +7,7 @@ import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.access.AccessRule;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.server.config.BadConfig;
+import dev.tern.server.config.IssuerConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.SecurityConfig;
 import dev.tern.transport.ClientAuthenticator;
@@ -19,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +66,10 @@ public final class NodeAuthentication implements ClientAuthenticator, AutoClosea
               return Tls.ofWeb(it.httpCertificate(), it.httpKey());
             });
     ReloadingFiles<TokenKeys> keys =
-        follow(List.of(it.tokenKeys()), () -> TokenKeys.read(it.tokenKeys()));
+        follow(
+            Stream.concat(Stream.of(it.tokenKeys()), it.issuers().stream().map(IssuerConfig::keys))
+                .toList(),
+            () -> TokenKeys.read(it.tokenKeys(), it.issuers()));
     ScheduledExecutorService reloader =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tern-reload").daemon().factory());
@@ -74,7 +79,7 @@ public final class NodeAuthentication implements ClientAuthenticator, AutoClosea
             RELOAD_EVERY_MS,
             RELOAD_EVERY_MS,
             TimeUnit.MILLISECONDS);
-    return new Secured(node, web, new TokenVerifier(keys, it.issuer(), it.audience()), reloader);
+    return new Secured(node, web, new TokenVerifier(keys, it.audience()), reloader);
   }
 
   private static <T> ReloadingFiles<T> follow(List<Path> files, Supplier<T> reader) {

@@ -58,13 +58,18 @@ public final class TokenIssuer {
               .algorithm(JWSAlgorithm.RS256)
               .generate();
       List<JWK> trusted = new ArrayList<>(List.of(key.toPublicJWK()));
+      List<String> own = new ArrayList<>(List.of(key.getKeyID()));
       if (Files.exists(publicKeys())) {
-        for (JWK older : JWKSet.parse(Files.readString(publicKeys())).getKeys()) {
+        JWKSet before = JWKSet.parse(Files.readString(publicKeys()));
+        for (JWK older : before.getKeys()) {
+          if (OperatorKeys.includes(before, older)) {
+            own.add(older.computeThumbprint().toString());
+          }
           // A shared secret has no public half.
           trusted.add(Objects.requireNonNullElse(older.toPublicJWK(), older));
         }
       }
-      publish(trusted);
+      publish(trusted, own);
       SecretFiles.writePrivate(signingKey(), key.toJSONString());
     } catch (IOException | ParseException | JOSEException e) {
       throw new IllegalArgumentException(
@@ -74,10 +79,19 @@ public final class TokenIssuer {
 
   /** Stops trusting every key but the one that now signs. */
   public void retire() {
-    publish(List.of(key().toPublicJWK()));
+    RSAKey key = key();
+    try {
+      publish(List.of(key.toPublicJWK()), List.of(key.computeThumbprint().toString()));
+    } catch (JOSEException e) {
+      throw new IllegalArgumentException(signingKey() + " is damaged; make a new key");
+    }
   }
 
   public String token(Identity identity, String audience, Duration life) {
+    if (identity.claims().containsKey("iss")) {
+      throw new IllegalArgumentException(
+          "a token of this key names no issuer (iss), since only a login service's key may");
+    }
     JWTClaimsSet.Builder claims = new JWTClaimsSet.Builder();
     identity.claims().forEach(claims::claim);
     claims
@@ -96,8 +110,8 @@ public final class TokenIssuer {
     return token.serialize();
   }
 
-  private void publish(List<JWK> trusted) {
-    String text = new JWKSet(trusted).toString(false) + "\n";
+  private void publish(List<JWK> trusted, List<String> own) {
+    String text = OperatorKeys.listing(trusted, own).toString(false) + "\n";
     if (trusted.stream().anyMatch(JWK::isPrivate)) {
       SecretFiles.writePrivate(publicKeys(), text);
     } else {

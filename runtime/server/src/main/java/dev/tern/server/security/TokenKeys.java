@@ -13,36 +13,107 @@ import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.OctetSequenceKey;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jwt.SignedJWT;
+import dev.tern.server.config.IssuerConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The keys whose signatures a node accepts, from a JWKS file. */
+/**
+ * The keys whose signatures a node accepts, each tied to an issuer and to the roles it may give.
+ */
 final class TokenKeys {
-  private record Key(JWK description, JWSVerifier verifier) {}
+  /** RFC 7518, section 3.3. */
+  private static final int LEAST_RSA_BITS = 2048;
 
-  private final Map<String, Key> byThumbprint = new LinkedHashMap<>();
+  /**
+   * One key under one name, for one issuer.
+   *
+   * @param id the same in every reading of the files
+   * @param issuer null if its tokens must name none
+   */
+  record Signer(
+      String id,
+      JWK description,
+      JWSVerifier verifier,
+      @Nullable String issuer,
+      Predicate<String> gives) {}
+
+  private final Map<String, Signer> byId = new LinkedHashMap<>();
+  private final Set<String> operatorThumbprints = new HashSet<>();
 
   private TokenKeys() {}
 
-  /** Throws {@link IllegalArgumentException}, with no cause, which might quote the file. */
-  static TokenKeys read(Path file) {
+  /** Throws {@link IllegalArgumentException}, with no cause, which might quote a file. */
+  static TokenKeys read(Path operatorKeys, List<IssuerConfig> issuers) {
+    TokenKeys keys = new TokenKeys();
+    Path reading = operatorKeys;
     try {
-      TokenKeys keys = new TokenKeys();
-      for (JWK key : JWKSet.parse(Files.readString(file)).getKeys()) {
-        keys.byThumbprint.put(key.computeThumbprint().toString(), new Key(key, verifierOf(key)));
+      keys.addOperators(operatorKeys);
+      for (int entry = 0; entry < issuers.size(); entry++) {
+        reading = issuers.get(entry).keys();
+        keys.addLoginService(entry, issuers.get(entry));
       }
       return keys;
     } catch (IOException e) {
-      throw new IllegalArgumentException("it cannot be read; check the path");
+      throw new IllegalArgumentException(reading + " cannot be read; check the path");
     } catch (ParseException | JOSEException e) {
       throw new IllegalArgumentException(
-          "expected a JWKS of RSA keys, EC keys, or secrets of at least 256 bits");
+          "expected a JWKS of RSA keys, EC keys, or secrets of at least 256 bits in " + reading);
     }
+  }
+
+  private void addOperators(Path file) throws IOException, ParseException, JOSEException {
+    JWKSet set = JWKSet.parse(Files.readString(file));
+    for (JWK key : set.getKeys()) {
+      if (!OperatorKeys.includes(set, key)) {
+        throw new IllegalArgumentException(
+            "%s has a key that is not known to be from 'tern certs', and every key there can make an admin. Move a login service's keys to a file of their own, and add %s. Then run 'tern certs --retire-token-keys', and copy its token-keys.json to the nodes"
+                .formatted(file, IssuerConfig.EXAMPLE));
+      }
+      operatorThumbprints.add(key.computeThumbprint().toString());
+      add("operators", file, key, null, _ -> true);
+    }
+  }
+
+  private void addLoginService(int entry, IssuerConfig service)
+      throws IOException, ParseException, JOSEException {
+    for (JWK key : JWKSet.parse(Files.readString(service.keys())).getKeys()) {
+      if (operatorThumbprints.contains(key.computeThumbprint().toString())) {
+        throw new IllegalArgumentException(
+            service.keys()
+                + " has a key that is also in token_keys, and so could make an admin. Give the operators a new one, with 'tern certs --rotate-token-key --retire-token-keys'");
+      }
+      add("issuer " + entry, service.keys(), key, service.issuer(), service.roles()::contains);
+    }
+  }
+
+  private void add(
+      String owner, Path file, JWK key, @Nullable String issuer, Predicate<String> gives)
+      throws JOSEException {
+    if (key instanceof RSAKey rsa
+        && rsa.getModulus().decodeToBigInteger().bitLength() < LEAST_RSA_BITS) {
+      throw new IllegalArgumentException(
+          "%s has an RSA key of under %d bits, which can be broken. Remove it, and sign with a longer one"
+              .formatted(file, LEAST_RSA_BITS));
+    }
+    String id =
+        "%s %s %s %s %s"
+            .formatted(
+                owner,
+                key.computeThumbprint(),
+                key.getAlgorithm(),
+                key.getKeyUse(),
+                key.getKeyID());
+    byId.put(id, new Signer(id, key, verifierOf(key), issuer, gives));
   }
 
   private static JWSVerifier verifierOf(JWK key) throws JOSEException {
@@ -54,24 +125,24 @@ final class TokenKeys {
     };
   }
 
-  /** The thumbprint of the key that signed a token, or null if none of these did. */
-  @Nullable String signerOf(SignedJWT token) throws JOSEException {
+  /** Those that signed a token. There are several if issuers share a key. */
+  List<Signer> signersOf(SignedJWT token) throws JOSEException {
     JWSHeader header = token.getHeader();
     // It pairs algorithm and type of key, so a public key is never taken for a shared secret.
     JWKMatcher fits = JWKMatcher.forJWSHeader(header);
-    for (Map.Entry<String, Key> entry : byThumbprint.entrySet()) {
-      Key key = entry.getValue();
+    List<Signer> signers = new ArrayList<>();
+    for (Signer key : byId.values()) {
       if (fits != null
           && fits.matches(key.description())
           && key.verifier().supportedJWSAlgorithms().contains(header.getAlgorithm())
-          && token.verify(key.verifier())) {
-        return entry.getKey();
+          && key.verifier().verify(header, token.getSigningInput(), token.getSignature())) {
+        signers.add(key);
       }
     }
-    return null;
+    return signers;
   }
 
-  boolean has(String thumbprint) {
-    return byThumbprint.containsKey(thumbprint);
+  boolean has(String id) {
+    return byId.containsKey(id);
   }
 }

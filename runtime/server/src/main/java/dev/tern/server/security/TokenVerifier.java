@@ -1,5 +1,7 @@
 package dev.tern.server.security;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.nimbusds.jose.JOSEException;
@@ -16,6 +18,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +37,6 @@ final class TokenVerifier {
   private static final long LATEST_S = 253_402_300_799L;
 
   private final Supplier<TokenKeys> keys;
-  private final @Nullable String issuer;
   private final String audience;
   private final Cache<String, VerifiedToken> verified =
       Caffeine.newBuilder()
@@ -43,9 +45,8 @@ final class TokenVerifier {
           .executor(Runnable::run)
           .build();
 
-  TokenVerifier(Supplier<TokenKeys> keys, @Nullable String issuer, String audience) {
+  TokenVerifier(Supplier<TokenKeys> keys, String audience) {
     this.keys = keys;
-    this.issuer = issuer;
     this.audience = audience;
   }
 
@@ -75,13 +76,13 @@ final class TokenVerifier {
   }
 
   private VerifiedToken read(String token) {
-    String signer;
+    List<TokenKeys.Signer> signers;
     JWTClaimsSet claims;
     Map<String, Object> written;
     List<String> roles;
     try {
       SignedJWT signed = SignedJWT.parse(token);
-      signer = keys.get().signerOf(signed);
+      signers = keys.get().signersOf(signed);
       written = signed.getPayload().toJSONObject();
       claims = JWTClaimsSet.parse(written);
       roles = claims.getStringListClaim(ROLES);
@@ -89,15 +90,32 @@ final class TokenVerifier {
     } catch (ParseException | JOSEException | RuntimeException e) {
       throw refusal("the token is not a signed JWT whose roles, if any, are a list of names");
     }
-    if (signer == null) {
+    if (signers.isEmpty()) {
       throw refusal("the token is not signed by a key that this cluster trusts");
     }
     List.of("exp", "nbf", "iat").forEach(name -> checkTime(name, written.get(name)));
     check(claims);
+    TokenKeys.Signer signer = ofIssuer(signers, claims.getIssuer());
+    String id = signer.id();
+    // A login service has roles of its own, whose holders are players like any other here.
+    Set<String> given = roles.stream().filter(signer.gives()).collect(toUnmodifiableSet());
     return new VerifiedToken(
-        new Identity(claims.getSubject(), Set.copyOf(roles), plainClaims(claims)),
+        new Identity(claims.getSubject(), given, plainClaims(claims)),
         claims.getExpirationTime().toInstant().toEpochMilli(),
-        () -> keys.get().has(signer));
+        () -> keys.get().has(id));
+  }
+
+  private static TokenKeys.Signer ofIssuer(List<TokenKeys.Signer> signers, @Nullable String named) {
+    String expected = signers.getFirst().issuer();
+    return signers.stream()
+        .filter(it -> Objects.equals(it.issuer(), named))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                refusal(
+                    expected == null
+                        ? "a token of this key must name no issuer (iss), unless security.issuers gives it one"
+                        : "the token's issuer (iss) must be \"" + expected + "\""));
   }
 
   /** Judges the number as it was written: the library's milliseconds wrap around. */
@@ -119,9 +137,6 @@ final class TokenVerifier {
     }
     if (!claims.getAudience().contains(audience)) {
       throw refusal("the token's audience (aud) must include \"" + audience + "\"");
-    }
-    if (issuer != null && !issuer.equals(claims.getIssuer())) {
-      throw refusal("the token's issuer (iss) must be \"" + issuer + "\"");
     }
     if (claims.getNotBeforeTime() != null
         && claims.getNotBeforeTime().toInstant().isAfter(Instant.now().plusSeconds(EARLY_S))) {

@@ -89,14 +89,13 @@ class RotationTest {
   }
 
   @Test
-  void aNewTokenKeyLeavesASharedSecretTrustedAndSecret() throws Exception {
+  void aNewTokenKeyKeepsASharedSecretAndKeepsItSecret() throws Exception {
     OctetSequenceKey secret = new OctetSequenceKeyGenerator(256).generate();
     Files.writeString(mint.publicKeys(), new JWKSet(secret).toString(false));
 
     mint.rotate();
 
-    assertThat(TokenKeys.read(mint.publicKeys()).has(secret.computeThumbprint().toString()))
-        .isTrue();
+    assertThat(JWKSet.parse(Files.readString(mint.publicKeys())).getKeys()).contains(secret);
     assertThat(Files.getPosixFilePermissions(mint.publicKeys()))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
   }

@@ -21,6 +21,7 @@ import com.nimbusds.jwt.SignedJWT;
 import dev.tern.api.Identity;
 import dev.tern.api.Invalid;
 import dev.tern.core.access.VerifiedToken;
+import dev.tern.server.config.IssuerConfig;
 import dev.tern.transport.ReloadingFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,8 +42,10 @@ class TokenVerifierTest {
 
   TokenVerifierTest(@TempDir Path folder) throws JOSEException, IOException {
     file = Files.writeString(folder.resolve("keys.json"), new JWKSet(key).toString());
-    keys = new ReloadingFiles<>(List.of(file), () -> TokenKeys.read(file));
-    tokens = new TokenVerifier(keys, "login", "game");
+    Path none = Files.writeString(folder.resolve("operators.json"), new JWKSet().toString());
+    List<IssuerConfig> login = List.of(new IssuerConfig("login", file, Set.of("judge")));
+    keys = new ReloadingFiles<>(List.of(file), () -> TokenKeys.read(none, login));
+    tokens = new TokenVerifier(keys, "game");
   }
 
   private static JWTClaimsSet.Builder claims() {

@@ -21,9 +21,12 @@ import com.nimbusds.jose.jwk.gen.OctetSequenceKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jose.util.Base64URL;
 import dev.tern.api.Invalid;
+import dev.tern.core.access.Role;
+import dev.tern.server.config.IssuerConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,9 +49,10 @@ final class TokenFuzzTest {
                 secret,
                 new RSAKeyGenerator(2048).generate(),
                 new ECKeyGenerator(Curve.P_256).generate()));
-    TokenKeys keys =
-        TokenKeys.read(Files.writeString(folder.resolve("keys"), trusted.toString(false)));
-    tokens = new TokenVerifier(() -> keys, null, "game");
+    Path file = Files.writeString(folder.resolve("keys"), trusted.toString(false));
+    Path none = Files.writeString(folder.resolve("operators"), new JWKSet().toString());
+    TokenKeys keys = TokenKeys.read(none, List.of(new IssuerConfig(null, file, Set.of())));
+    tokens = new TokenVerifier(() -> keys, "game");
   }
 
   static Stream<byte[]> parts() {
@@ -74,8 +78,8 @@ final class TokenFuzzTest {
     JWSObject signed = new JWSObject(new JWSHeader(JWSAlgorithm.HS256), new Payload(bytes));
     signed.sign(new MACSigner(secret));
     try {
-      // Whoever is anonymous may do anything.
-      assertThat(tokens.verify(signed.serialize()).identity().isAnonymous()).isFalse();
+      // Whoever is anonymous counts as an admin too.
+      assertThat(Role.ADMIN.isHeldBy(tokens.verify(signed.serialize()).identity())).isFalse();
     } catch (Invalid refused) {
       assertThat(refused).hasNoCause();
     }

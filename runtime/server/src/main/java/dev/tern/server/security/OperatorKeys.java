@@ -1,0 +1,39 @@
+package dev.tern.server.security;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Tells which keys in the file of {@code tern certs} it made itself. A login service's key may have
+ * been added there, and must not pass for an operator's.
+ */
+final class OperatorKeys {
+  /** A member of the JWKS, beside its keys, that lists their thumbprints. */
+  private static final String LISTED = "tern_operator_keys";
+
+  private static final Set<String> FIELDS_MADE = Set.of("kty", "e", "n", "use", "alg", "kid");
+
+  private OperatorKeys() {}
+
+  static JWKSet listing(List<JWK> keys, Collection<String> thumbprints) {
+    return new JWKSet(keys, Map.of(LISTED, List.copyOf(thumbprints)));
+  }
+
+  /**
+   * Earlier releases wrote no list. There, a key counts only if it is of the form that they made
+   * and is the only one: some key has to sign for the operators, so it is that one.
+   */
+  static boolean includes(JWKSet file, JWK key) throws JOSEException {
+    String thumbprint = key.computeThumbprint().toString();
+    return file.getAdditionalMembers().get(LISTED) instanceof List<?> listed
+        ? listed.contains(thumbprint)
+        : file.size() == 1
+            && key.toJSONObject().keySet().equals(FIELDS_MADE)
+            && thumbprint.equals(key.getKeyID());
+  }
+}

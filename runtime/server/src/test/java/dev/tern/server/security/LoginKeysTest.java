@@ -1,0 +1,223 @@
+package dev.tern.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyUse;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import dev.tern.api.Identity;
+import dev.tern.api.Invalid;
+import dev.tern.core.Catalog;
+import dev.tern.server.config.BadConfig;
+import dev.tern.server.config.ConfigFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.text.ParseException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Date;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node that trusts the key of {@code tern certs} and a login service's, as its file says. */
+final class LoginKeysTest {
+  private static final String LOGIN =
+      """
+      [[security.issuers]]
+      issuer = "login"
+      keys = "login.json"
+      roles = ["moderator"]
+      """;
+
+  private final Path folder;
+  private final TokenIssuer operators;
+
+  /** Of the very form that {@code tern certs} makes. */
+  private final RSAKey login =
+      new RSAKeyGenerator(2048)
+          .keyIDFromThumbprint(true)
+          .keyUse(KeyUse.SIGNATURE)
+          .algorithm(JWSAlgorithm.RS256)
+          .generate();
+
+  LoginKeysTest(@TempDir Path folder) throws JOSEException, IOException {
+    this.folder = folder;
+    new CertificateAuthority(folder, "game").issue("a", List.of("127.0.0.1"), Duration.ofDays(1));
+    operators = new TokenIssuer(folder);
+    operators.rotate();
+    write("login.json", login);
+  }
+
+  @Test
+  void aLoginServiceGivesOnlyTheRolesThatItIsAllowed() throws Exception {
+    String token = signed(login, "login", "admin", "service", "observer", "judge", "moderator");
+
+    assertThat(rolesOf(token, LOGIN)).containsExactly("moderator");
+    assertThat(rolesOf(token, LOGIN.replace("moderator", "service"))).containsExactly("service");
+    assertThat(rolesOf(admin(), LOGIN)).containsExactly("admin");
+  }
+
+  @Test
+  void aKeySignsOnlyForItsOwnIssuer() throws Exception {
+    RSAKey other = new RSAKeyGenerator(2048).generate();
+    write("other.json", other);
+    String both = LOGIN + LOGIN.replace("login", "other");
+
+    for (String token :
+        List.of(signed(login, "other"), signed(login, null), signed(ownKey(), "login"))) {
+      assertThatThrownBy(() -> rolesOf(token, both))
+          .isInstanceOf(Invalid.class)
+          .hasMessageContaining("(iss)");
+    }
+    assertThat(rolesOf(signed(other, "other"), both)).isEmpty();
+  }
+
+  @Test
+  void oneKeyWorksUnderTwoNamesAndForTwoIssuers() throws Exception {
+    RSAKey renamed = new RSAKey.Builder(login).keyID("renamed").build();
+    write("login.json", login, renamed);
+    String both = LOGIN + LOGIN.replace("\"login\"", "\"staff\"").replace("moderator", "judge");
+
+    for (RSAKey key : List.of(login, renamed)) {
+      assertThat(rolesOf(signed(key, "login", "moderator", "judge"), both))
+          .containsExactly("moderator");
+      assertThat(rolesOf(signed(key, "staff", "moderator", "judge"), both))
+          .containsExactly("judge");
+    }
+  }
+
+  @Test
+  void aShortRsaKeyIsRefused() throws Exception {
+    write("login.json", new RSAKeyGenerator(1024, true).generate());
+
+    assertRefusedAtStart(LOGIN, "login.json has an RSA key of under 2048 bits");
+  }
+
+  @Test
+  void aLoginServicesKeyAmongTheOperatorsIsRefused() throws Exception {
+    JWKSet made = JWKSet.parse(Files.readString(operators.publicKeys()));
+    List<JWK> keys = new ArrayList<>(made.getKeys());
+    keys.add(login);
+    Files.writeString(
+        operators.publicKeys(), new JWKSet(keys, made.getAdditionalMembers()).toString());
+    assertRefusedAtStart("", "[[security.issuers]]");
+
+    operators.rotate();
+    assertRefusedAtStart("", "[[security.issuers]]");
+
+    write("token-keys.json", ownKey(), login);
+    assertRefusedAtStart("", "tern certs --retire-token-keys");
+
+    operators.retire();
+    assertThat(rolesOf(admin(), LOGIN)).containsExactly("admin");
+  }
+
+  @Test
+  void theOnlyKeyOfAFileIsNoOperatorsUnlessItIsOfTheirForm() throws Exception {
+    write("token-keys.json", new RSAKey.Builder(login).keyID("login-1").build());
+
+    assertRefusedAtStart("", "[[security.issuers]]");
+  }
+
+  @Test
+  void anOperatorsKeyIsRefusedForALoginService() throws Exception {
+    write("login.json", ownKey());
+
+    assertRefusedAtStart(LOGIN, "also in token_keys");
+  }
+
+  @Test
+  void theFileAndTokensOfAnEarlierReleaseWorkAndOutlastARotation() throws Exception {
+    String token = admin();
+    write("token-keys.json", ownKey());
+    assertThat(rolesOf(token, "")).containsExactly("admin");
+
+    operators.rotate();
+
+    assertThat(rolesOf(token, "")).containsExactly("admin");
+    assertThat(rolesOf(admin(), "")).containsExactly("admin");
+  }
+
+  @Test
+  void aSettingThatIsGoneOrHalfWrittenSaysWhatToWrite() {
+    assertRefusedAtStart("issuer = \"login\"", "security.issuer is gone");
+    assertRefusedAtStart(LOGIN.replace("roles", "role"), "roles = []");
+    assertRefusedAtStart(LOGIN.replace("\"login\"", "7"), "roles = []");
+    assertRefusedAtStart(LOGIN.replace("login.json", "absent.json"), "absent.json cannot be read");
+    assertThatThrownBy(() -> node(LOGIN.replace("login.json", "{secret}")))
+        .hasMessageContaining("must be the path")
+        .hasMessageNotContaining("{secret}");
+  }
+
+  private void assertRefusedAtStart(String more, String hint) {
+    assertThatThrownBy(() -> node(more).close())
+        .isInstanceOf(BadConfig.class)
+        .hasMessageContaining(hint);
+  }
+
+  private Set<String> rolesOf(String token, String more) throws IOException {
+    try (NodeAuthentication node = node(more)) {
+      return node.admit(token).identity().roles();
+    }
+  }
+
+  private NodeAuthentication node(String more) throws IOException {
+    String settings =
+        """
+        cluster = "game"
+        name = "a"
+        region = "east"
+        data_dir = "data"
+        [security]
+        authority = "ca.pem"
+        certificate = "nodes/a.pem"
+        key = "nodes/a.key"
+        token_keys = "token-keys.json"
+        """;
+    Path file = Files.writeString(folder.resolve("node.toml"), settings + more);
+    return new NodeAuthentication(ConfigFile.read(file), new Catalog(List.of()));
+  }
+
+  private String admin() {
+    return operators.token(Identity.of("root", "admin"), "game", Duration.ofHours(1));
+  }
+
+  private RSAKey ownKey() throws IOException, ParseException {
+    return RSAKey.parse(Files.readString(folder.resolve("token-signing.key")));
+  }
+
+  /** Writes public keys and nothing else, as a login service does, and as earlier releases did. */
+  private void write(String name, JWK... keys) throws IOException {
+    Files.writeString(folder.resolve(name), new JWKSet(List.of(keys)).toString());
+  }
+
+  private static String signed(RSAKey key, @Nullable String issuer, String... roles)
+      throws JOSEException {
+    SignedJWT token =
+        new SignedJWT(
+            new JWSHeader.Builder(JWSAlgorithm.RS256).keyID(key.getKeyID()).build(),
+            new JWTClaimsSet.Builder()
+                .subject("ana")
+                .issuer(issuer)
+                .audience("game")
+                .claim("roles", List.of(roles))
+                .expirationTime(Date.from(Instant.now().plusSeconds(600)))
+                .build());
+    token.sign(new RSASSASigner(key));
+    return token.serialize();
+  }
+}
