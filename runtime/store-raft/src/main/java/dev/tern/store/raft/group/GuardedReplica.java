@@ -104,7 +104,7 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
 
   private void publish(ReplicaHealth now) {
     String problem = run == null || run.problem().isEmpty() ? policy.problem() : run.problem();
-    health = now.with(wire.counters().health(policy.failing(), problem));
+    health = now.with(wire.counters().health(policy.failing(), problem), view.members());
   }
 
   void receive(RaftEnvelope envelope) {

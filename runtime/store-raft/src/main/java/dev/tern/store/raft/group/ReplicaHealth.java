@@ -1,9 +1,13 @@
 package dev.tern.store.raft.group;
 
+import dev.tern.core.port.Address;
+import java.util.List;
+
 /**
  * What a replica is doing, for operators and metrics.
  *
  * @param detail in words; when the replica is waiting, for what, and what an operator can do
+ * @param members the group's, as far as this replica knows
  */
 public record ReplicaHealth(
     Phase phase,
@@ -12,7 +16,8 @@ public record ReplicaHealth(
     long appliedIndex,
     long logBytes,
     String detail,
-    DiskHealth disk) {
+    DiskHealth disk,
+    List<Address> members) {
   /** The detail of a replica that has caught up, and knows of no leader. */
   public static final String NO_LEADER = "waiting for a majority to elect a leader";
 
@@ -23,11 +28,11 @@ public record ReplicaHealth(
 
   ReplicaHealth(
       Phase phase, long term, long lastLogIndex, long appliedIndex, long logBytes, String detail) {
-    this(phase, term, lastLogIndex, appliedIndex, logBytes, detail, DiskHealth.UNKNOWN);
+    this(phase, term, lastLogIndex, appliedIndex, logBytes, detail, DiskHealth.UNKNOWN, List.of());
   }
 
-  ReplicaHealth with(DiskHealth newer) {
-    return new ReplicaHealth(phase, term, lastLogIndex, appliedIndex, logBytes, detail, newer);
+  ReplicaHealth with(DiskHealth newer, List<Address> now) {
+    return new ReplicaHealth(phase, term, lastLogIndex, appliedIndex, logBytes, detail, newer, now);
   }
 
   public enum Phase {
