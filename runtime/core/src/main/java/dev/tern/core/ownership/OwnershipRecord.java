@@ -22,6 +22,7 @@ import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.core.sight.ActorInspection;
+import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -227,7 +228,11 @@ public final class OwnershipRecord extends Activation {
 
   public ActorInspection.Seat describe() {
     return new ActorInspection.Seat(
-        occupied(), region(), location.generation(), occupied() ? resident().savedVersion() : 0);
+        occupied(),
+        region(),
+        location.generation(),
+        occupied() ? resident().savedVersion() : 0,
+        occupied() && LiveState.marksDeletion(state()));
   }
 
   boolean singleInstance() {

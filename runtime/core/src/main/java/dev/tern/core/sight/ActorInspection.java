@@ -13,8 +13,10 @@ public record ActorInspection(Seat seat, @Nullable Copy copy) {
    * @param resident whether the actor itself, or its sequencer, is in this region
    * @param region where this region believes it to be, or 0
    * @param version 0 unless it is resident
+   * @param deleted whether it is resident, and its last update deleted it
    */
-  public record Seat(boolean resident, int region, long generation, long version) {}
+  public record Seat(
+      boolean resident, int region, long generation, long version, boolean deleted) {}
 
   /**
    * A copy of a multi-instance actor.

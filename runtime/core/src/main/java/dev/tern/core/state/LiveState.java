@@ -154,6 +154,11 @@ public final class LiveState {
     this.deleted = Arrays.equals(state, DELETED);
   }
 
+  /** Whether a saved state is that of a deleted actor. */
+  public static boolean marksDeletion(byte[] state) {
+    return Arrays.equals(state, DELETED);
+  }
+
   /** Stops sharing the scratch buffer, so that this object can be lent to another thread. */
   public void useOwnScratch() {
     if (!ownsScratch) {

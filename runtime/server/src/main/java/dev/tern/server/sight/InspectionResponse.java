@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param owner the region that has the actor or its sequencer. If that one is out of reach, where
  *     the others believe it to be. Null if none has heard of it.
  * @param version the owner's, or null if it is out of reach
+ * @param deleted whether the owner says so
  * @param pending tentative updates with no verdict, in the regions that answered
  */
 record InspectionResponse(
@@ -27,6 +28,7 @@ record InspectionResponse(
     @Nullable String owner,
     long generation,
     @Nullable Long version,
+    boolean deleted,
     long pending,
     List<Region> regions) {
 
@@ -50,7 +52,7 @@ record InspectionResponse(
             .max(
                 Comparator.comparingLong(ActorInspection.Seat::generation)
                     .thenComparing(ActorInspection.Seat::resident))
-            .orElse(new ActorInspection.Seat(false, 0, 0, 0));
+            .orElse(new ActorInspection.Seat(false, 0, 0, 0, false));
     return new InspectionResponse(
         type.name(),
         actor.key(),
@@ -59,6 +61,7 @@ record InspectionResponse(
         topology.region(best.region()) instanceof Topology.Region it ? it.name() : null,
         best.generation(),
         best.resident() ? best.version() : null,
+        best.deleted(),
         dossiers.stream()
             .map(ActorInspection::copy)
             .filter(Objects::nonNull)
