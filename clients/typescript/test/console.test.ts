@@ -87,9 +87,16 @@ describe("the console, on three regions under TLS and tokens", () => {
     await fact(page, "Owner", cluster.region(1).name);
     await fact(page, "Version", "1");
     assert.equal(await page.locator("img").count(), 0);
-    await page.getByRole("button", { name: cluster.region(2).nodes[0]!.name }).click();
+    const node = page.getByRole("button", { name: cluster.region(2).nodes[0]!.name });
+    await node.click();
     await page.locator("#node-detail tr", { hasText: "shards-0" }).getByText("leading").waitFor();
     await screenshot(page, "console");
+
+    await page.locator("#actor h3", { hasText: `Player/${HOSTILE_KEY}` }).waitFor();
+    assert.equal(await page.locator("#actor").getByText("deleted").count(), 0);
+    await eventually("a deletion", () => call(page, 1, `${actor}/closeAccount`, [], "close"));
+    await fact(page, "State", "deleted");
+    assert.ok(await node.evaluate((it) => it === document.activeElement), "a refresh keeps the focus");
   });
 
   test("a partition is plain from both sides, with the updates that wait behind it", async (t) => {

@@ -1,4 +1,4 @@
-import { amount, byId, duration, facts, html, hue, table } from "./dom.js";
+import { amount, byId, duration, facts, html, hue, redraw, table } from "./dom.js";
 
 const SHOWN = 7;
 
@@ -15,12 +15,16 @@ export function showHottest(cluster, choose) {
   });
   const hottest = [...actors.values()].sort((a, b) => b.rate - a.rate).slice(0, SHOWN);
   const rows = hottest.map(({ type, key, rate, shares }) => [
-    html("button", { class: "key", click: () => choose(type, key) }, html("span", { class: "quiet" }, `${type}/`), key),
+    html("button", { class: "key", title: `${type}/${key}`, "data-focus": `actor ${type}/${key}`, click: () => choose(type, key) }, html("span", { class: "quiet" }, `${type}/`), key),
     html("div", { class: "bar" }, shares.map((share) => drawShare(share, hottest[0].rate))),
     amount(rate),
   ]);
-  byId("hottest").replaceChildren(
-    rows.length ? table(["Actor", "Called from", "Calls/s"], rows) : html("p", { class: "quiet" }, "No actor stands out."),
+  const legend = cluster.regions.map(({ name }, index) => html("span", {}, html("i", { class: hue(index) }), name));
+  redraw(
+    "hottest",
+    rows.length
+      ? [table(["Actor", "Called from", "Calls/s"], rows), html("p", { class: "shares quiet" }, legend)]
+      : [html("p", { class: "quiet" }, "No actor stands out.")],
   );
 }
 
@@ -33,7 +37,9 @@ function drawShare({ index, node, callsPerSecond }, most) {
 export function showActor(actor) {
   const unseen = actor.regions.some((region) => !region.sighting);
   byId("actor").replaceChildren(
+    html("h3", { class: "key", title: `${actor.type}/${actor.key}` }, `${actor.type}/${actor.key}`),
     facts({
+      ...(actor.deleted && { State: "deleted" }),
       Owner: actor.owner ?? (unseen ? "unknown" : "none yet"),
       Version: actor.version ?? "–",
       "Pending updates": actor.pending,

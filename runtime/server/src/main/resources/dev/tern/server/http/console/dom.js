@@ -18,6 +18,13 @@ function fill(element, attributes, children) {
   return element;
 }
 
+/** Replaces an element's children. The focus passes to the one with the same `data-focus`. */
+export function redraw(id, children) {
+  const focus = byId(id).contains(document.activeElement) && document.activeElement.dataset.focus;
+  byId(id).replaceChildren(...children);
+  [...byId(id).querySelectorAll("[data-focus]")].find((it) => it.dataset.focus === focus)?.focus({ preventScroll: true });
+}
+
 export const table = (headings, rows) =>
   html(
     "table",

@@ -1,4 +1,4 @@
-import { amount, byId, duration, facts, html, hue, table, words } from "./dom.js";
+import { amount, byId, duration, facts, html, hue, redraw, table, words } from "./dom.js";
 
 /** A larger region is drawn as a field of squares, in which only the ailing nodes are named. */
 const MOST_NAMED = 9;
@@ -10,7 +10,7 @@ export function showNodes(cluster) {
     chosen = name === chosen ? undefined : name;
     showNodes(cluster);
   };
-  byId("nodes").replaceChildren(...cluster.regions.map((region, index) => drawRegion(region, index, choose)));
+  redraw("nodes", cluster.regions.map((region, index) => drawRegion(region, index, choose)));
   const node = cluster.regions.flatMap((region) => region.report?.nodes ?? []).find((it) => it.name === chosen);
   byId("node-detail").replaceChildren(...(node ? drawDetail(node) : []));
 }
@@ -24,6 +24,7 @@ function drawRegion({ name, report }, index, choose) {
     html("button", {
       class: `${kind} ${node.state.toLowerCase()}`,
       title: `${node.name}: ${summary(node)}`,
+      "data-focus": `${kind.split(" ")[0]} ${node.name}`,
       "aria-pressed": node.name === chosen,
       click: () => choose(node.name),
     }, content);
