@@ -10,6 +10,10 @@ tests:
       - { series: 'tern_replica_leading{region="a",group="directory"}', values: 0x70 }
       - { series: 'tern_replica_applied_index{region="a",group="shards-0",instance="1"}', values: 0+1000x70 }
       - { series: 'tern_replica_applied_index{region="a",group="shards-0",instance="2"}', values: 0+500x70 }
+      - { series: 'tern_replica_leading{region="a",group="shards-1",instance="1"}', values: 1x70 }
+      - { series: 'tern_replica_members{region="a",group="shards-1",instance="1"}', values: 3x70 }
+      - { series: 'tern_replica_caught_up{region="a",group="shards-1",instance="1"}', values: 1x70 }
+      - { series: 'tern_replica_caught_up{region="a",group="shards-1",instance="2"}', values: 1x70 }
       - { series: 'tern_host_call_total{job="tern"}', values: 0+1000x70 }
       - { series: 'tern_refusals_total{job="tern",reason="overloaded"}', values: 0+20x70 }
       - { series: 'tern_call_seconds_bucket{le="0.5"}', values: 0+90x70 }
@@ -44,6 +48,7 @@ tests:
           - { labels: '{alertname="TernRegionUnreachable"}', value: 1 }
           - { labels: '{alertname="TernStoreHasNoLeader"}', value: 1 }
           - { labels: '{alertname="TernDirectoryHasNoLeader"}', value: 1 }
+          - { labels: '{alertname="TernReplicaMissing"}', value: 1 }
           - { labels: '{alertname="TernReplicaBehind"}', value: 1 }
           - { labels: '{alertname="TernCallsRefused"}', value: 1 }
           - { labels: '{alertname="TernCallsSlow"}', value: 1 }

@@ -33,6 +33,17 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "The directory has no leader" }
 
+      # It goes by the leader's count of members, so it outlasts a dead node's place among the targets.
+      - alert: TernReplicaMissing
+        expr: >-
+          max by (region, group) (tern_replica_members{group!="directory"} and tern_replica_leading == 1)
+          > sum by (region, group) (tern_replica_caught_up)
+          or max by (group) (tern_replica_members{group="directory"} and tern_replica_leading == 1)
+          > sum by (group) (tern_replica_caught_up)
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Group {{ $labels.group }} {{ $labels.region }} lacks a replica" }
+
       - alert: TernReplicaBehind
         expr: >-
           tern_replica_caught_up == 0 or

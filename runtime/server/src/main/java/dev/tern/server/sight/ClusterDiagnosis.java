@@ -13,14 +13,18 @@ import dev.tern.server.sight.ClusterOverview.Replica;
 import dev.tern.server.sight.ClusterOverview.Report;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.node.DiskStatus;
+import dev.tern.store.raft.wire.GroupView;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Says in words what is wrong with a cluster, from what its regions reported to one of them. */
@@ -159,6 +163,9 @@ final class ClusterDiagnosis {
             .filter(it -> !it.group().equals(DIRECTORY))
             .collect(
                 Collectors.toMap(Replica::group, Replica::leads, Boolean::logicalOr, TreeMap::new));
+    // A group none of whose replicas answers has no leader either.
+    IntStream.range(0, report.storeGroups())
+        .forEach(it -> led.putIfAbsent(GroupView.nameOf(it), false));
     led.values().removeIf(it -> it);
     if (!led.isEmpty()) {
       add(
@@ -166,6 +173,7 @@ final class ClusterDiagnosis {
           "The store of " + region + " has no leader for " + listed(led.keySet()),
           "TernStoreHasNoLeader");
     }
+    findMissingReplicas(replicas(report).filter(it -> !it.group().equals(DIRECTORY)).toList());
     if (!report.history().isEmpty()) {
       Point latest = report.history().getLast();
       if (latest.failuresPerSecond() > Math.max(1, FAILURES_TOLERATED * latest.callsPerSecond())) {
@@ -232,6 +240,7 @@ final class ClusterDiagnosis {
             .flatMap(ClusterDiagnosis::replicas)
             .filter(it -> it.group().equals(DIRECTORY))
             .toList();
+    findMissingReplicas(replicas);
     long reporting = reports(live.stream()).count();
     boolean mostSeeNone =
         2 * reporting > live.size()
@@ -245,6 +254,37 @@ final class ClusterDiagnosis {
           "The directory has no leader, so new plain keys are refused",
           "TernDirectoryHasNoLeader");
     }
+  }
+
+  /**
+   * Goes by each leader's list of members, since a node that has long been silent is in no other. A
+   * group with no leader, and a region that does not report, are problems already.
+   */
+  private void findMissingReplicas(List<Replica> replicas) {
+    Set<List<String>> serving =
+        replicas.stream()
+            .filter(Replica::serves)
+            .map(it -> List.of(it.group(), it.address()))
+            .collect(Collectors.toSet());
+    Map<String, Set<String>> groupsByMember = new TreeMap<>();
+    for (Replica leader : replicas.stream().filter(Replica::leads).toList()) {
+      for (String member : leader.members()) {
+        if (!serving.contains(List.of(leader.group(), member)) && !outOfSight(member)) {
+          groupsByMember.computeIfAbsent(member, _ -> new TreeSet<>()).add(leader.group());
+        }
+      }
+    }
+    groupsByMember.forEach(
+        (member, groups) ->
+            add(
+                WARNING,
+                "No working replica of %s at %s, so stop no other store node"
+                    .formatted(listed(groups), member),
+                "TernReplicaMissing"));
+  }
+
+  private boolean outOfSight(String address) {
+    return live.stream().anyMatch(it -> it.report() == null && address.startsWith(it.name() + "/"));
   }
 
   private void name(Report report, Node.State state, String opening, String runbook) {

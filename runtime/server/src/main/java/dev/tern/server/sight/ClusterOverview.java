@@ -41,16 +41,21 @@ public record ClusterOverview(
   /** {@code report} is null if the region is gone, or did not answer this node. */
   public record Region(String name, Topology.Standing standing, @Nullable Report report) {}
 
-  /** What a region says of itself. */
+  /**
+   * What a region says of itself.
+   *
+   * @param storeGroups how many its store has; none with PostgreSQL
+   */
   public record Report(
       List<Node> nodes,
       List<Link> links,
       List<HotActor> hottest,
       List<Point> history,
-      List<Quarantined> bans) {
-    /** Of a region that has quarantined nothing. */
+      List<Quarantined> bans,
+      int storeGroups) {
+    /** Of a region that has quarantined nothing, and has no store groups. */
     public Report(List<Node> nodes, List<Link> links, List<HotActor> hottest, List<Point> history) {
-      this(nodes, links, hottest, history, List.of());
+      this(nodes, links, hottest, history, List.of(), 0);
     }
   }
 
@@ -90,8 +95,24 @@ public record ClusterOverview(
     }
   }
 
-  /** A node's replica of a store group. */
-  public record Replica(String group, ReplicaHealth.Phase phase, long appliedIndex, String detail) {
+  /**
+   * A node's replica of a store group.
+   *
+   * @param address its own, as {@code region/host:port}
+   * @param members the addresses of all that the group should have, as far as this one knows
+   */
+  public record Replica(
+      String group,
+      ReplicaHealth.Phase phase,
+      long appliedIndex,
+      String detail,
+      String address,
+      List<String> members) {
+    /** Whether it has caught up, and hears a leader. */
+    boolean serves() {
+      return caughtUp() && !detail.equals(ReplicaHealth.NO_LEADER);
+    }
+
     boolean leads() {
       return phase == ReplicaHealth.Phase.LEADING;
     }

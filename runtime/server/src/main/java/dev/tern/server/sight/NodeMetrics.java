@@ -275,6 +275,7 @@ public final class NodeMetrics implements AutoCloseable {
             "last_log_index", ReplicaHealth::lastLogIndex,
             "applied_index", ReplicaHealth::appliedIndex,
             "log_bytes", ReplicaHealth::logBytes,
+            "members", it -> it.members().size(),
             "leading", it -> it.phase() == ReplicaHealth.Phase.LEADING ? 1 : 0,
             "caught_up",
                 it ->

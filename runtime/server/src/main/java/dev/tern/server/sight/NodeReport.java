@@ -4,6 +4,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.core.cluster.DatabaseWitnesses;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.cluster.RollbackState;
+import dev.tern.core.port.Address;
 import dev.tern.core.sight.HotActors;
 import dev.tern.server.config.NodeConfig;
 import java.util.ArrayList;
@@ -19,14 +20,15 @@ record NodeReport(
     List<ClusterOverview.Link> links,
     List<ClusterOverview.HotActor> hottest,
     List<MetricsInterval> history,
-    List<ClusterOverview.Quarantined> bans) {
+    List<ClusterOverview.Quarantined> bans,
+    int storeGroups) {
 
   NodeReport(
       ClusterOverview.Node node,
       List<ClusterOverview.Link> links,
       List<ClusterOverview.HotActor> hottest,
       List<MetricsInterval> history) {
-    this(node, links, hottest, history, List.of());
+    this(node, links, hottest, history, List.of(), 0);
   }
 
   static NodeReport silent(String name) {
@@ -72,7 +74,8 @@ record NodeReport(
         ClusterOverview.HotActor.hottest(
             loops.stream().flatMap(it -> it.hottest().stream()).map(it -> describe(subject, it))),
         history,
-        subject.recorders().stream().flatMap(MetricsHistory::bans).distinct().toList());
+        subject.recorders().stream().flatMap(MetricsHistory::bans).distinct().toList(),
+        config.store().postgresUrl() == null ? config.store().groups() : 0);
   }
 
   static List<ClusterOverview.Link> linksOf(List<MembershipStatus> views) {
@@ -89,8 +92,17 @@ record NodeReport(
             (group, it) ->
                 replicas.add(
                     new ClusterOverview.Replica(
-                        group, it.phase(), it.appliedIndex(), it.detail())));
+                        group,
+                        it.phase(),
+                        it.appliedIndex(),
+                        it.detail(),
+                        textOf(subject.config().address()),
+                        it.members().stream().map(NodeReport::textOf).toList())));
     return replicas;
+  }
+
+  private static String textOf(Address node) {
+    return node.region() + "/" + node.host() + ":" + node.port();
   }
 
   /** A period that has only just ended is left out, as some nodes will not have closed it yet. */
@@ -116,7 +128,8 @@ record NodeReport(
                 .collect(
                     Collectors.toMap(
                         ClusterOverview.Quarantined::id, it -> it, (a, _) -> a, TreeMap::new))
-                .values()));
+                .values()),
+        nodes.stream().mapToInt(NodeReport::storeGroups).max().orElse(0));
   }
 
   private static ClusterOverview.HotActor describe(ObservedNode subject, HotActors.Spot spot) {

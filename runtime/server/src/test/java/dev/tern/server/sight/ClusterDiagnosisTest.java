@@ -8,8 +8,10 @@ import dev.tern.server.sight.ClusterOverview.Node;
 import dev.tern.server.sight.ClusterOverview.Region;
 import dev.tern.server.sight.ClusterOverview.Report;
 import dev.tern.store.raft.group.ReplicaHealth;
+import dev.tern.store.raft.group.ReplicaHealth.Phase;
 import dev.tern.store.raft.node.DiskStatus;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ClusterDiagnosisTest {
@@ -53,7 +55,9 @@ class ClusterDiagnosisTest {
 
   @Test
   void aStoreWithNoLeaderComesBeforeTheNodesThatCausedIt() {
-    var follower = new ClusterOverview.Replica("shards-0", ReplicaHealth.Phase.FOLLOWING, 7, "");
+    var follower =
+        new ClusterOverview.Replica(
+            "shards-0", ReplicaHealth.Phase.FOLLOWING, 7, "", "a/1", List.of());
     var survivor =
         new Node(
             "a-1",
@@ -90,7 +94,8 @@ class ClusterDiagnosisTest {
   }
 
   private static Region withDirectory(String name, ReplicaHealth.Phase phase, String detail) {
-    var replica = new ClusterOverview.Replica("directory", phase, 7, detail);
+    var replica =
+        new ClusterOverview.Replica("directory", phase, 7, detail, name + "/1", List.of());
     var node =
         new Node(
             name + "-1",
@@ -119,6 +124,68 @@ class ClusterDiagnosisTest {
         .containsExactly(
             "The store of a-1 is failing: shards-0: no space",
             "a-1 keeps what may be the last copy of lost data in /data/shards-1.kept");
+  }
+
+  /** The dead node has been forgotten, so nothing but the leader's list tells of it. */
+  @Test
+  void aGroupThatLacksAReplicaIsNeverWell() {
+    Node leader = holding("a/1", Phase.LEADING, "", "shards-0", "directory");
+    Node follower = holding("a/2", Phase.FOLLOWING, "led by 1", "shards-0", "directory");
+    Node third = holding("a/3", Phase.FOLLOWING, "led by 1", "shards-0", "directory");
+    assertThat(problems(regionOf(1, leader, follower, third))).isEmpty();
+
+    assertThat(problems(regionOf(1, leader, follower)))
+        .containsExactly(
+            "No working replica of shards-0 at a/3, so stop no other store node",
+            "No working replica of directory at a/3, so stop no other store node");
+  }
+
+  @Test
+  void norDoesAReplicaCountThatIsBehindOrHearsNoLeaderOrIsNoMember() {
+    Node leader = holding("a/1", Phase.LEADING, "", "shards-0");
+    Node follower = holding("a/2", Phase.FOLLOWING, "led by 1", "shards-0");
+    for (Node third :
+        List.of(
+            holding("a/3", Phase.CATCHING_UP, "", "shards-0"),
+            holding("a/3", Phase.STOPPED, "", "shards-0"),
+            holding("a/3", Phase.FOLLOWING, ReplicaHealth.NO_LEADER, "shards-0"),
+            holding("a/4", Phase.FOLLOWING, "led by 1", "shards-0"))) {
+      assertThat(problems(regionOf(1, leader, follower, third)))
+          .containsExactly("No working replica of shards-0 at a/3, so stop no other store node");
+    }
+  }
+
+  @Test
+  void aGroupOfWhichNoReplicaAnswersIsNoticed() {
+    assertThat(problems(regionOf(1, holding("a/4", Phase.FOLLOWING, ""))))
+        .containsExactly("The store of a has no leader for shards-0");
+  }
+
+  private static Region regionOf(int storeGroups, Node... nodes) {
+    return new Region(
+        "a",
+        Topology.Standing.ACTIVE,
+        new Report(List.of(nodes), List.of(), List.of(), List.of(), List.of(), storeGroups));
+  }
+
+  private static Node holding(String address, Phase phase, String detail, String... groups) {
+    List<String> members = List.of("a/1", "a/2", "a/3");
+    List<ClusterOverview.Replica> replicas =
+        Stream.of(groups)
+            .map(it -> new ClusterOverview.Replica(it, phase, 7, detail, address, members))
+            .toList();
+    return new Node(
+        address,
+        "",
+        Node.State.READY,
+        List.of(),
+        0,
+        0,
+        0,
+        null,
+        replicas,
+        DiskStatus.WELL,
+        List.of());
   }
 
   private static List<String> problems(Region... regions) {
