@@ -56,7 +56,7 @@ public final class AppScanner {
   }
 
   /** Throws {@link BadConfig} if these jars lack a class that their actors need. */
-  static void requireComplete(List<Path> apps) {
+  public static void requireComplete(List<Path> apps) {
     try (URLClassLoader loader = new JarsFirst(apps)) {
       MissingClasses.requireNone(loader);
     } catch (ServiceConfigurationError | LinkageError | IOException e) {

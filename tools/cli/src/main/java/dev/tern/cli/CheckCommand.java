@@ -58,7 +58,7 @@ final class CheckCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     PrintWriter out = command.commandLine().getOut();
-    check().requireFit(apps.stream().map(Project::jarOf).toList()).forEach(out::println);
+    check().requireFit(Project.jarsOf(apps)).forEach(out::println);
     out.println("The build keeps all that is stored.");
     return ExitCode.OK;
   }
@@ -68,7 +68,7 @@ final class CheckCommand implements Callable<Integer> {
       return LocalCluster.open(against.dir).rollout().check();
     }
     if (against.url == null) {
-      return BuildCheck.after(against.earlier.stream().map(Project::jarOf).toList());
+      return BuildCheck.after(Project.jarsOf(against.earlier));
     }
     return BuildCheck.byStatus(
         List.of(StatusCommand.fetch(authority.reach(against.url), "/v1/status")));

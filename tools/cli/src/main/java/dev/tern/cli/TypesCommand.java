@@ -33,7 +33,7 @@ final class TypesCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try {
-      List<Path> jars = apps.stream().map(Project::jarOf).toList();
+      List<Path> jars = Project.jarsOf(apps);
       Catalog catalog =
           AppScanner.loadOnly(jars.isEmpty() ? List.of(ClusterSpec.appOf(Player.class)) : jars);
       System.out.print(openApi ? OpenApi.of(catalog) : TypeScriptTypes.of(catalog));

@@ -8,6 +8,8 @@ import dev.tern.local.Credentials;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.Restore;
+import dev.tern.server.AppScanner;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,7 +51,7 @@ final class UpCommand extends ClusterCommand implements Runnable {
       names = "--app",
       paramLabel = "JAR",
       description =
-          "Host this jar's actors instead of the Lanternfall sample. A Maven project's folder is built first. May be repeated.")
+          "Host this jar's actors instead of the Lanternfall sample. A Maven project's folder is built first, and brings its libraries. May be repeated.")
   List<Path> apps = new ArrayList<>();
 
   @Option(
@@ -94,7 +96,11 @@ final class UpCommand extends ClusterCommand implements Runnable {
 
   @Override
   public void run() {
-    apps = apps.stream().map(Project::jarOf).toList();
+    apps = Project.jarsOf(apps);
+    // The cluster says in its own words which jar is not there.
+    if (!apps.isEmpty() && apps.stream().allMatch(Files::exists)) {
+      AppScanner.requireComplete(apps);
+    }
     List<Restore.Source> sources = RestoreCommand.verified(backups);
     LocalCluster cluster =
         LocalCluster.exists(dir) ? reopen() : LocalCluster.create(dir, spec(sources));

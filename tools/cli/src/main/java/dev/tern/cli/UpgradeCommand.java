@@ -33,7 +33,7 @@ final class UpgradeCommand extends ClusterCommand implements Runnable {
     LocalCluster cluster = cluster();
     List<LocalNode> chosen =
         nodes.isEmpty() ? cluster.nodes() : nodes.stream().map(cluster::node).toList();
-    List<Path> jars = apps.stream().map(Project::jarOf).toList();
+    List<Path> jars = Project.jarsOf(apps);
     cluster.rollout().check().requireFit(jars).forEach(this::say);
     cluster.rollout().stage(jars);
     for (LocalNode node : chosen) {

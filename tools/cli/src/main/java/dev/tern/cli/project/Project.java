@@ -3,6 +3,7 @@ package dev.tern.cli.project;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tern.local.LocalClusterException;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -12,15 +13,26 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.lang.model.SourceVersion;
 
 /** A Maven project of actors, in this folder. */
 public record Project(Path folder) {
-  /** The jar itself, or for a project's folder the jar that building it now gives. */
-  public static Path jarOf(Path app) {
+  private static final String LIST_LIBRARIES =
+      "org.apache.maven.plugins:maven-dependency-plugin:3.11.0:build-classpath";
+
+  /** A node has these itself, and an application must share its classes. */
+  private static final Pattern TERNS_OWN = Pattern.compile(".*/dev/tern/tern-[^/]+/[^/]+/[^/]+");
+
+  /** These jars, with each project's folder built and replaced by its jar and its libraries. */
+  public static List<Path> jarsOf(List<Path> apps) {
+    return apps.stream().map(Project::jarsOf).flatMap(List::stream).distinct().toList();
+  }
+
+  private static List<Path> jarsOf(Path app) {
     if (!Files.isRegularFile(app.resolve("pom.xml"))) {
-      return app;
+      return List.of(app);
     }
     try {
       return new Project(app).build();
@@ -70,10 +82,29 @@ public record Project(Path folder) {
     }
   }
 
-  private Path build() throws IOException {
+  private List<Path> build() throws IOException {
+    Path listed = folder.toAbsolutePath().resolve("target/tern-libraries.txt");
+    Files.deleteIfExists(listed);
+    runMaven(listed);
+    Stream<Path> libraries =
+        Pattern.compile(File.pathSeparator)
+            .splitAsStream(Files.readString(listed).strip())
+            .filter(it -> it.endsWith(".jar") && !TERNS_OWN.matcher(it).matches())
+            .map(Path::of);
+    return Stream.concat(Stream.of(newestJar()), libraries).toList();
+  }
+
+  private void runMaven(Path listed) throws IOException {
     var maven =
         new ProcessBuilder(
-                List.of("mvn", "--batch-mode", "--quiet", "-Dmaven.test.skip", "package"))
+                "mvn",
+                "--batch-mode",
+                "--quiet",
+                "-Dmaven.test.skip",
+                "package",
+                LIST_LIBRARIES,
+                "-DincludeScope=runtime",
+                "-Dmdep.outputFile=" + listed)
             .directory(folder.toFile())
             .redirectErrorStream(true);
     maven.environment().put("JAVA_HOME", System.getProperty("java.home"));
@@ -86,6 +117,14 @@ public record Project(Path folder) {
     if (process.onExit().join().exitValue() != 0) {
       throw new LocalClusterException(output + folder + " does not build; see above.");
     }
+    if (!Files.exists(listed)) {
+      throw new LocalClusterException(
+          folder
+              + " sets the dependency plugin's outputFile, so its libraries cannot be listed. Name its jar and each library with --app instead.");
+    }
+  }
+
+  private Path newestJar() throws IOException {
     try (Stream<Path> files = Files.list(folder.resolve("target"))) {
       return files
           .filter(file -> file.toString().endsWith(".jar"))

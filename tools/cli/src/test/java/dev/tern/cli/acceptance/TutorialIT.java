@@ -58,9 +58,13 @@ class TutorialIT {
     if (LocalCluster.exists(cluster)) {
       LocalCluster.open(cluster).destroy();
     }
-    // Maven has cached the project's own copy of Tern, under a version that nothing else uses.
+    forgetCachedTern(desk.resolve("hello"));
+  }
+
+  /** Maven has cached the project's own copy of Tern, under a version that nothing else uses. */
+  static void forgetCachedTern(Path project) throws IOException {
     Path cache = Path.of(System.getProperty("user.home"), ".m2", "repository");
-    Path lib = desk.resolve("hello/lib");
+    Path lib = project.resolve("lib");
     if (Files.exists(lib)) {
       try (Stream<Path> files = Files.walk(lib)) {
         files
