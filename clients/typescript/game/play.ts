@@ -1,14 +1,28 @@
-import { type Reading, Tern } from "tern-client";
+import { InDoubt, type Reading, Tern } from "tern-client";
 import { Festival } from "./actors.js";
 
 type Scores = { [player: string]: number };
 
+const KEEP_TRYING_MS = 10 * 60_000;
+/** An answer that takes longer than this is worth telling the player of. */
+const SLOW_MS = 2000;
+
 const query = new URLSearchParams(location.search);
 const player = query.get("player") ?? "Ana";
 const regions: { name: string; nodes: string[] }[] = await (await fetch("regions.json")).json();
-const region = regions[Number(query.get("region")) % regions.length]!;
+const asked = query.get("region") ?? "0";
+const region = regions.find(({ name }) => name === asked) ?? regions[Number(asked) % regions.length];
+if (!region) {
+  element("#link").textContent = `There is no region ${asked}. Try ${regions.map(({ name }) => name).join(" or ")}.`;
+  throw new Error(`there is no region ${asked}`);
+}
 
-const tern = new Tern({ nodes: region.nodes, onConnection: (current) => drawLink(current?.node) });
+// The client repeats a catch under one key, so it counts once however long that takes.
+const tern = new Tern({
+  nodes: region.nodes,
+  timeoutMs: KEEP_TRYING_MS,
+  onConnection: (current) => drawLink(current?.node),
+});
 const festival = tern.actor(Festival, query.get("festival") ?? "midsummer");
 
 // The tentative view has this region's catches at once. The confirmed one says which are saved.
@@ -23,6 +37,12 @@ festival.withView("confirmed").watching().scores((reading) => {
   drawScores();
 });
 
+/** The catches that have long had no answer, and what the player is told when there are none. */
+const overdue = new Set<object>();
+let news = "";
+addEventListener("beforeunload", (event) => overdue.size > 0 && event.preventDefault());
+
+void watchForStaleScores();
 element("#who").textContent = `${player}, in ${region.name}`;
 for (let age = 0; age < 8; age++) releaseLantern(age);
 setInterval(() => document.hidden || releaseLantern(0), 1000);
@@ -36,11 +56,55 @@ function releaseLantern(ageS: number): void {
   lantern.onanimationend = () => lantern.remove();
   lantern.onclick = () => {
     lantern.disabled = true;
-    festival.catchLantern(player).catch((failure: Error) => {
-      element("#hint").textContent = `That one got away: ${failure.message}`;
-    });
+    void land(lantern);
   };
   element("#sky").append(lantern);
+}
+
+async function land(lantern: object): Promise<void> {
+  const slow = setTimeout(() => {
+    overdue.add(lantern);
+    drawHint();
+  }, SLOW_MS);
+  const answered = () => {
+    clearTimeout(slow);
+    overdue.delete(lantern);
+    drawHint();
+  };
+  news = "";
+  try {
+    const caught = await festival.tentatively().catchLantern(player);
+    // From here on the board shows it as on the way.
+    answered();
+    await caught.verdict;
+  } catch (failure) {
+    // Any other failure says for certain that the catch was not counted.
+    news =
+      failure instanceof InDoubt
+        ? "There is no telling whether that one counted. If it did, your score will show it."
+        : `That one got away: ${(failure as Error).message}`;
+    answered();
+  }
+}
+
+/** A watch is just as silent when nobody scores as when the others are out of reach. */
+async function watchForStaleScores(): Promise<void> {
+  for (;;) {
+    const slow = setTimeout(() => drawStale(true), SLOW_MS);
+    const fresh = await festival.withView("latest").scores().then(() => true, () => false);
+    clearTimeout(slow);
+    drawStale(!fresh);
+    await new Promise((resolve) => setTimeout(resolve, SLOW_MS));
+  }
+}
+
+function drawStale(stale: boolean): void {
+  element<HTMLElement>("#stale").hidden = !stale;
+}
+
+function drawHint(): void {
+  const trying = `Still trying to land ${overdue.size === 1 ? "a catch" : `${overdue.size} catches`}…`;
+  element("#hint").textContent = overdue.size > 0 ? trying : news || "Click a lantern to catch it.";
 }
 
 function drawScores(): void {

@@ -199,12 +199,41 @@ describe("on two regions of three nodes", () => {
     await catchOne(bo);
     await shows(ana, "Ana 3");
     await shows(bo, "Bo 2 on the way 2", "Ana 1");
+    await bo.locator("#stale").waitFor();
     await screenshot(bo, "lanternfall-cut-off");
 
     await cluster.fault("heal");
     await shows(ana, "Ana 3", "Bo 2");
     await shows(bo, "Ana 3", "Bo 2");
+    await bo.locator("#stale").waitFor({ state: "hidden" });
     assert.deepEqual([...ana.errors, ...bo.errors], []);
+  });
+
+  test("in Chromium, a catch whose answer is lost is tried until it is known to have counted", async (t) => {
+    const site = await serve(cluster.dir, 0);
+    t.after(() => site.close());
+    const browser = await launchChromium();
+    t.after(() => browser.close());
+    const page = await browser.newPage();
+    let deaf = false;
+    await page.routeWebSocket(/./, (socket) => {
+      socket.connectToServer().onMessage((message) => deaf || socket.send(message));
+    });
+    await page.goto(`${site.url}/play.html?festival=doubt&region=${cluster.region(WEST).name}`);
+    await page.locator("#link.up").waitFor();
+    const festival = connect(t, WEST).actor(Festival, "doubt").withView("latest");
+
+    deaf = true;
+    await page.locator(".lantern:enabled").last().press("Enter");
+    await eventually("the catch to count", async () => (await festival.scores())["Ana"] === 1);
+    // Longer than a client tries by default.
+    await page.waitForTimeout(11_000);
+    assert.equal(await page.locator("#hint").innerText(), "Still trying to land a catch…");
+
+    deaf = false;
+    await page.getByText("Click a lantern").waitFor({ timeout: 60_000 });
+    await page.locator("#scores .score", { hasText: "1" }).waitFor();
+    assert.deepEqual({ ...(await festival.scores()) }, { Ana: 1 });
   });
 
   test("calls and watches carry on when the client's node is killed", async (t) => {
