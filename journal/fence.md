@@ -32,6 +32,7 @@ The first power-off stays, so that a fence which does not work changes nothing. 
 begins in it, and no namesake joins, whose machines a repeat would power off. The directory and the survivors are tried before anything is powered off.
 
 `tern vouch` ends the wait for answers, so it does read the directory. Where that is out of reach, which is the usual case for it, the operator must add `--not-lost`.
+The first build waited for the directory's client to give up, which takes longer than a request may, so the command only ever said that the node was busy. `OldStoreIT` caught that.
 
 ## What it costs
 

@@ -14,7 +14,10 @@ final class Vouching {
   private static final String LOST =
       "this region has been declared lost, and will never serve again; stop its nodes";
   private static final String MAY_BE_LOST =
-      "the directory is out of reach, so this region cannot tell whether it has been declared lost. If it has, it would confirm updates of actors that live elsewhere. Run 'tern status' in another region, or make sure otherwise that nobody has run 'tern lose' for this one, and then add --not-lost";
+      "waiting for the directory to say whether this region has been declared lost. If it has, it would confirm updates of actors that live elsewhere. If the directory stays out of reach, make sure that nobody has run 'tern lose' for this region, as by 'tern status' in another, and add --not-lost";
+
+  /** The request itself must be answered within 1.5 s. */
+  private static final int PATIENCE_MS = 1200;
 
   private final HostLoop loop;
   private final Membership host;
@@ -48,6 +51,8 @@ final class Vouching {
     } else {
       // A version that is already installed changes nothing, and is answered with the latest.
       loop.stores().directory().propose(known, latest::complete);
+      loop.endpoint()
+          .scheduleMs(PATIENCE_MS, () -> latest.complete(new Result.Failed<>("no answer")));
     }
     return latest.thenApply(this::finish);
   }
@@ -55,7 +60,7 @@ final class Vouching {
   private Progress finish(Result<Topology> latest) {
     refuseIfEnded(latest instanceof Result.Ok<Topology>(Topology it) ? it : host.topology());
     if (latest instanceof Result.Failed && !notLost) {
-      throw new IllegalArgumentException(MAY_BE_LOST);
+      return new Progress(false, MAY_BE_LOST);
     }
     host.storeTrust().vouch();
     return new Progress(true, "the region confirms again");

@@ -40,13 +40,15 @@ class FenceIT {
     until("an append", () -> in("virginia").append("log", "restored"), Reply::served);
 
     cluster.run("fault start oregon-1");
-    assertThat(cluster.attempt("vouch oregon-1").output()).contains("--not-lost");
+    cluster.local().awaitReady("oregon-1");
+    assertThat(cluster.attempt("vouch oregon-1 --wait-s 3").output())
+        .contains("--not-lost", "Not done");
     assertThat(in("oregon").append("log", "forked")).matches(it -> !it.served(), "not served");
 
     cluster.run("fault heal");
     until(
         "oregon to hear",
-        () -> cluster.attempt("vouch oregon-1").output(),
+        () -> cluster.attempt("vouch oregon-1 --wait-s 3").output(),
         it -> it.contains("this region has been declared lost"));
     assertThat(cluster.attempt("vouch oregon-1 --not-lost").output()).contains("never serve");
     assertThat(in("oregon").append("log", "forked")).matches(it -> !it.served(), "not served");

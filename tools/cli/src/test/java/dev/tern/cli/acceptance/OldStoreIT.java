@@ -37,7 +37,8 @@ class OldStoreIT {
     cluster.run("fault start virginia-1");
     untilStatusSays("tern vouch");
     assertThat(at("virginia-1").entries("log")).matches(it -> !it.served(), "not served");
-    assertThat(cluster.attempt("vouch virginia-1").output()).contains("--not-lost");
+    assertThat(cluster.attempt("vouch virginia-1 --wait-s 3").output())
+        .contains("--not-lost", "Not done");
     cluster.run("vouch virginia-1 --not-lost");
     until("an append", () -> at("virginia-1").append("log", "new"), Reply::served);
     cluster.run("fault heal");
