@@ -3,6 +3,10 @@ package dev.tern.local;
 import dev.tern.local.ClusterState.Seat;
 import dev.tern.local.NodeAdmin.Progress;
 import dev.tern.store.postgres.PostgresDatabase;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +41,10 @@ public final class ClusterResizer {
             throw new LocalClusterException(
                 region
                     + " is leaving. Finish that with 'tern region leave', and then it can join anew.");
+          }
+          if (ledger.lost.contains(region)) {
+            keepAside(ledger, ledger.seatsOf(region));
+            forget(ledger, region);
           }
           if (!ledger.regions().contains(region)) {
             ledger.join(ledger.spec.region(region)).forEach(seat -> provision(ledger, seat));
@@ -119,13 +127,41 @@ public final class ClusterResizer {
     folder.change(
         ledger -> {
           if (!ledger.departed.contains(region) || ledger.regions().contains(region)) {
-            List<Seat> seats = ledger.seatsOf(region);
-            ledger.leaving.remove(region);
-            ledger.unfounded.remove(region);
-            ledger.departed.add(region);
-            remove(ledger, seats);
+            forget(ledger, region);
           }
         });
+  }
+
+  private void forget(ClusterState ledger, String region) {
+    List<Seat> seats = ledger.seatsOf(region);
+    ledger.leaving.remove(region);
+    ledger.lost.remove(region);
+    ledger.unfounded.remove(region);
+    ledger.departed.add(region);
+    remove(ledger, seats);
+  }
+
+  /** Has {@code up} leave a lost region's nodes alone, and a {@link #join} replace them. */
+  public void noteLost(String region) {
+    folder.change(
+        ledger -> {
+          if (ledger.regions().contains(region)) {
+            ledger.lost.add(region);
+          }
+        });
+  }
+
+  /** A lost region's disks may have the only copy of what it confirmed after its last backup. */
+  private void keepAside(ClusterState ledger, List<Seat> seats) {
+    launcher.kill(ledger, seats);
+    Path kept = FileTrees.create(folder.root().resolve("lost"));
+    try {
+      for (Seat seat : seats.stream().filter(it -> Files.exists(folder.home(it))).toList()) {
+        Files.move(folder.home(seat), kept.resolve(seat.name + "." + seat.ordinal));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Starts one more node in the region, and waits until it serves. */

@@ -77,6 +77,10 @@ final class ClusterState {
   final Set<String> unfounded = new TreeSet<>();
 
   final Set<String> leaving = new TreeSet<>();
+
+  /** The regions that were declared lost, and whose nodes are kept for their disks. */
+  final Set<String> lost = new TreeSet<>();
+
   final Set<String> departed = new TreeSet<>();
   final List<Severed> cuts = new ArrayList<>();
   final List<Degraded> degraded = new ArrayList<>();

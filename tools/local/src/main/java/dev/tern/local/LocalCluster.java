@@ -72,7 +72,10 @@ public final class LocalCluster {
     folder.change(
         ledger -> {
           List<Seat> idle =
-              ledger.seats.stream().filter(seat -> !seat.state().holdsProcess()).toList();
+              ledger.seats.stream()
+                  .filter(
+                      seat -> !seat.state().holdsProcess() && !ledger.lost.contains(seat.region))
+                  .toList();
           if (idle.isEmpty() && ledger.emulator.alive()) {
             throw new LocalClusterException(
                 "The cluster in %s is already up. 'tern status' shows it, 'tern upgrade' gives it a new build, and 'tern down' stops it."

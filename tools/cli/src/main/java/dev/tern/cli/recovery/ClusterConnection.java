@@ -51,6 +51,13 @@ final class ClusterConnection {
     return run(node, (_, envoy) -> job.apply(envoy, fence));
   }
 
+  /** A local cluster must know, or it would start the region's nodes again. */
+  void noteLost(String region) {
+    if (dir != null) {
+      LocalCluster.open(dir).growth().noteLost(region);
+    }
+  }
+
   private CompletableFuture<Void> killLocalNodes(String region) {
     LocalCluster cluster = LocalCluster.open(requireNonNull(dir));
     return CompletableFuture.runAsync(

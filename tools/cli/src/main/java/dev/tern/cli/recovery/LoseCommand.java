@@ -35,6 +35,7 @@ public final class LoseCommand implements Runnable {
   @Override
   public void run() {
     entrance.runFencing(region, (envoy, fence) -> LostRegions.declare(envoy, region, fence));
+    entrance.noteLost(region);
     command
         .commandLine()
         .getOut()

@@ -52,6 +52,12 @@ class FenceIT {
         it -> it.contains("this region has been declared lost"));
     assertThat(cluster.attempt("vouch oregon-1 --not-lost").output()).contains("never serve");
     assertThat(in("oregon").append("log", "forked")).matches(it -> !it.served(), "not served");
+
+    cluster.run("down");
+    cluster.run("up");
+    cluster.run("region join oregon");
+    until("an append", () -> in("oregon").append("log", "anew"), Reply::served);
+    assertThat(cluster.local().dir().resolve("lost/oregon-1.1/data/store")).isNotEmptyDirectory();
   }
 
   private HttpEntrance in(String region) {
