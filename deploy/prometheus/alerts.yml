@@ -33,6 +33,17 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "The directory has no leader" }
 
+      # It goes by the leader's count of members, so it outlasts a dead node's place among the targets.
+      - alert: TernReplicaMissing
+        expr: >-
+          max by (region, group) (tern_replica_members{group!="directory"} and tern_replica_leading == 1)
+          > sum by (region, group) (tern_replica_caught_up)
+          or max by (group) (tern_replica_members{group="directory"} and tern_replica_leading == 1)
+          > sum by (group) (tern_replica_caught_up)
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Group {{ $labels.group }} {{ $labels.region }} lacks a replica" }
+
       - alert: TernReplicaBehind
         expr: >-
           tern_replica_caught_up == 0 or
@@ -129,7 +140,7 @@ groups:
         annotations: { summary: "{{ $value }} letters in {{ $labels.region }} have failed, and wait for an operator" }
 
       - alert: TernRegionLost
-        expr: max by (name, standing) (tern_region_standing{standing=~"lost|recovering"}) == 1
+        expr: max by (name, standing) (tern_region_standing{standing=~"fencing|lost|recovering"}) == 1
         for: 15m
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.name }} is still {{ $labels.standing }}" }

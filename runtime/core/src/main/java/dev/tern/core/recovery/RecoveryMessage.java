@@ -47,6 +47,7 @@ public sealed interface RecoveryMessage extends Message {
           out.writeVarLong(it.region())
               .writeList(it.batches(), (batch, to) -> to.writeBytes(batch.bytes()));
         }
+        case RecoveryRequest.Bind it -> out.writeByte(8).writeVarLong(it.topologyVersion());
       }
     }
 
@@ -72,6 +73,7 @@ public sealed interface RecoveryMessage extends Message {
                 new RecoveryRequest.Hold(
                     in.readLong(), in.readEnum(RecoveryRequest.Hold.Step.values()));
             case 7 -> orderFor(shard, in);
+            case 8 -> new RecoveryRequest.Bind(in.readVarLong());
             default -> throw new Malformed("unknown kind of errand");
           };
       return new Request(ticket, region, shard, errand);

@@ -61,8 +61,12 @@ public interface OperatorApi {
   /** Founds the region's store, unless it has one. */
   CompletableFuture<Progress> init();
 
-  /** An operator's word that the region's store is no old copy, while no other region can say. */
-  CompletableFuture<Progress> vouch();
+  /**
+   * An operator's word that the region's store is no old copy, while no other region can say.
+   *
+   * @param notLost and that it has not been declared lost, if the directory cannot say
+   */
+  CompletableFuture<Progress> vouch(boolean notLost);
 
   /** False from the node's start until it is fit to answer calls in time. */
   boolean warm();
