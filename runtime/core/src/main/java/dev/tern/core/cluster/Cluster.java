@@ -47,4 +47,6 @@ public interface Cluster extends Routes {
   String lastingRivalry();
 
   RollbackState storeTrust();
+
+  RegionClock clock();
 }

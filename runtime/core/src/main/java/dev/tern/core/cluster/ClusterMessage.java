@@ -43,7 +43,8 @@ sealed interface ClusterMessage extends Message {
       Headroom headroom,
       BuildAge build,
       List<Load> loads,
-      List<ViewVersion> wanted)
+      List<ViewVersion> wanted,
+      ClockReading clock)
       implements ClusterMessage {
     private static final int DRAINING = 1;
     private static final int UNADMITTED = 2;
@@ -67,7 +68,8 @@ sealed interface ClusterMessage extends Message {
           in.readEnum(Headroom.ALL),
           in.readEnum(BuildAge.ALL),
           in.readList(Load::read),
-          in.readList(ViewVersion::read));
+          in.readList(ViewVersion::read),
+          ClockReading.read(in));
     }
 
     @Override
@@ -90,6 +92,7 @@ sealed interface ClusterMessage extends Message {
       news.write(out);
       out.writeByte(headroom.ordinal()).writeByte(build.ordinal());
       out.writeList(loads, Load::write).writeList(wanted, ViewVersion::write);
+      clock.write(out);
     }
   }
 
@@ -201,7 +204,8 @@ sealed interface ClusterMessage extends Message {
       int clearedInMs,
       ViewUpdate news,
       List<Assignment> abroad,
-      Lease lease)
+      Lease lease,
+      ClockReading clock)
       implements ClusterMessage {
     private static final int MOST_REGIONS = 100;
 
@@ -217,7 +221,8 @@ sealed interface ClusterMessage extends Message {
           in.readVarInt() + LeaseBarrier.NOT_YET,
           ViewUpdate.read(in),
           readAbroad(in),
-          Lease.read(in));
+          Lease.read(in),
+          ClockReading.read(in));
     }
 
     /** Nine bytes can decode to two tables of all the shards, so the length alone is no bound. */
@@ -240,6 +245,7 @@ sealed interface ClusterMessage extends Message {
       out.writeVarLong(topologyVersion).writeVarLong(assignmentNumber);
       news.write(out.writeVarLong((long) clearedInMs - LeaseBarrier.NOT_YET));
       lease.write(out.writeList(abroad, Assignment::write));
+      clock.write(out);
     }
   }
 
@@ -269,7 +275,8 @@ sealed interface ClusterMessage extends Message {
       ViewUpdate news,
       long sentMs,
       long echoedMs,
-      int heldMs)
+      int heldMs,
+      ClockReading clock)
       implements ClusterMessage {
     static final int NO_ECHO = Integer.MAX_VALUE;
 
@@ -289,7 +296,8 @@ sealed interface ClusterMessage extends Message {
           ViewUpdate.read(in),
           in.readLong(),
           in.readLong(),
-          in.readVarInt());
+          in.readVarInt(),
+          ClockReading.read(in));
     }
 
     @Override
@@ -298,6 +306,7 @@ sealed interface ClusterMessage extends Message {
       known.write(out.writeVarLong(region).writeByte(kind.ordinal()));
       news.write(out);
       out.writeLong(sentMs).writeLong(echoedMs).writeVarLong(heldMs);
+      clock.write(out);
     }
   }
 

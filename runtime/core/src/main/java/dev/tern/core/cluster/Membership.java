@@ -36,6 +36,7 @@ public final class Membership extends ViewRoutes implements Cluster {
 
   private final Loop loop;
   private final Member self;
+  private final RegionClock clock;
   private final RemoteRegions abroad;
   private final ViewSubscribers watchers;
   private final RollbackState storeTrust;
@@ -48,7 +49,8 @@ public final class Membership extends ViewRoutes implements Cluster {
     this.loop = loop;
     this.self =
         new Member(settings.self(), loop.random().nextLong(), settings.node(), settings.zone());
-    this.abroad = new RemoteRegions(loop, network, self, chart, this::tellListeners);
+    this.clock = new RegionClock(loop, self.address());
+    this.abroad = new RemoteRegions(loop, network, self, chart, clock, this::tellListeners);
     this.watchers = new ViewSubscribers(loop);
     this.storeTrust =
         new RollbackState(
@@ -63,7 +65,7 @@ public final class Membership extends ViewRoutes implements Cluster {
     LeaseBarrier clearance = new LeaseBarrier(loop, chart, this::cleared);
     this.parts =
         new MembershipContext(
-            loop, network, store, directory, settings, self, chart, clearance, abroad);
+            loop, network, store, directory, settings, self, chart, clearance, abroad, clock);
   }
 
   /** As {@link #start(ShardHost, NodeBuild)}, in a process that remembers no build. */
@@ -239,6 +241,11 @@ public final class Membership extends ViewRoutes implements Cluster {
   }
 
   @Override
+  public RegionClock clock() {
+    return clock;
+  }
+
+  @Override
   public RollbackState storeTrust() {
     return storeTrust;
   }
@@ -287,11 +294,13 @@ public final class Membership extends ViewRoutes implements Cluster {
     switch (ClusterMessage.read(in)) {
       case Heartbeat heartbeat -> {
         if (isNeighbour(heartbeat.from().address())) {
+          clock.heard(heartbeat.from().address(), heartbeat.clock());
           started.attendance().heard(heartbeat);
         }
       }
       case Report report -> {
         if (isNeighbour(report.from())) {
+          clock.heard(report.from(), report.clock());
           started.attendance().heard(report);
           parts.clearance().learn(report.assignmentNumber(), report.clearedInMs());
         }

@@ -214,7 +214,8 @@ final class MembershipAgent {
         parts.clearance().inMs(),
         chart.newsFor(known),
         abroad,
-        lease);
+        lease,
+        parts.regionClock().read());
   }
 
   /** Asks the coordinator for news ahead of the next heartbeat. */
@@ -262,7 +263,8 @@ final class MembershipAgent {
         tenant.headroom(),
         gate.age(),
         loads,
-        parts.abroad().wanted());
+        parts.abroad().wanted(),
+        parts.regionClock().read());
   }
 
   void heard(Heartbeat heartbeat) {

@@ -15,4 +15,5 @@ record MembershipContext(
     Member self,
     ClusterView chart,
     LeaseBarrier clearance,
-    RemoteRegions abroad) {}
+    RemoteRegions abroad,
+    RegionClock regionClock) {}

@@ -84,7 +84,13 @@ final class RemoteHost {
   }
 
   /** Sends a ping, with whatever of the chart has not been sent before. */
-  void ping(Address self, ClusterView chart, ViewVersion ofTheirs, boolean answer, long nowMs) {
+  void ping(
+      Address self,
+      ClusterView chart,
+      ViewVersion ofTheirs,
+      boolean answer,
+      ClockReading clock,
+      long nowMs) {
     sentAtMs = nowMs;
     ViewUpdate news = chart.newsFor(told);
     if (!news.equals(ViewUpdate.NONE)) {
@@ -96,6 +102,9 @@ final class RemoteHost {
             ? Ping.Kind.ANSWER
             : nowMs - heardAtMs > LOST_MS ? Ping.Kind.QUESTION : Ping.Kind.ROUTINE;
     int heldMs = (int) Math.min(nowMs - heardAtMs, Ping.NO_ECHO);
-    peer().send(new Ping(self, chart.region(), kind, ofTheirs, news, nowMs, theirSentMs, heldMs));
+    peer()
+        .send(
+            new Ping(
+                self, chart.region(), kind, ofTheirs, news, nowMs, theirSentMs, heldMs, clock));
   }
 }

@@ -32,6 +32,7 @@ final class RemoteRegions {
   private final Network network;
   private final Member self;
   private final ClusterView chart;
+  private final RegionClock clock;
   private final Runnable ownersChanged;
   private final BitSet ownShards = new BitSet();
 
@@ -42,7 +43,13 @@ final class RemoteRegions {
   private int scouts;
 
   RemoteRegions(
-      Loop loop, Network network, Member self, ClusterView chart, Runnable ownersChanged) {
+      Loop loop,
+      Network network,
+      Member self,
+      ClusterView chart,
+      RegionClock clock,
+      Runnable ownersChanged) {
+    this.clock = clock;
     this.loop = loop;
     this.network = network;
     this.self = self;
@@ -160,6 +167,7 @@ final class RemoteRegions {
     RemoteRegion far = region(ping.region());
     if (far != null && chart.region() != 0) {
       chart.knownAbroad(ping.known());
+      clock.heard(ping.from(), ping.clock());
       RemoteHost from = far.host(ping.from());
       far.heard(from, ping, loop.millis());
       boolean getsRoutinePings = from.pinged() && !chart.topology().gone(far.id);
@@ -171,7 +179,7 @@ final class RemoteRegions {
   }
 
   private void ping(RemoteRegion far, RemoteHost host, boolean answer) {
-    host.ping(self.address(), chart, known(far), answer, loop.millis());
+    host.ping(self.address(), chart, known(far), answer, clock.read(), loop.millis());
   }
 
   private ViewVersion known(RemoteRegion far) {

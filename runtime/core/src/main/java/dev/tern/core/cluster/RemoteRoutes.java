@@ -105,7 +105,8 @@ public final class RemoteRoutes extends ViewRoutes {
         it.clearedInMs(),
         new ViewUpdate(shown, it.news().assignment()),
         it.abroad(),
-        ClusterMessage.Lease.NONE);
+        ClusterMessage.Lease.NONE,
+        it.clock());
   }
 
   /** Asks the next node but the suspect, going round them all for as long as doubts keep coming. */

@@ -194,7 +194,7 @@ record CopyCallHandler(
     }
     Answer answer = source.unreadable();
     if (answer == null) {
-      answer = source.query(call.method(), call.arguments(), shard.site().loop().wallMs());
+      answer = source.query(call.method(), call.arguments(), shard.site().regionClock().nowMs());
     }
     if (pauseIfStopped(source, attempt)) {
       return StopCause.REFUSAL;
@@ -233,7 +233,7 @@ record CopyCallHandler(
     } else if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
       answer = banned;
     } else {
-      answer = accept(attempt.toJournal(shard.site().loop().wallMs()), position, attempt);
+      answer = accept(attempt.toJournal(shard.site().regionClock().nowMs()), position, attempt);
     }
     if (answer instanceof Answer.Tentative && shard.meta().copiesClosed()) {
       receipts.withhold(attempt, () -> lookAgain(attempt));

@@ -277,7 +277,7 @@ public final class StorelessCopy {
     LiveState source = tentative ? view().state() : prefix.live();
     Answer answer = source.unreadable();
     if (answer == null) {
-      answer = source.query(call.method(), call.arguments(), loop.wallMs());
+      answer = source.query(call.method(), call.arguments(), shard.site().regionClock().nowMs());
     }
     if (teller.pauseIfStopped(source, attempt)) {
       return StopCause.REFUSAL;
@@ -314,7 +314,7 @@ public final class StorelessCopy {
     if (objection != null) {
       return objection;
     }
-    RecordedUpdate update = attempt.toJournal(loop.wallMs());
+    RecordedUpdate update = attempt.toJournal(shard.site().regionClock().nowMs());
     LiveState state = view().state();
     Answer outcome = state.unreadable();
     outcome = outcome != null ? outcome : state.refusalOfArguments(update);

@@ -394,6 +394,6 @@ public final class ActorEffects {
   }
 
   private long wallMs() {
-    return shard.site().actorClock().nowMs();
+    return shard.site().regionClock().nowMs();
   }
 }

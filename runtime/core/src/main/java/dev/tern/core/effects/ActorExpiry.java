@@ -130,6 +130,6 @@ final class ActorExpiry {
   }
 
   private long wallMs() {
-    return shard.site().actorClock().nowMs();
+    return shard.site().regionClock().nowMs();
   }
 }

@@ -106,7 +106,7 @@ final class DeadLetters {
       return;
     }
     List<DeadLetter> held = new ArrayList<>(0);
-    long nowMs = post.shard().site().actorClock().nowMs();
+    long nowMs = post.shard().site().regionClock().nowMs();
     for (Reminder it = agenda.dueAfter(null, nowMs); it != null; it = agenda.dueAfter(it, nowMs)) {
       if (holds(it.letter())) {
         held.add(new DeadLetter(0, it.dueMs(), DeadLetter.Cause.HELD, it.letter()));

@@ -119,7 +119,7 @@ final class LetterRunner {
         CallId.numbered(turn.from().hashCode(), turn.number()),
         turn.method(),
         Request.ANY_VERSION,
-        shard.site().actorClock().nowMs(),
+        shard.site().regionClock().nowMs(),
         turn.arguments(),
         0,
         turn.arguments().length);

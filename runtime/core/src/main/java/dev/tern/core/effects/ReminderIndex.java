@@ -87,14 +87,14 @@ public final class ReminderIndex {
     if (!sweeping && earliestMs != NEVER) {
       long restMs = Math.max(restUntilMs, loop.millis()) - loop.millis();
       long sleepMs =
-          Math.clamp(earliestMs - shard.site().actorClock().nowMs(), restMs, LONGEST_SLEEP_MS);
+          Math.clamp(earliestMs - shard.site().regionClock().nowMs(), restMs, LONGEST_SLEEP_MS);
       sleep = loop.scheduleMs(sleepMs, () -> shard.run(this::wake));
     }
   }
 
   private void wake() {
     shard.meta().saveClockIfAheadS(UNSAVED_CLOCK_S);
-    if (earliestMs > shard.site().actorClock().nowMs()) {
+    if (earliestMs > shard.site().regionClock().nowMs()) {
       sleep();
       return;
     }
@@ -113,7 +113,7 @@ public final class ReminderIndex {
   }
 
   private void ringDue(Store.Page page) {
-    long wallMs = shard.site().actorClock().nowMs();
+    long wallMs = shard.site().regionClock().nowMs();
     List<byte[]> keys = page.entries().stream().map(Store.Entry::key).toList();
     List<byte[]> due =
         keys.stream().takeWhile(key -> StoreKeys.timeOfAlarm(key) <= wallMs).toList();

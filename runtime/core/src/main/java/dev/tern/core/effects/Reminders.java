@@ -48,7 +48,7 @@ final class Reminders {
 
   /** Adds what an update asked for. If the clock may be behind, the delay is also counted down. */
   void set(Reminder asked) {
-    if (shard.site().actorClock().inDoubt()) {
+    if (shard.site().regionClock().inDoubt()) {
       add(asked.withTermEnd(shard.clock().nowMs() + asked.termEndMs()));
       // Or the next host's clock would start from long before the term began.
       shard.meta().saveClockIfAheadS(1);

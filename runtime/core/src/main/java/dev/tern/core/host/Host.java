@@ -22,7 +22,6 @@ import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.recovery.RecoveryHandler;
 import dev.tern.core.recovery.RecoveryMessage;
 import dev.tern.core.schema.Schema;
-import dev.tern.core.shard.ActorClock;
 import dev.tern.core.shard.ByteBudget;
 import dev.tern.core.shard.CircuitBreaker;
 import dev.tern.core.shard.CopyMemory;
@@ -108,7 +107,6 @@ public final class Host implements ShardHost {
             new StopQueue(loop),
             new WallClocks(loop),
             new PauseDetector(loop),
-            new ActorClock(loop),
             stats,
             new ActorFailures(loop::wallMs),
             new Quarantine(loop, network, cluster, catalog, stats),

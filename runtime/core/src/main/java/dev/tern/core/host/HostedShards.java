@@ -132,7 +132,7 @@ final class HostedShards {
 
   private void tidy() {
     site.loop().scheduleMs(TIDY_EVERY_MS, this::tidy);
-    site.actorClock().look();
+
     makeRoom();
     for (int i = 0; i < SHARDS_A_TIDY; i++) {
       tidyHand = (tidyHand + 1) % Limits.SHARDS;

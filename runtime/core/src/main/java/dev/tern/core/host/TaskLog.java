@@ -78,7 +78,7 @@ final class TaskLog {
     this.origin =
         new Origin(
             site.loop().random().nextLong(),
-            site.loop().wallMs(),
+            site.regionClock().nowMs(),
             Caller.birthRegion(site.cluster().region(), site.cluster().topology()));
   }
 

@@ -45,7 +45,7 @@ final class CallRun {
     this.attempts = attempts;
     this.answers = new Answer[attempts.size()];
     this.ran = new LinkedHashMap<>(2 * attempts.size());
-    long wallMs = shard.site().actorClock().nowMs();
+    long wallMs = shard.site().regionClock().nowMs();
     long resultBytes = 0;
     for (int i = 0; i < answers.length; i++) {
       if (resultBytes > Limits.RESULT_BYTES) {

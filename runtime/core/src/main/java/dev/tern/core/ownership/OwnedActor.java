@@ -337,7 +337,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       attempt.answer(banned);
       return;
     }
-    Answer answer = query(call, shard.site().actorClock().nowMs());
+    Answer answer = query(call, shard.site().regionClock().nowMs());
     if (live().stop() instanceof StopCause stop) {
       revert();
       shard.stoppedRuns().pause(id, false, stop.during() == StopCause.During.METHOD);

@@ -5,6 +5,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.caller.PauseDetector;
 import dev.tern.core.cluster.Cluster;
+import dev.tern.core.cluster.RegionClock;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.RegionCheck;
 import dev.tern.core.link.RegionLinks;
@@ -53,7 +54,6 @@ public record HostContext(
     StopQueue sequencerStops,
     WallClocks wallClocks,
     PauseDetector slumber,
-    ActorClock actorClock,
     HostStats stats,
     ActorFailures failures,
     Quarantine quarantine,
@@ -74,6 +74,10 @@ public record HostContext(
   /** A state as an object that runs on this host. */
   public LiveState instantiate(ActorType<?> type, ActorId id, byte[] state, long version) {
     return new LiveState(type, id, state, version, this::deployed, scratch, failures);
+  }
+
+  public RegionClock regionClock() {
+    return cluster.clock();
   }
 
   /** Any thread may ask, and may be told what is a little out of date. */

@@ -319,7 +319,7 @@ public final class OutcomeStore {
           shard.delete(entry.key());
         } else if (mayChange
             && memory.abandoned(shard.clockS())
-            && ExpiredTaskDays.mayInclude(entry.key(), shard.site().loop().wallMs())) {
+            && ExpiredTaskDays.mayInclude(entry.key(), shard.site().regionClock().nowMs())) {
           shard.meta().forget(ExpiredTaskDays.NONE.withDayOf(entry.key()));
           shard.delete(entry.key());
         } else if (mayChange && memory.uncollected(shard.clockS())) {

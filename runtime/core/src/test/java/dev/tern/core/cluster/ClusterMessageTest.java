@@ -78,7 +78,8 @@ final class ClusterMessageTest {
             LeaseBarrier.NOT_YET,
             news,
             List.of(),
-            ClusterMessage.Lease.NONE)
+            ClusterMessage.Lease.NONE,
+            new ClockReading(1, 1, 0, 1))
         .write(out);
     return out.toBytes();
   }

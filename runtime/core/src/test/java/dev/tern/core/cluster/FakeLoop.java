@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class FakeLoop implements Loop, Network {
 
   private final World world;
   private final long originMs;
+  private final RandomGenerator wallClock;
   private final List<Consumer<Address>> disconnectListeners = new ArrayList<>();
   private Receiver receiver = (_, _) -> {};
   private long pausedUntilMs;
@@ -43,6 +45,7 @@ final class FakeLoop implements Loop, Network {
     this.world = world;
     this.address = address;
     this.originMs = world.random.nextInt();
+    this.wallClock = new SplittableRandom(originMs);
     world.loops.put(address, this);
   }
 
@@ -102,9 +105,10 @@ final class FakeLoop implements Loop, Network {
     return (originMs + world.nowMs) * 1_000_000;
   }
 
+  /** It leaps by days at each reading, since membership passes it on and must not rely on it. */
   @Override
   public long wallMs() {
-    throw new AssertionError("membership must not rely on the wall clock");
+    return wallClock.nextLong(1_700_000_000_000L, 1_900_000_000_000L);
   }
 
   @Override

@@ -43,6 +43,7 @@ public final class SimNode {
   private byte[] marks = {};
 
   private String refusal = "";
+  private long clockErrorMs;
 
   SimNode(SimRegion region, String name, String zone) {
     this.region = region;
@@ -111,6 +112,7 @@ public final class SimNode {
       return;
     }
     process = newProcess();
+    process.stepWallClock(clockErrorMs);
     loops.clear();
     refusal = "";
     NodeBuild build =
@@ -155,6 +157,11 @@ public final class SimNode {
             membership.start(host, build);
           });
     }
+  }
+
+  /** Has its later runs start with a wall clock that is so far ahead. */
+  public void setClockErrorMs(long errorMs) {
+    clockErrorMs = errorMs;
   }
 
   /** Why its last run ended itself without serving, or nothing. */

@@ -4,11 +4,11 @@ import dev.tern.api.View;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.cluster.RegionClock;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.effects.DeadLetterOrder.Action;
 import dev.tern.core.effects.LetterBatch;
-import dev.tern.core.shard.ActorClock;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.invariant.Violation;
@@ -116,7 +116,7 @@ public final class Market {
   public void audit(boolean clocksStepped) {
     if (clocksStepped) {
       cluster.nodes().forEach(node -> node.process().stepWallClock(LEAP_MS));
-      world.runForMs(ActorClock.SETTLES_MS + NOTICE_MS);
+      world.runForMs(RegionClock.SETTLES_MS + NOTICE_MS);
     }
     awaitAll(List.of(ArchiveRef.Requests.mend(Archive.KEY)));
     world.runForMs(QUIET_MS);

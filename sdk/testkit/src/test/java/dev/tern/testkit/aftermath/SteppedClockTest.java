@@ -2,18 +2,19 @@ package dev.tern.testkit.aftermath;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.core.shard.ActorClock;
+import dev.tern.core.cluster.RegionClock;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Reminders on a host whose wall clock steps. A suspend looks like a step ahead that lasts. */
+/**
+ * Reminders on a lone host whose wall clock steps. A suspend looks like a step ahead that lasts.
+ */
 final class SteppedClockTest {
   private static final long HOUR_MS = 3_600_000;
-  private static final long SETTLED_MS = ActorClock.SETTLES_MS + 10_000;
+  private static final long SETTLED_MS = RegionClock.SETTLES_MS + 10_000;
 
   private final Town town = new Town(1);
   private final SimNode node = town.cluster.nodes().getFirst();
@@ -58,17 +59,6 @@ final class SteppedClockTest {
 
     assertThat(firedAfter(20_000)).isFalse();
     assertThat(firedAfter(10_000)).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail("E60")
-  void aClockThatStaysAheadForMinutesFiresNoReminderEarly() {
-    remind(HOUR_MS);
-    step(2 * HOUR_MS);
-    town.world.runForMs(SETTLED_MS);
-    step(-2 * HOUR_MS);
-
-    assertThat(firedAfter(0)).isFalse();
   }
 
   private void remind(long delayMs) {

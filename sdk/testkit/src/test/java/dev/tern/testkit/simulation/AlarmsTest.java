@@ -7,7 +7,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
-import dev.tern.core.shard.ActorClock;
+import dev.tern.core.cluster.RegionClock;
 import dev.tern.core.shard.HostStats.Event;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.market.ArchiveType;
@@ -91,7 +91,7 @@ final class AlarmsTest {
   @ParameterizedTest
   @CsvSource({"true, false", "false, false", "true, true", "false, true"})
   void aClockThatStepsAheadDeletesNothingEarlyHereOrAfterAMove(boolean byExpiry, boolean believed) {
-    long settleMs = believed ? ActorClock.SETTLES_MS : 0;
+    long settleMs = believed ? RegionClock.SETTLES_MS : 0;
     long termMs = MINUTE_MS + settleMs;
     Scenario scenario = new Scenario(Wiring.DIRECT);
     Catalog build = new Catalog(List.of(mayflyOf(termMs), SingleTraderType.INSTANCE, ARCHIVE));

@@ -12,7 +12,7 @@ import dev.tern.api.Rejected;
 import dev.tern.api.Tern;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorType;
-import dev.tern.core.shard.ActorClock;
+import dev.tern.core.cluster.RegionClock;
 import dev.tern.lanternfall.Guild;
 import dev.tern.lanternfall.GuildRef;
 import dev.tern.lanternfall.MatchRef;
@@ -219,7 +219,7 @@ class EffectsIT {
     assertThat(insist(match::standings)).hasSize(1);
     cluster.local().faults().stepClock("frankfurt-1", Duration.ofDays(8).toMillis());
     // A host looks at its wall clock every five seconds: to see the step, and to believe it.
-    sleepMs(5000 + ActorClock.SETTLES_MS + 7000);
+    sleepMs(5000 + RegionClock.SETTLES_MS + 7000);
 
     assertThat(insist(match::standings)).hasSize(1);
     insist(() -> match.discard(Duration.ofSeconds(1)));

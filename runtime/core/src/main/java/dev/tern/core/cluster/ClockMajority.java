@@ -1,0 +1,78 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.port.Address;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The median of three or more nodes' wall clocks, which one wrong clock cannot move. Nodes of other
+ * regions count too. A host that hears too few takes the median of one that hears more, such as its
+ * coordinator.
+ */
+final class ClockMajority {
+  private static final int LEAST_CLOCKS = 3;
+
+  /** More would cost each heartbeat more, and outvote nothing that is likely. */
+  private static final int MOST_OTHERS = 8;
+
+  /** A median outlasts its nodes by this long, so that one may be down while another is wrong. */
+  private static final long KEPT_MS = 10 * 60_000;
+
+  private final Address self;
+  private final Map<Address, HeardTime> others = new LinkedHashMap<>();
+  private final long[] offsetsMs = new long[MOST_OTHERS + 1];
+  private final HeardTime median = new HeardTime();
+  private long foundAtMs = MembershipTimeouts.NEVER;
+
+  ClockMajority(Address self) {
+    this.self = self;
+  }
+
+  /** The median less the monotonic clock. */
+  long offsetMs() {
+    return median.offsetMs();
+  }
+
+  /** How long ago some host found the median, or {@link ClockReading#NO_MAJORITY}. */
+  int ageMs(long steadyMs) {
+    return steadyMs - foundAtMs > KEPT_MS ? ClockReading.NO_MAJORITY : (int) (steadyMs - foundAtMs);
+  }
+
+  void heard(Address from, ClockReading theirs, long wallMs, long steadyMs) {
+    if (!Member.sameProcess(from, self)) {
+      note(Member.processOf(from), theirs.wallMs(), steadyMs);
+    }
+    int count = 0;
+    offsetsMs[count++] = wallMs - steadyMs;
+    for (HeardTime other : others.values()) {
+      if (other.fresh(steadyMs)) {
+        offsetsMs[count++] = other.offsetMs();
+      }
+    }
+    if (count >= LEAST_CLOCKS) {
+      Arrays.sort(offsetsMs, 0, count);
+      median.set(steadyMs + offsetsMs[(count - 1) / 2], steadyMs);
+      foundAtMs = steadyMs;
+    } else if (theirs.agreed() && isNewer(theirs, steadyMs)) {
+      median.hear(theirs.seenMs(), steadyMs);
+      foundAtMs = steadyMs - theirs.majorityAgeMs();
+    }
+  }
+
+  /** A message's time on the way is no part of the age, so an echo would seem newer by that. */
+  private boolean isNewer(ClockReading theirs, long steadyMs) {
+    return theirs.majorityAgeMs() < HeardTime.FRESH_MS
+        ? theirs.majorityAgeMs() < ageMs(steadyMs)
+        : foundAtMs == MembershipTimeouts.NEVER;
+  }
+
+  private void note(Address node, long theirWallMs, long steadyMs) {
+    if (others.size() == MOST_OTHERS && !others.containsKey(node)) {
+      others.values().removeIf(it -> !it.fresh(steadyMs));
+    }
+    if (others.size() < MOST_OTHERS || others.containsKey(node)) {
+      others.computeIfAbsent(node, _ -> new HeardTime()).hear(theirWallMs, steadyMs);
+    }
+  }
+}

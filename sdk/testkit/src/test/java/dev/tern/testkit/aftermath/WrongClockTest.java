@@ -1,0 +1,129 @@
+package dev.tern.testkit.aftermath;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.cluster.RegionClock;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three nodes, of which one has a wrong wall clock. Each hosts some of the actors. */
+final class WrongClockTest {
+  private static final long HOUR_MS = 3_600_000;
+  private static final long SETTLED_MS = RegionClock.SETTLES_MS + 10_000;
+  private static final List<String> ACTORS =
+      IntStream.range(0, 16).mapToObj(i -> "auction" + i).toList();
+
+  /** Each node in turn, since one coordinates; in one region, and in one each. */
+  static Stream<Arguments> places() {
+    return Stream.of(1, 3)
+        .flatMap(regions -> Stream.of(0, 1, 2).map(wrong -> Arguments.of(regions, wrong)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("places")
+  void aClockThatStaysAheadForMinutesFiresNoReminderEarly(int regions, int wrong) {
+    Town town = new Town(regions, 3 / regions);
+    remindAll(town, HOUR_MS);
+
+    node(town, wrong).process().stepWallClock(2 * HOUR_MS);
+    town.world.runForMs(2 * SETTLED_MS);
+
+    assertThat(fired(town)).isZero();
+  }
+
+  @ParameterizedTest
+  @MethodSource("places")
+  void aClockThatStaysBehindDelaysNone(int regions, int wrong) {
+    Town town = new Town(regions, 3 / regions);
+    remindAll(town, 60_000);
+
+    node(town, wrong).process().stepWallClock(-HOUR_MS);
+    town.world.runForMs(60_000);
+
+    assertThat(fired(town)).isEqualTo(ACTORS.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2 * HOUR_MS, -2 * HOUR_MS})
+  void norDoesANodeThatStartsWithSuchAClockMoveAny(long errorMs) {
+    Town town = new Town(1, 3);
+    SimNode node = node(town, 0);
+    node.crash();
+    node.setClockErrorMs(errorMs);
+    node.start();
+    town.world.runForMs(20_000);
+    remindAll(town, 30_000);
+
+    node.process().stepWallClock(-errorMs);
+
+    assertThat(fired(town)).isZero();
+    town.world.runForMs(30_000);
+    assertThat(fired(town)).isEqualTo(ACTORS.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void theMedianOutlastsANodeThatIsDown(int down) {
+    Town town = new Town(1, 3);
+    remindAll(town, HOUR_MS);
+
+    node(town, down).crash();
+    town.world.runForMs(10_000);
+    node(town, (down + 1) % 3).process().stepWallClock(2 * HOUR_MS);
+    town.world.runForMs(2 * SETTLED_MS);
+
+    assertThat(fired(town)).isZero();
+  }
+
+  @Test
+  void aStepOfAllTheClocksIsBelievedOnlyOnceItHasLasted() {
+    Town town = new Town(1, 3);
+    remindAll(town, HOUR_MS);
+
+    town.cluster.nodes().forEach(it -> it.process().stepWallClock(2 * HOUR_MS));
+    town.world.runForMs(RegionClock.SETTLES_MS - 10_000);
+    assertThat(fired(town)).isZero();
+
+    town.world.runForMs(20_000);
+    assertThat(fired(town)).isEqualTo(ACTORS.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {HOUR_MS, -HOUR_MS})
+  void aCopyWithAWrongClockSetsItsRemindersOnTime(long errorMs) {
+    Town town = new Town(3, 1);
+    town.confirm(town.player(0, "ana"), PlazaRef.Requests.promise("plaza", "first", 1));
+    node(town, 1).process().stepWallClock(errorMs);
+    town.confirm(town.player(1, "bo"), PlazaRef.Requests.promise("plaza", "second", 20_000));
+
+    assertThat(town.gold("second")).isEqualTo(100);
+    town.world.runForMs(20_000);
+    assertThat(town.gold("second")).isEqualTo(101);
+  }
+
+  private static SimNode node(Town town, int index) {
+    return town.cluster.nodes().get(index);
+  }
+
+  private static void remindAll(Town town, long delayMs) {
+    for (int region = 0; region < town.regions.size(); region++) {
+      SimClient player = town.player(region, "ana");
+      for (int i = region; i < ACTORS.size(); i += town.regions.size()) {
+        player.caller().call(PouchRef.Requests.promise(ACTORS.get(i), delayMs), _ -> {});
+      }
+    }
+    town.world.runForMs(2500);
+  }
+
+  private static long fired(Town town) {
+    return town.gold(ACTORS).stream().filter(gold -> gold == 101).count();
+  }
+}
