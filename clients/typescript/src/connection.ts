@@ -43,6 +43,14 @@ const LONGEST_PAUSE_MS = 5000;
 /** The longest wait for the answer to a ping, in `silenceMs`, and for how long a longer one holds. */
 const MOST_PATIENCE = 32;
 const PATIENT_FOR_MS = 60_000;
+/** A socket that is never silent is pinged this often, for the region's time. */
+const TIME_EVERY_MS = 60_000;
+
+/** Measures by two clocks, since the one stands still while a device sleeps and the other is set. */
+export function stopwatch(): () => number {
+  const [wallMs, steadyMs] = [Date.now(), performance.now()];
+  return () => Math.max(Date.now() - wallMs, performance.now() - steadyMs);
+}
 
 /** A random pause that doubles with each failure, so that a crowd does not come back at once. */
 export function backoffMs(failures: number): number {
@@ -79,6 +87,8 @@ export class Connection {
   private patience = 1;
   private patientUntilMs = 0;
   private heardAtMs = 0;
+  /** The region's time as it was last told. The device's own may be anything. */
+  private time?: { toldMs: number; agoMs: () => number; askedAgain?: boolean };
 
   constructor(
     private readonly options: ConnectionOptions,
@@ -97,6 +107,12 @@ export class Connection {
       : "no node could be reached";
   }
 
+  /** The region's time, unless its nodes are too old to tell it. */
+  timeMs(): number | undefined {
+    this.refreshTime();
+    return this.time && Math.round(this.time.toldMs + this.time.agoMs());
+  }
+
   send(text: string): void {
     if (this.current) this.socket?.send(text);
   }
@@ -104,7 +120,7 @@ export class Connection {
   close(): void {
     clearTimeout(this.timer);
     const socket = this.socket;
-    this.socket = this.current = undefined;
+    this.socket = this.current = this.time = undefined;
     socket?.close();
   }
 
@@ -144,6 +160,8 @@ export class Connection {
 
   private receive(node: string, reply: Reply): void {
     this.heard();
+    if (reply.id === OWN_ID) this.noteTime(reply);
+    else this.refreshTime();
     if (this.current) {
       this.failures = 0;
       if (reply.id !== OWN_ID) this.events.received(reply);
@@ -159,6 +177,18 @@ export class Connection {
       this.deny(reply.reason ?? "the node would not take the token");
     } else {
       this.drop();
+    }
+  }
+
+  private noteTime({ timeMs }: Reply): void {
+    if (timeMs) this.time = { toldMs: timeMs, agoMs: stopwatch() };
+    else if (this.time) this.time.askedAgain = false;
+  }
+
+  private refreshTime(): void {
+    if (this.time && !this.time.askedAgain && this.time.agoMs() > TIME_EVERY_MS) {
+      this.time.askedAgain = true;
+      this.send(own({ op: "ping" }));
     }
   }
 

@@ -16,6 +16,8 @@ export interface Reply {
   mark?: string;
   region?: string;
   regionId?: number;
+  /** The time by which the region dates calls. A greeting and a ping are told it. */
+  timeMs?: number;
   key?: string;
 }
 
@@ -27,7 +29,7 @@ export interface Frame {
 
 /** A node drops the connection on a larger message. */
 const LARGEST_BYTES = 64 << 10;
-/** For what is added as a message is sent: its id, and a mark or a version. */
+/** For what is added as a message is sent: its id, and a mark, a version or a date. */
 const SPARE_BYTES = 128;
 
 /** Random, so that no string of the application's can be taken for one that was wrapped here. */

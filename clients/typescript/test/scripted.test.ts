@@ -3,9 +3,18 @@ import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type ActorType, InDoubt, Invalid, Refused } from "tern-client";
 import { MultiLog, SingleLog } from "../game/actors.js";
-import { Script } from "./support/scripted.js";
+import { Script, type ScriptedSocket } from "./support/scripted.js";
 
 const CONFIRMED = '"status":"confirmed","result":1,"version":1';
+const LONG_AGO_MS = 1_500_000_000_000;
+
+function dateOf(socket: ScriptedSocket): number {
+  return JSON.parse(socket.requests.at(-1)!).keyDate;
+}
+
+function assertNear(dateMs: number, expectedMs: number): void {
+  assert.ok(Math.abs(dateMs - expectedMs) < 60_000, `${dateMs} is not near ${expectedMs}`);
+}
 
 describe("against scripted nodes", { timeout: 60_000 }, () => {
   test("a client keeps to the region that it reached first", async (t) => {
@@ -114,6 +123,50 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
 
     await assert.rejects(sent, InDoubt);
     assert.equal(await unsent, 1);
+  });
+
+  test("an update is dated by the region's time, and a repeat keeps the date", async (t) => {
+    const script = new Script(t);
+    script.timeMs = LONG_AGO_MS;
+    script.client.actor(SingleLog, "k").append("a").catch(() => {});
+    const first = await script.asked();
+    script.timeMs += 600_000;
+    first.emit("close");
+
+    assertNear(dateOf(first), LONG_AGO_MS);
+    assert.equal(dateOf(await script.asked()), dateOf(first));
+  });
+
+  test("a key that was given is dated as if it were about to end", async (t) => {
+    const script = new Script(t);
+    script.timeMs = LONG_AGO_MS;
+    script.client.actor(SingleLog, "k").withIdempotencyKey("given").append("a").catch(() => {});
+
+    assertNear(dateOf(await script.asked()), LONG_AGO_MS - 15 * 60_000);
+  });
+
+  test("a device whose clock is set ahead asks the time, and dates a refused call anew", async (t) => {
+    const script = new Script(t);
+    script.timeMs = LONG_AGO_MS;
+    const log = script.client.actor(SingleLog, "k");
+    log.entries().catch(() => {});
+    const socket = await script.asked();
+    const now = Date.now;
+    t.mock.method(Date, "now", () => now() + 3_600_000);
+    log.append("a").catch(() => {});
+    assert.equal(socket.pings, 1);
+
+    socket.emit("message", JSON.stringify({ id: 0, status: "ok", timeMs: LONG_AGO_MS }));
+    socket.answer('"status":"refused","reason":"the date is ahead"');
+
+    assertNear(dateOf(await script.asked(3)), LONG_AGO_MS);
+  });
+
+  test("a node that tells no time is sent no date", async (t) => {
+    const script = new Script(t);
+    script.client.actor(SingleLog, "k").append("a").catch(() => {});
+
+    assert.equal(dateOf(await script.asked()), undefined);
   });
 
   test("a key that was given may be a repeat, so it is sent soon or never", async (t) => {

@@ -9,6 +9,7 @@ export class ScriptedSocket {
   /** The requests that came, as text. */
   readonly requests: string[] = [];
   closed = false;
+  pings = 0;
   private readonly listeners = new Map<string, Listener>();
 
   constructor(readonly url: string) {
@@ -22,7 +23,8 @@ export class ScriptedSocket {
   send(text: string): void {
     const { op } = JSON.parse(text);
     if (op === "hello") this.greet();
-    else if (op !== "ping") this.requests.push(text);
+    else if (op === "ping") this.pings++;
+    else this.requests.push(text);
   }
 
   close(): void {
@@ -39,9 +41,9 @@ export class ScriptedSocket {
   }
 
   /** Its region is the host in its address. */
-  protected greet(): void {
+  protected greet(timeMs?: number): void {
     const region = new URL(this.url).hostname;
-    this.emit("message", JSON.stringify({ id: 0, status: "ok", region, regionId: region.length }));
+    this.emit("message", JSON.stringify({ id: 0, status: "ok", region, regionId: region.length, timeMs }));
   }
 }
 
@@ -50,6 +52,8 @@ export class Script {
   readonly sockets: ScriptedSocket[] = [];
   readonly client: Tern;
   online = true;
+  /** What a greeting tells. A node of an earlier release tells none. */
+  timeMs?: number;
 
   constructor(t: TestContext, options: Partial<Options> = {}) {
     const script = this;
@@ -60,7 +64,7 @@ export class Script {
       }
 
       protected override greet(): void {
-        if (script.online) super.greet();
+        if (script.online) super.greet(script.timeMs);
         else this.emit("close");
       }
     }
