@@ -48,11 +48,12 @@ public record CallId(boolean named, long client, long sequence) {
     return digestOf(idempotencyKey.getBytes(StandardCharsets.UTF_8));
   }
 
-  /** The named id that is the hash of these bytes. */
+  /** The named id that is the hash of these bytes. No choice of them makes it an awaited one. */
   public static CallId digestOf(byte[] content) {
     try {
       Input digest = new Input(MessageDigest.getInstance("SHA-256").digest(content));
-      return new CallId(true, digest.readLong(), digest.readLong());
+      CallId id = new CallId(true, digest.readLong(), digest.readLong());
+      return id.awaited() ? id.withClient(id.client ^ Long.MIN_VALUE) : id;
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JDK has SHA-256", e);
     }

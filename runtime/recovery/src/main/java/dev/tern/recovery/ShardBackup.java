@@ -55,6 +55,7 @@ final class ShardBackup {
     snapshot.clockS = ShardMeta.clockIn(entries);
     entries.stream().filter(it -> StoreKeys.ofHome(it.key())).forEach(snapshot::put);
     ShardMeta.rowsOf(ShardMeta.lossesIn(entries)).forEach(snapshot::put);
+    ShardMeta.forgottenIn(entries).forEach(snapshot::put);
     return snapshot;
   }
 
@@ -82,6 +83,7 @@ final class ShardBackup {
     ShardBackup part = new ShardBackup();
     part.clockS = clockS;
     under(StoreKeys.acceptedLosses()).forEach(part::put);
+    forgottenCalls().forEach(part::put);
     actors.stream()
         .flatMap(
             actor ->
@@ -110,7 +112,11 @@ final class ShardBackup {
         OwnershipHeader.readdress(image.header(), to),
         image.state(),
         verdicts,
-        List.of());
+        forgottenCalls());
+  }
+
+  private List<Store.Entry> forgottenCalls() {
+    return under(StoreKeys.memoryOfRegion(0)).toList();
   }
 
   long acceptedLosses() {

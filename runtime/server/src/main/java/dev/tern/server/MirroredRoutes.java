@@ -22,11 +22,16 @@ final class MirroredRoutes implements Routes {
     }
   }
 
+  private static final long DATE_EVERY_MS = 200;
+
   private final Routes source;
   private final Loop sourceLoop;
   private final List<Runnable> listeners = new ArrayList<>();
   private final AtomicBoolean doubting = new AtomicBoolean();
   private Snapshot known;
+
+  /** The loops of a process share their monotonic clock. */
+  private volatile long dateOffsetMs;
 
   /** Call it on the source's loop. */
   MirroredRoutes(Routes source, Loop sourceLoop, Loop own) {
@@ -36,8 +41,25 @@ final class MirroredRoutes implements Routes {
     source.onChange(
         () -> {
           Snapshot next = Snapshot.of(source);
+          readDate();
           own.execute(() -> take(next));
         });
+    mirrorDate();
+  }
+
+  private void readDate() {
+    long steadyMs = sourceLoop.millis();
+    dateOffsetMs = source.dateMs(steadyMs) - steadyMs;
+  }
+
+  private void mirrorDate() {
+    readDate();
+    sourceLoop.scheduleMs(DATE_EVERY_MS, this::mirrorDate);
+  }
+
+  @Override
+  public long dateMs(long steadyMs) {
+    return steadyMs + dateOffsetMs;
   }
 
   private void take(Snapshot next) {

@@ -4,7 +4,6 @@ import dev.tern.core.Catalog;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.caller.PauseDetector;
 import dev.tern.core.cluster.NodeBuild;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
@@ -184,8 +183,7 @@ record NodeComponents(
   }
 
   private static Gateway gateway(Endpoint loop, Routes routes) {
-    Caller caller =
-        new Caller(loop, loop, routes, CallerSettings.withinHost(), new PauseDetector(loop));
+    Caller caller = new Caller(loop, loop, routes, CallerSettings.withinHost());
     loop.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
     return new Gateway(loop, caller, routes);
   }

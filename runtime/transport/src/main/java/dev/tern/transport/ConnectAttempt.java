@@ -221,7 +221,7 @@ final class ConnectAttempt extends ByteToMessageDecoder {
         requireRegion(reply.text());
         over = true;
         deadline.cancel();
-        endpoint.heardTime(address, reply.timeMs());
+
         listener.welcomed(this, context.channel());
         context.pipeline().remove(this);
       }

@@ -78,7 +78,7 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   private final SlowClientBuffers hoard = new SlowClientBuffers(HOARD_BYTES);
   private final SubjectQuotas allowances = new SubjectQuotas();
   private final ClosePacer hangUps = new ClosePacer(this);
-  private final PeerClocks peerClocks = new PeerClocks();
+
   private boolean sweeping;
   private volatile boolean closed;
 
@@ -148,15 +148,6 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   @Override
   public long wallMicros() {
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-  }
-
-  @Override
-  public long missedMs() {
-    return peerClocks.missedMs();
-  }
-
-  void heardTime(Address from, long peerMs) {
-    peerClocks.heard(from, new PeerClocks.Reading(peerMs, wallMs(), millis()));
   }
 
   @Override

@@ -79,21 +79,15 @@ final class Handshake {
 
   /**
    * @param text in a welcome to a node, the region of the node that gives it; otherwise the reason
-   * @param timeMs only a welcome has it, for the dialler's {@link PeerClocks}
    */
-  record Reply(Verdict verdict, String text, long timeMs) {
-    Reply(Verdict verdict, String text) {
-      this(verdict, text, 0);
-    }
+  record Reply(Verdict verdict, String text) {
 
     ByteBuf encode() {
-      Output body = new Output().writeByte(verdict.ordinal()).writeString(text);
-      return wrap(verdict == Verdict.WELCOME ? body.writeLong(timeMs) : body);
+      return wrap(new Output().writeByte(verdict.ordinal()).writeString(text));
     }
 
     static Reply read(Input in) {
-      Verdict verdict = in.readEnum(Verdict.values());
-      return new Reply(verdict, in.readString(), verdict == Verdict.WELCOME ? in.readLong() : 0);
+      return new Reply(in.readEnum(Verdict.values()), in.readString());
     }
   }
 

@@ -89,7 +89,7 @@ final class InboundHandshake extends ByteToMessageDecoder {
           transport.sockets().prepare(channel);
           welcome.accept(endpoint);
           String region = hello.node() ? transport.settings().region() : "";
-          Reply reply = new Reply(Verdict.WELCOME, region, transport.unsteppedMs());
+          Reply reply = new Reply(Verdict.WELCOME, region);
           channel.writeAndFlush(reply.encode(), channel.voidPromise());
         });
   }

@@ -31,9 +31,7 @@ abstract sealed class PackingPeer implements Peer
     if (frames.size() >= roomBytes()) {
       return false;
     }
-    if (frames.size() == 0) {
-      queueBegins();
-    }
+
     frames.add(message);
     if (flushDue) {
       return true;
@@ -55,9 +53,6 @@ abstract sealed class PackingPeer implements Peer
       passOn();
     }
   }
-
-  /** Called before a message is added to empty {@link #frames}. */
-  void queueBegins() {}
 
   void arrangeFlush() {
     endpoint.sendAfterTurn(this, far);

@@ -41,7 +41,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
   private boolean backingOff;
   private long backoffMs = LEAST_BACKOFF_MS;
   private long lastWantedMs;
-  private long queuedAtWallMs;
+
   private String lastRefusal = "";
   private String tokenShown = "";
 
@@ -56,11 +56,6 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
       return connection.roomBytes();
     }
     return backingOff ? 0 : endpoint.transport().settings().queueBytes();
-  }
-
-  @Override
-  void queueBegins() {
-    queuedAtWallMs = endpoint.wallAndMissedMs();
   }
 
   @Override
@@ -131,17 +126,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
     channel.closeFuture().addListener(_ -> endpoint.execute(() -> closed(fresh)));
     tokenShown = dial.token();
     renewToken();
-    dropWhatWasSuspended();
     flush();
-  }
-
-  /** A call in it may have been retried elsewhere, and that outcome been forgotten. */
-  private void dropWhatWasSuspended() {
-    if (frames.size() > 0 && endpoint.wallAndMissedMs() - queuedAtWallMs > PeerClocks.LONG_MS) {
-      LOG.warn("This machine seems to have been suspended; dropping what waited for {}", address);
-      frames.clear();
-      endpoint.disconnected(address);
-    }
   }
 
   /** It goes ahead of what is queued, and past a full queue, or the old token would run out. */

@@ -33,7 +33,7 @@ public final class Transport implements AutoCloseable {
   private final TrafficCounters traffic = new TrafficCounters();
   private final @Nullable RateLimiter limiter;
   private final Map<Integer, Endpoint> endpoints = new ConcurrentHashMap<>();
-  private final long originMs = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
+
   private volatile String token = "";
   private volatile BiConsumer<Address, String> refusals = (_, _) -> {};
   private volatile @Nullable Address self;
@@ -105,11 +105,6 @@ public final class Transport implements AutoCloseable {
       throw new IllegalStateException("a client-only transport has no address");
     }
     return own.withEndpoint(endpoint);
-  }
-
-  /** The time as peers are told it. To set this machine's clock does not move it. */
-  long unsteppedMs() {
-    return originMs + System.nanoTime() / 1_000_000;
   }
 
   /** Sets the token that a client shows, on the connections that are open too. */

@@ -54,6 +54,8 @@ public sealed interface CallMessage extends Message {
    * @param era for a task, that of the latest restore of which the caller had heard when it sent
    *     this attempt; otherwise 0
    * @param caller whose call a node is passing on, as the quarantine names them; otherwise empty
+   * @param bornMs for a write, when it was made, by the region's time. No retry changes it. 0 for a
+   *     query.
    */
   record Call(
       long ticket,
@@ -70,7 +72,8 @@ public sealed interface CallMessage extends Message {
       @Nullable StreamPosition position,
       boolean repeated,
       int era,
-      String caller)
+      String caller,
+      long bornMs)
       implements Ask {
     /** The answer to a call that {@link #lacksIdFor} its method. */
     public static final Answer TAKEN_FOR_A_QUERY =
@@ -85,6 +88,7 @@ public sealed interface CallMessage extends Message {
     private static final int REPEATED = 8;
     private static final int HAS_ERA = 16;
     private static final int HAS_CALLER = 32;
+    private static final int DATED = 64;
 
     /** A call that is not traced, for any region, with no order to keep. */
     public Call(
@@ -99,7 +103,7 @@ public sealed interface CallMessage extends Message {
         byte[] arguments) {
       this(
           ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, null, 0, null,
-          false, 0, "");
+          false, 0, "", 0);
     }
 
     @Override
@@ -120,37 +124,43 @@ public sealed interface CallMessage extends Message {
     public Call withTrace(Trace other) {
       return new Call(
           ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, other, region,
-          position, repeated, era, caller);
+          position, repeated, era, caller, bornMs);
     }
 
     public Call withTicket(long other) {
       return new Call(
           other, actor, method, id, floor, view, ifVersion, moveHere, arguments, trace, region,
-          position, repeated, era, caller);
+          position, repeated, era, caller, bornMs);
     }
 
     public Call withId(CallId other) {
       return new Call(
           ticket, actor, method, other, floor, view, ifVersion, moveHere, arguments, trace, region,
-          position, repeated, era, caller);
+          position, repeated, era, caller, bornMs);
     }
 
     public Call withFloor(long other) {
       return new Call(
           ticket, actor, method, id, other, view, ifVersion, moveHere, arguments, trace, region,
-          position, repeated, era, caller);
+          position, repeated, era, caller, bornMs);
     }
 
     public Call withCaller(String other) {
       return new Call(
           ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, trace, region,
-          position, repeated, era, other);
+          position, repeated, era, other, bornMs);
+    }
+
+    public Call withBornMs(long other) {
+      return new Call(
+          ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, trace, region,
+          position, repeated, era, caller, other);
     }
 
     public Call withPosition(StreamPosition other) {
       return new Call(
           ticket, actor, method, id, floor, view, ifVersion, moveHere, arguments, trace, region,
-          other, repeated, era, caller);
+          other, repeated, era, caller, bornMs);
     }
 
     public static Call readFields(Input in) {
@@ -162,7 +172,8 @@ public sealed interface CallMessage extends Message {
       View view = in.readEnum(VIEWS);
       long ifVersion = in.readVarLong() - 1;
       int flags = in.readByte();
-      if ((flags & ~(MOVE_HERE | TRACED | ORDERED | REPEATED | HAS_ERA | HAS_CALLER)) != 0) {
+      if ((flags & ~(MOVE_HERE | TRACED | ORDERED | REPEATED | HAS_ERA | HAS_CALLER | DATED))
+          != 0) {
         throw new Malformed("a call has unknown flags");
       }
       return new Call(
@@ -180,7 +191,8 @@ public sealed interface CallMessage extends Message {
           (flags & ORDERED) == 0 ? null : StreamPosition.read(in),
           (flags & REPEATED) != 0,
           (flags & HAS_ERA) == 0 ? 0 : in.readVarInt(),
-          (flags & HAS_CALLER) == 0 ? "" : in.readString());
+          (flags & HAS_CALLER) == 0 ? "" : in.readString(),
+          (flags & DATED) == 0 ? 0 : in.readVarLong());
     }
 
     public void writeFields(Output out) {
@@ -193,7 +205,8 @@ public sealed interface CallMessage extends Message {
               | (position == null ? 0 : ORDERED)
               | (repeated ? REPEATED : 0)
               | (era == 0 ? 0 : HAS_ERA)
-              | (caller.isEmpty() ? 0 : HAS_CALLER);
+              | (caller.isEmpty() ? 0 : HAS_CALLER)
+              | (bornMs == 0 ? 0 : DATED);
       out.writeVarLong(ifVersion + 1).writeByte(flags).writeBytes(arguments);
       if (trace != null) {
         trace.write(out);
@@ -207,6 +220,9 @@ public sealed interface CallMessage extends Message {
       }
       if (!caller.isEmpty()) {
         out.writeString(caller);
+      }
+      if (bornMs != 0) {
+        out.writeVarLong(bornMs);
       }
     }
   }

@@ -44,21 +44,10 @@ public final class Caller implements Tern {
   private final WatchedUpdates watched;
   private final ClientWatches watches;
   private final UpdateStream ownStream;
-  private final @Nullable PauseDetector slumber;
+
   private boolean closed;
 
   public Caller(Loop loop, Network network, Routes routes, CallerSettings settings) {
-    this(loop, network, routes, settings, null);
-  }
-
-  /** A caller that passes on calls which it reads from sockets needs its loop's slumber. */
-  public Caller(
-      Loop loop,
-      Network network,
-      Routes routes,
-      CallerSettings settings,
-      @Nullable PauseDetector slumber) {
-    this.slumber = slumber;
     this.loop = loop;
     this.routes = routes;
     this.settings = settings;
@@ -338,11 +327,6 @@ public final class Caller implements Tern {
       decline(
           listener,
           tooLarge("the arguments have", request.arguments().length, Limits.ARGUMENT_BYTES));
-      return false;
-    }
-    if (slumber != null
-        && slumber.objection(request.method(), loop.millis()) instanceof Answer it) {
-      decline(listener, it);
       return false;
     }
     return hasRoom(mayBeTentative(request), listener);

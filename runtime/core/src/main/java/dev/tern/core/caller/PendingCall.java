@@ -79,7 +79,8 @@ class PendingCall extends PendingRequest {
         place == null ? null : place.sending(region),
         doubtful || calledBefore,
         era,
-        it.caller());
+        it.caller(),
+        bornMs);
   }
 
   @Override

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A question that awaits its first answer. The {@link RequestTracker} alone changes its fields. */
 abstract class PendingRequest {
-  private static final long SLACK_MS = 60_000;
 
   final ActorId actor;
 
@@ -22,7 +21,13 @@ abstract class PendingRequest {
 
   long serial;
   long openedMs;
-  private long openedWallMs;
+
+  /** The date of a write, once the region's time is known. */
+  long bornMs;
+
+  /** Only for a write that was opened before then. */
+  long openedWallMs;
+
   int attempts;
   int retries;
   int reroutes;
@@ -61,11 +66,6 @@ abstract class PendingRequest {
     this.request = request;
   }
 
-  void opened(long nowMs, long wallMs) {
-    openedMs = nowMs;
-    openedWallMs = wallMs;
-  }
-
   boolean writes() {
     return request != null && request.method().kind() != ActorMethod.Kind.QUERY;
   }
@@ -73,12 +73,6 @@ abstract class PendingRequest {
   /** Whether any incarnation of the region could tell a repeat from a new call. */
   boolean outlivesRegion() {
     return !writes();
-  }
-
-  /** The steady clock stops while a machine is suspended, so for a write the wall clock counts. */
-  boolean tooOldToSend(long nowMs, long wallMs, long deadlineMs) {
-    return nowMs - openedMs >= deadlineMs
-        || (writes() && wallMs - openedWallMs > CallerSettings.LONGEST_DEADLINE_MS + SLACK_MS);
   }
 
   /** The last doubt, if its host knows better than the caller whether a retry can help. */

@@ -5,6 +5,7 @@ import dev.tern.api.spi.Answer.Cause;
 import dev.tern.api.spi.Answer.Refused;
 import dev.tern.core.Limits;
 import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Address;
@@ -101,7 +102,14 @@ final class RequestTracker {
   void open(PendingRequest exchange) {
     long nanos = loop.nanos();
     exchange.serial = ++lastSerial;
-    exchange.opened(toMs(nanos), loop.wallAndMissedMs());
+    exchange.openedMs = toMs(nanos);
+    if (exchange.writes() && exchange.request != null) {
+      exchange.bornMs =
+          exchange.request.bornMs() != 0
+              ? exchange.request.bornMs()
+              : routes.dateMs(exchange.openedMs);
+      exchange.openedWallMs = exchange.bornMs == 0 ? loop.wallMs() : 0;
+    }
     open.put(exchange.serial, exchange);
     order.join(exchange);
     retryCredit = Math.min(MAX_RETRY_CREDIT, retryCredit + 1);
@@ -178,7 +186,8 @@ final class RequestTracker {
         land(exchange, answer);
         waiting.add(exchange, loop.millis() + CATCH_UP_POLL_MS);
       }
-    } else if (!(answer instanceof Refused || answer instanceof Answer.InDoubt)) {
+    } else if (!(answer instanceof Refused || answer instanceof Answer.InDoubt)
+        || answer.equals(CallDates.TOO_OLD)) {
       // What an earlier attempt learned is as good: it was learned after the call began.
       finish(exchange, answer, reply.issuedAtS());
     } else if (current) {
@@ -237,9 +246,8 @@ final class RequestTracker {
 
   /** Returns whether the exchange left. */
   private boolean dispatch(PendingRequest exchange, long nanos) {
-    if (abandoned
-        || exchange.tooOldToSend(toMs(nanos), loop.wallAndMissedMs(), settings.deadlineMs())) {
-      // The next tick ends it. After a long pause, its host may have forgotten its outcome.
+    if (abandoned || toMs(nanos) - exchange.openedMs >= settings.deadlineMs()) {
+      // The next tick ends it.
       return false;
     }
     int shard = exchange.actor.shard();
@@ -253,7 +261,9 @@ final class RequestTracker {
     if (!exchange.doubtful || exchange.outlivesRegion()) {
       exchange.region = routes.region();
     }
-    if (link == null || !link.peer.send(exchange.message(ticket(exchange)))) {
+    if (link == null
+        || !isDated(exchange, toMs(nanos))
+        || !link.peer.send(exchange.message(ticket(exchange)))) {
       exchange.refusal = NO_OWNER;
       exchange.reroutes = Math.max(exchange.reroutes, 1);
       routes.doubt(shard);
@@ -268,6 +278,20 @@ final class RequestTracker {
     }
     link.inFlight.add(exchange);
     return true;
+  }
+
+  /** Dates a write that was opened before the region's time was known, if it is known now. */
+  private boolean isDated(PendingRequest exchange, long nowMs) {
+    if (exchange.bornMs != 0 || !exchange.writes()) {
+      return true;
+    }
+    long dateMs = routes.dateMs(nowMs);
+    if (dateMs != 0) {
+      // The monotonic clock stops while a machine is suspended.
+      long ageMs = Math.max(nowMs - exchange.openedMs, loop.wallMs() - exchange.openedWallMs);
+      exchange.bornMs = Math.max(1, dateMs - ageMs);
+    }
+    return dateMs != 0;
   }
 
   /** Ends the attempt in flight, if there is one. With no answer, it may have been applied. */

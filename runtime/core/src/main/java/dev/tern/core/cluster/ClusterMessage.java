@@ -44,14 +44,15 @@ sealed interface ClusterMessage extends Message {
       BuildAge build,
       List<Load> loads,
       List<ViewVersion> wanted,
-      ClockReading clock)
+      @Nullable ClockReading clock)
       implements ClusterMessage {
     private static final int DRAINING = 1;
     private static final int UNADMITTED = 2;
     private static final int STALLED = 4;
     private static final int DEAF = 8;
 
-    static Heartbeat read(Input in) {
+    /** One that is relayed tells no time, which would be stale. */
+    static Heartbeat read(Input in, boolean relayed) {
       int flags = in.readByte();
       return new Heartbeat(
           Member.read(in),
@@ -69,12 +70,13 @@ sealed interface ClusterMessage extends Message {
           in.readEnum(BuildAge.ALL),
           in.readList(Load::read),
           in.readList(ViewVersion::read),
-          ClockReading.read(in));
+          relayed ? null : ClockReading.read(in));
     }
 
     @Override
     public void write(Output out) {
       writeFields(out.writeByte(0));
+      ClockReading.write(clock, out);
     }
 
     private void writeFields(Output out) {
@@ -92,7 +94,6 @@ sealed interface ClusterMessage extends Message {
       news.write(out);
       out.writeByte(headroom.ordinal()).writeByte(build.ordinal());
       out.writeList(loads, Load::write).writeList(wanted, ViewVersion::write);
-      clock.write(out);
     }
   }
 
@@ -118,7 +119,7 @@ sealed interface ClusterMessage extends Message {
     }
 
     private static Heartbeat readHeartbeat(Input in) {
-      Heartbeat heartbeat = Heartbeat.read(in);
+      Heartbeat heartbeat = Heartbeat.read(in, true);
       if (heartbeat.news().assignment() != null) {
         throw new Malformed("a heartbeat carries no assignment");
       }
@@ -205,7 +206,7 @@ sealed interface ClusterMessage extends Message {
       ViewUpdate news,
       List<Assignment> abroad,
       Lease lease,
-      ClockReading clock)
+      @Nullable ClockReading clock)
       implements ClusterMessage {
     private static final int MOST_REGIONS = 100;
 
@@ -245,7 +246,7 @@ sealed interface ClusterMessage extends Message {
       out.writeVarLong(topologyVersion).writeVarLong(assignmentNumber);
       news.write(out.writeVarLong((long) clearedInMs - LeaseBarrier.NOT_YET));
       lease.write(out.writeList(abroad, Assignment::write));
-      clock.write(out);
+      ClockReading.write(clock, out);
     }
   }
 
@@ -276,7 +277,7 @@ sealed interface ClusterMessage extends Message {
       long sentMs,
       long echoedMs,
       int heldMs,
-      ClockReading clock)
+      @Nullable ClockReading clock)
       implements ClusterMessage {
     static final int NO_ECHO = Integer.MAX_VALUE;
 
@@ -306,7 +307,7 @@ sealed interface ClusterMessage extends Message {
       known.write(out.writeVarLong(region).writeByte(kind.ordinal()));
       news.write(out);
       out.writeLong(sentMs).writeLong(echoedMs).writeVarLong(heldMs);
-      clock.write(out);
+      ClockReading.write(clock, out);
     }
   }
 
@@ -390,7 +391,7 @@ sealed interface ClusterMessage extends Message {
 
   static ClusterMessage read(Input in) {
     return switch (in.readByte()) {
-      case 0 -> Heartbeat.read(in);
+      case 0 -> Heartbeat.read(in, false);
       case 1 -> new Ask(in.readLong(), ViewVersion.read(in));
       case 2 -> Report.read(in);
       case 3 -> new Released(in.readVarLong(), in.readList(ClusterMessage::readShard));

@@ -241,6 +241,11 @@ public final class Membership extends ViewRoutes implements Cluster {
   }
 
   @Override
+  public long dateMs(long steadyMs) {
+    return clock.calls().dateMs(steadyMs);
+  }
+
+  @Override
   public RegionClock clock() {
     return clock;
   }

@@ -44,6 +44,7 @@ final class MembershipAgent {
   private long beatAtMs = MembershipTimeouts.NEVER;
   private long extraBeatAtMs = MembershipTimeouts.NEVER;
   private long summonedAtMs = MembershipTimeouts.NEVER;
+  private long timeToldAtMs = MembershipTimeouts.NEVER;
 
   MembershipAgent(
       MembershipContext parts, ShardHost tenant, AssignmentApplier holdings, BuildGate gate) {
@@ -199,10 +200,11 @@ final class MembershipAgent {
   }
 
   Report report(ViewVersion known) {
-    return report(known, List.of(), Lease.NONE);
+    return report(known, List.of(), Lease.NONE, true);
   }
 
-  private Report report(ViewVersion known, List<Assignment> abroad, Lease lease) {
+  private Report report(
+      ViewVersion known, List<Assignment> abroad, Lease lease, boolean tellsTime) {
     return new Report(
         self,
         office(),
@@ -215,7 +217,7 @@ final class MembershipAgent {
         chart.newsFor(known),
         abroad,
         lease,
-        parts.regionClock().read());
+        tellsTime ? parts.regionClock().read() : null);
   }
 
   /** Asks the coordinator for news ahead of the next heartbeat. */
@@ -264,7 +266,16 @@ final class MembershipAgent {
         gate.age(),
         loads,
         parts.abroad().wanted(),
-        parts.regionClock().read());
+        timeIfDue());
+  }
+
+  private @Nullable ClockReading timeIfDue() {
+    long nowMs = loop.millis();
+    if (parts.regionClock().agreed() && nowMs - timeToldAtMs < ClockReading.EVERY_MS) {
+      return null;
+    }
+    timeToldAtMs = nowMs;
+    return parts.regionClock().read();
   }
 
   void heard(Heartbeat heartbeat) {
@@ -286,7 +297,12 @@ final class MembershipAgent {
     parts
         .network()
         .peer(host)
-        .send(report(heartbeat.known(), parts.abroad().newerThan(heartbeat.wanted()), lease));
+        .send(
+            report(
+                heartbeat.known(),
+                parts.abroad().newerThan(heartbeat.wanted()),
+                lease,
+                heartbeat.clock() != null));
   }
 
   void heard(Relay relay) {
@@ -297,7 +313,7 @@ final class MembershipAgent {
     }
     tell(
         List.of(relay.from()),
-        report(relay.known(), List.of(), grant(relay.sentMs(), false, true)));
+        report(relay.known(), List.of(), grant(relay.sentMs(), false, true), false));
   }
 
   private Lease grant(long sentMs, boolean toOwnProcess, boolean forWards) {

@@ -2,10 +2,11 @@ package dev.tern.core.cluster;
 
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The time that actors see, and that calls are dated by. It is this host's wall clock, unless most
- * nodes agree on another time; see {@link ClockMajority}.
+ * The time that actors see. It is this host's wall clock, unless most nodes agree on another time;
+ * see {@link ClockMajority}.
  *
  * <p>A step of that time against the monotonic clock may be a mistake, a correction or the end of a
  * suspend, and only waiting tells which. Until it has lasted, actors are given the earlier of the
@@ -20,12 +21,16 @@ public final class RegionClock {
 
   private final Loop loop;
   private final ClockMajority majority;
+  private final CallClock calls = new CallClock();
 
-  /** Both are a wall clock less the monotonic one. */
+  /** Each is a wall clock less the monotonic one. */
+  private long ownOffsetMs;
+
   private long believedOffsetMs;
 
   private long seenOffsetMs;
   private long steppedAtMs;
+  private long lookedAtWallMs;
   private boolean hadMajority;
 
   RegionClock(Loop loop, Address self) {
@@ -33,13 +38,22 @@ public final class RegionClock {
     this.majority = new ClockMajority(self);
     this.believedOffsetMs = loop.wallMs() - loop.millis();
     this.seenOffsetMs = believedOffsetMs;
+    calls.follow(believedOffsetMs);
   }
 
-  /** For an actor's context and its reminders. */
+  public CallClock calls() {
+    return calls;
+  }
+
+  /**
+   * For an actor's context and its reminders. Unless the wall clock has leapt, it reads no other.
+   */
   public long nowMs() {
-    long steadyMs = loop.millis();
-    look(steadyMs, loop.wallMs());
-    return steadyMs + Math.min(seenOffsetMs, believedOffsetMs);
+    long wallMs = loop.wallMs();
+    if (wallMs < lookedAtWallMs || !agree(wallMs, lookedAtWallMs)) {
+      look(loop.millis(), wallMs);
+    }
+    return wallMs - ownOffsetMs + Math.min(seenOffsetMs, believedOffsetMs);
   }
 
   /** Whether the last {@link #nowMs} may have been behind the true time, by any amount. */
@@ -53,23 +67,39 @@ public final class RegionClock {
     long wallMs = loop.wallMs();
     look(steadyMs, wallMs);
     return new ClockReading(
-        wallMs, steadyMs + seenOffsetMs, majority.ageMs(steadyMs), steadyMs + believedOffsetMs);
+        wallMs,
+        steadyMs + seenOffsetMs,
+        majority.ageMs(steadyMs),
+        steadyMs + believedOffsetMs,
+        calls.floorMs(steadyMs),
+        calls.dateMs(steadyMs));
   }
 
-  void heard(Address from, ClockReading theirs) {
+  /** Whether three or more clocks were behind the last reading. */
+  boolean agreed() {
+    return hadMajority;
+  }
+
+  void heard(Address from, @Nullable ClockReading theirs) {
+    if (theirs == null) {
+      return;
+    }
     long steadyMs = loop.millis();
     long wallMs = loop.wallMs();
     majority.heard(from, theirs, wallMs, steadyMs);
     look(steadyMs, wallMs);
     // A machine that wakes from a suspend need not wait for a time that the others never doubted.
     if (theirs.agreed() && agree(theirs.believedMs(), steadyMs + seenOffsetMs)) {
-      believedOffsetMs = seenOffsetMs;
+      believe(seenOffsetMs);
     }
+    calls.heard(theirs, hadMajority, steadyMs);
   }
 
   private void look(long steadyMs, long wallMs) {
     boolean hasMajority = majority.ageMs(steadyMs) != ClockReading.NO_MAJORITY;
-    long offsetMs = wallMs - steadyMs;
+    lookedAtWallMs = wallMs;
+    ownOffsetMs = wallMs - steadyMs;
+    long offsetMs = ownOffsetMs;
     // The own clock is the finer one, since no network lies in between.
     if (hasMajority && !agree(offsetMs, majority.offsetMs())) {
       offsetMs = majority.offsetMs();
@@ -81,9 +111,14 @@ public final class RegionClock {
     if (agree(offsetMs, believedOffsetMs)
         || steadyMs - steppedAtMs >= SETTLES_MS
         || (hasMajority && !hadMajority)) {
-      believedOffsetMs = offsetMs;
+      believe(offsetMs);
     }
     hadMajority = hasMajority;
+  }
+
+  private void believe(long offsetMs) {
+    believedOffsetMs = offsetMs;
+    calls.follow(offsetMs);
   }
 
   private static boolean agree(long oneMs, long otherMs) {

@@ -19,6 +19,7 @@ final class RemoteHost {
   private long outageEndedAtMs = MembershipTimeouts.NEVER;
   private long heardAtMs = MembershipTimeouts.NEVER;
   private long sentAtMs = MembershipTimeouts.NEVER;
+  private long timeToldAtMs = MembershipTimeouts.NEVER;
   private long theirSentMs;
   private ViewVersion told = ViewVersion.NOTHING;
   private long toldAtMs = MembershipTimeouts.NEVER;
@@ -89,7 +90,7 @@ final class RemoteHost {
       ClusterView chart,
       ViewVersion ofTheirs,
       boolean answer,
-      ClockReading clock,
+      RegionClock clock,
       long nowMs) {
     sentAtMs = nowMs;
     ViewUpdate news = chart.newsFor(told);
@@ -101,10 +102,20 @@ final class RemoteHost {
         answer
             ? Ping.Kind.ANSWER
             : nowMs - heardAtMs > LOST_MS ? Ping.Kind.QUESTION : Ping.Kind.ROUTINE;
+    boolean tellsTime = kind != Ping.Kind.ROUTINE || nowMs - timeToldAtMs >= ClockReading.EVERY_MS;
+    timeToldAtMs = tellsTime ? nowMs : timeToldAtMs;
     int heldMs = (int) Math.min(nowMs - heardAtMs, Ping.NO_ECHO);
     peer()
         .send(
             new Ping(
-                self, chart.region(), kind, ofTheirs, news, nowMs, theirSentMs, heldMs, clock));
+                self,
+                chart.region(),
+                kind,
+                ofTheirs,
+                news,
+                nowMs,
+                theirSentMs,
+                heldMs,
+                tellsTime ? clock.read() : null));
   }
 }

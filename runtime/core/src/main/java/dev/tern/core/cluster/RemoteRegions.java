@@ -179,7 +179,7 @@ final class RemoteRegions {
   }
 
   private void ping(RemoteRegion far, RemoteHost host, boolean answer) {
-    host.ping(self.address(), chart, known(far), answer, clock.read(), loop.millis());
+    host.ping(self.address(), chart, known(far), answer, clock, loop.millis());
   }
 
   private ViewVersion known(RemoteRegion far) {

@@ -34,6 +34,11 @@ public final class RemoteRoutes extends ViewRoutes {
   /** Five seconds of them, which is longer than any failover. */
   private static final int DOUBTS_BEFORE_STARTING_OVER = 50;
 
+  /**
+   * A wall clock that leaps so far ahead may show a suspend, which the monotonic one has missed.
+   */
+  private static final long LEAP_MS = 30_000;
+
   private final Loop loop;
   private final Network network;
   private final List<Address> seeds;
@@ -50,6 +55,13 @@ public final class RemoteRoutes extends ViewRoutes {
   private long doubtedAtMs = MembershipTimeouts.NEVER;
   private @Nullable Address unanswered;
   private boolean warnedOfStray;
+  private final HeardTime date = new HeardTime();
+  private boolean dateKnown;
+
+  /** The wall clock less the monotonic one, when the date was last heard. */
+  private long wallOffsetMs;
+
+  private long wallReadAtMs = MembershipTimeouts.NEVER;
 
   /**
    * A store that has gone back gives its numbers out again, so the number at hand proves nothing.
@@ -75,6 +87,16 @@ public final class RemoteRoutes extends ViewRoutes {
   @Override
   public void doubt(int shard) {
     suspect(owner(shard));
+  }
+
+  /** The wall clock is read once a millisecond at most. */
+  @Override
+  public long dateMs(long steadyMs) {
+    if (steadyMs != wallReadAtMs) {
+      wallReadAtMs = steadyMs;
+      dateKnown &= loop.wallMs() - steadyMs - wallOffsetMs < LEAP_MS;
+    }
+    return dateKnown ? steadyMs + date.offsetMs() : 0;
   }
 
   /** Whether no node has answered, though each of those watched was asked. */
@@ -159,6 +181,12 @@ public final class RemoteRoutes extends ViewRoutes {
   private void receive(Peer from, Input in) {
     if (ClusterMessage.read(in) instanceof Report report && isOfOwnRegion(report.from())) {
       refreshesUnheard = 0;
+      if (report.clock() instanceof ClockReading theirs) {
+        long steadyMs = loop.millis();
+        date.hear(theirs.dateMs(), steadyMs);
+        wallOffsetMs = loop.wallMs() - steadyMs;
+        dateKnown = true;
+      }
       if (unanswered != null && Member.sameProcess(unanswered, report.from())) {
         unanswered = null;
       }

@@ -15,6 +15,12 @@ public interface Routes {
   /** The host believed to own a shard in this region, or null if there is none just now. */
   @Nullable Address owner(int shard);
 
+  /**
+   * The date of a call that is made at this time of the loop's monotonic clock, or 0 while the
+   * region's time is not known. It rests on no clock of a client's.
+   */
+  long dateMs(long steadyMs);
+
   /** Says that the owner refused the shard or fell silent, so that fresher routes are sought. */
   void doubt(int shard);
 

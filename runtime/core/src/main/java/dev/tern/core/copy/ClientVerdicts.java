@@ -72,6 +72,7 @@ final class ClientVerdicts {
 
   private long expiresAtS;
   private long floor;
+  private long bornMs;
 
   /** The lowest number that the sequencer has decided since this account was opened. */
   private long decidedFrom = NONE;
@@ -100,6 +101,15 @@ final class ClientVerdicts {
 
   void touch(long nowS) {
     expiresAtS = nowS + ClientOutcomes.KEPT_S;
+  }
+
+  /** The date of the client's latest call, or 0. */
+  long bornMs() {
+    return bornMs;
+  }
+
+  void noteDate(long dateMs) {
+    bornMs = Math.max(bornMs, dateMs);
   }
 
   void raiseFloor(long to) {

@@ -249,7 +249,9 @@ public final class Copy extends Activation {
 
   @Override
   protected void restoreEntry(byte[] entry) {
-    journal.restore(UpdateBatch.of(entry));
+    UpdateBatch batch = UpdateBatch.of(entry);
+    journal.restore(batch);
+    numbered.restore(batch);
     reweigh();
   }
 

@@ -4,6 +4,7 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
 import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.StreamPosition;
 import dev.tern.core.call.VerdictRun;
@@ -82,9 +83,13 @@ record CopyCallHandler(
    * taken the same one. The answer is tentative, or a refusal.
    */
   Answer withdraw(CallId named, int method) {
+    return withdraw(named, method, shard.forgotten().dateMs());
+  }
+
+  private Answer withdraw(CallId named, int method, long bornMs) {
     shard.site().stats().add(HostStats.Event.KEY_WITHDRAWN);
     copy.follow();
-    return accept(RecordedUpdate.withdrawal(named, method), null, null);
+    return accept(RecordedUpdate.withdrawal(named, method, bornMs), null, null);
   }
 
   /** The lookup starts at once, so that a stream's lookups are under way side by side. */
@@ -172,6 +177,7 @@ record CopyCallHandler(
     }
     ClientVerdicts account =
         numbered.hear(call.client(), attempt.call().floor(), attempt.from(), copy.usedAtS());
+    account.noteDate(attempt.call().bornMs());
     boolean queued = numbered.isQueued(call);
     update(
         attempt,
@@ -222,6 +228,9 @@ record CopyCallHandler(
     }
     if (earlier != null) {
       shard.site().stats().add(HostStats.Event.CALL_REPEATED);
+    } else if (shard.forgotten().mayInclude(attempt.call().bornMs())) {
+      shard.site().stats().add(HostStats.Event.CALL_TOO_OLD);
+      answer = CallDates.TOO_OLD;
     } else if ((position != null && journal.marks().overtaken(position))
         || shard.site().unjournaledKeys().include(attempt.call())) {
       CallMessage.Call call = attempt.call();
@@ -229,7 +238,7 @@ record CopyCallHandler(
         rejectOvertaken(attempt);
         return;
       }
-      answer = withdraw(call.id(), call.method());
+      answer = withdraw(call.id(), call.method(), call.bornMs());
     } else if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
       answer = banned;
     } else {
@@ -331,6 +340,7 @@ record CopyCallHandler(
     if (!id.named()) {
       ClientVerdicts account =
           numbered.hear(id.client(), it.call().floor(), it.caller(), copy.usedAtS());
+      account.noteDate(it.call().bornMs());
       if (!numbered.atHand(id) || VerdictStore.recall(account, id.sequence(), null) != null) {
         // Its client's next track finds the verdict that it has, or has it rejected as lost.
         return;
@@ -340,7 +350,8 @@ record CopyCallHandler(
     if (position == null || !journal.marks().overtaken(position)) {
       record(it.update(), position, it.answer());
     } else if (id.named()) {
-      record(RecordedUpdate.withdrawal(id, it.call().method()), null, it.answer());
+      record(
+          RecordedUpdate.withdrawal(id, it.call().method(), it.call().bornMs()), null, it.answer());
     } else {
       receipts.lose(id, it.call().method());
       saves.beforeTelling();

@@ -31,16 +31,19 @@ record CopyHeader(
           0, 0, 0, 0, 0, 0, Location.UNKNOWN, new VerdictTable(1), StoredState.NO_BYTES);
     }
     Input in = new Input(bytes);
-    return new CopyHeader(
-        in.readVarLong(),
-        in.readVarLong(),
-        in.readVarLong(),
-        in.readVarLong(),
-        in.readVarLong(),
-        in.readVarLong(),
-        Location.read(in),
-        VerdictTable.read(in),
-        in.readBytes());
+    CopyHeader header =
+        new CopyHeader(
+            in.readVarLong(),
+            in.readVarLong(),
+            in.readVarLong(),
+            in.readVarLong(),
+            in.readVarLong(),
+            in.readVarLong(),
+            Location.read(in),
+            VerdictTable.read(in),
+            in.readBytes());
+    header.accounts.readDates(in);
+    return header;
   }
 
   byte[] toBytes(Output scratch) {
@@ -54,6 +57,7 @@ record CopyHeader(
         .writeVarLong(usedAtS);
     sequencer.write(scratch);
     accounts.write(scratch);
-    return scratch.writeBytes(streamMarks).toBytes();
+    accounts.writeDates(scratch.writeBytes(streamMarks));
+    return scratch.toBytes();
   }
 }

@@ -128,7 +128,7 @@ public final class InheritedReceiptTransfer {
       shard.send(asker, new EstatePage(request.ticket(), estate, next));
       return;
     }
-    estate.addAll(shard.meta().forgottenDays().entries());
+    estate.addAll(shard.forgotten().entries());
     byte[] clockKey = StoreKeys.memoryOfRegion(request.region());
     shard
         .memories()

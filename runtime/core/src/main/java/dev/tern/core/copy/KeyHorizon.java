@@ -60,16 +60,23 @@ public final class KeyHorizon {
     this.copies = copies;
   }
 
-  /** Whether a memory must outlive its term. If so, the next sweep may be told otherwise. */
+  /**
+   * Whether a memory must outlive its term. If so, the next sweep may be told otherwise. A key that
+   * need not counts as forgotten from here on.
+   */
   public boolean holds(byte[] key, StoredOutcome memory) {
     if (!StoreKeys.isOutcome(key)) {
       return !StoreKeys.isMemoryOfRegion(key)
           && StoreKeys.regionOfMemory(key) == shard.site().cluster().region()
           && ReceiptAge.holds(shard, memory);
     }
-    if ((memory.keptAtS() <= horizonS && memory.expired(horizonS))
-        || (catalog.type(StoreKeys.actorOf(key).type()) instanceof ActorType<?> type
-            && type.instances() == Instances.SINGLE)) {
+    if (catalog.type(StoreKeys.actorOf(key).type()) instanceof ActorType<?> type
+        && type.instances() == Instances.SINGLE) {
+      return false;
+    }
+    if (memory.keptAtS() <= horizonS
+        && memory.expired(horizonS)
+        && shard.forgotten().tryForgetKey(memory.bornMs(), 1000 * (shard.clockS() - horizonS))) {
       return false;
     }
     if (shard.clockS() > askedAtS + ASKS_EVERY_S) {

@@ -139,11 +139,12 @@ final class Receipts {
           .keep(
               key(run.first()),
               new StoredOutcome(
-                  shard.clockS(),
-                  method,
-                  run.verdictOn(run.start()),
-                  copy.sequencer().era(),
-                  StoredOutcome.Term.of(run.first())));
+                      shard.clockS(),
+                      method,
+                      run.verdictOn(run.start()),
+                      copy.sequencer().era(),
+                      StoredOutcome.Term.of(run.first()))
+                  .bornAt(shard.forgotten().dateMs()));
       deliveries.add(run, null);
     } else {
       numbered.decide(run);

@@ -330,7 +330,8 @@ public final class StorelessCopy {
   /** A task numbers its calls anew in each run, and gives them no place in a stream. */
   private boolean surelyNew(CallMessage.Call call) {
     StreamPosition position = call.position();
-    if (position != null && mayBeOvertaken(position)) {
+    if (shard.forgotten().mayInclude(call.bornMs())
+        || (position != null && mayBeOvertaken(position))) {
       return false;
     }
     return call.id().named()

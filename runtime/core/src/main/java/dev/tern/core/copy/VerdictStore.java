@@ -11,6 +11,7 @@ import dev.tern.core.call.VerdictRun;
 import dev.tern.core.call.VerdictRun.Kind;
 import dev.tern.core.copy.VerdictArchive.Excerpt;
 import dev.tern.core.port.Peer;
+import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
@@ -81,6 +82,17 @@ final class VerdictStore {
   void restore(VerdictTable stored) {
     accounts = stored;
     hasArchive = stored.anyArchived();
+  }
+
+  /** The header may be older than the journal, and lack the dates of its updates. */
+  void restore(UpdateBatch journaled) {
+    long nowS = shard.clockS();
+    journaled.forEach(
+        (update, _) -> {
+          if (!update.id().named()) {
+            accounts.touch(update.id().client(), nowS).noteDate(update.bornMs());
+          }
+        });
   }
 
   /** Has what has expired of the archive deleted, which a save does. */
@@ -171,6 +183,10 @@ final class VerdictStore {
     recent.add(id, account.client);
     pinIfBequeathing(account);
     queued.remove(run.first(), run.count());
+    if (run.kind() == Kind.LOST) {
+      // No attempt at it may have come yet, so its own date is not known.
+      account.noteDate(shard.forgotten().dateMs());
+    }
     account.add(run);
     deliveries.add(run, account);
   }
@@ -266,6 +282,9 @@ final class VerdictStore {
 
   private boolean tidy(ClientVerdicts account, long nowS) {
     long lowestQueued = queued.lowest(account.client);
+    if (account.closing(nowS, lowestQueued) && !shard.forgotten().tryForget(account.bornMs())) {
+      account.touch(nowS);
+    }
     if (account.closing(nowS, lowestQueued)) {
       new UntakenVerdicts(shard, id).keep(UntakenVerdicts.Source.HEADER, account.untaken());
     }

@@ -3,6 +3,7 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
+import dev.tern.core.call.CallDates;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.Comparator;
@@ -72,6 +73,17 @@ final class VerdictTable {
       accounts.byClient.put(account.client, account);
     }
     return accounts;
+  }
+
+  /** The dates come last in a header, which in disk formats before 6 ends before them. */
+  void readDates(Input in) {
+    if (in.remaining() > 0) {
+      all().forEach(account -> account.noteDate(CallDates.read(in)));
+    }
+  }
+
+  void writeDates(Output out) {
+    all().forEach(account -> CallDates.write(account.bornMs(), out));
   }
 
   void write(Output out) {

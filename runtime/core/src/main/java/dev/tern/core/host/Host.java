@@ -6,7 +6,6 @@ import dev.tern.core.Catalog;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.caller.PauseDetector;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.cluster.Headroom;
 import dev.tern.core.cluster.ShardHost;
@@ -106,7 +105,6 @@ public final class Host implements ShardHost {
             new SlowCalls(loop),
             new StopQueue(loop),
             new WallClocks(loop),
-            new PauseDetector(loop),
             stats,
             new ActorFailures(loop::wallMs),
             new Quarantine(loop, network, cluster, catalog, stats),
@@ -127,7 +125,7 @@ public final class Host implements ShardHost {
             settings.thresholds());
     meters = new CallMeters(loop);
     strain = new HeadroomGauge(loop, stats);
-    caller = new Caller(loop, network, cluster, CallerSettings.withinHost(), site.slumber());
+    caller = new Caller(loop, network, cluster, CallerSettings.withinHost());
     slots = new HostedShards(site, settings, new Landlord());
     site.reads().afterEach(slots::makeRoom);
     ByteBudget unanswered = work.part(LEAST_WORKING_BYTES);

@@ -7,6 +7,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
+import dev.tern.core.access.AuthorizedConnection;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.Caller;
@@ -42,6 +43,17 @@ final class HostDispatcher {
 
   private static final Answer KEY_IS_NOT_TEXT =
       new Answer.Invalid(Answer.Flaw.MALFORMED, "a key must be UTF-8");
+
+  private static final Answer ID_OF_A_TASK =
+      new Answer.Invalid(
+          Answer.Flaw.FORBIDDEN, "only a task may call under such an id; use an idempotency key");
+
+  private static final long MOST_AHEAD_MS = 3_600_000;
+
+  /** For this cause a caller asks the region anew, and so learns its time. */
+  private static final Answer DATED_AHEAD =
+      new Answer.Refused(
+          Answer.Cause.NOT_OWNER, "the call's date lies ahead of the region's time; make it again");
 
   private static final String STOPPED =
       "this region has stopped, because its store has gone back in time; see 'tern status'";
@@ -105,6 +117,8 @@ final class HostDispatcher {
 
   private void pass(Peer from, CallMessage.Ask ask) {
     switch (ask) {
+      case CallMessage.Call call when from instanceof AuthorizedConnection && isOfTask(call) ->
+          call.decline(from, ID_OF_A_TASK);
       case CallMessage.Call call -> admit(from, call, null, OpenShard::call);
       case CallMessage.Inquiry it -> {
         UpdateReceipt receipt = it.receipt();
@@ -231,6 +245,14 @@ final class HostDispatcher {
     }
   }
 
+  /** Whether it has an awaited id or a stamp. What that leaves behind only a task would release. */
+  private boolean isOfTask(CallMessage.Call call) {
+    return call.id().named()
+        && (call.id().awaited() || call.floor() != 0)
+        && methodOf(call) instanceof ActorMethod method
+        && method.kind() != ActorMethod.Kind.QUERY;
+  }
+
   private @Nullable ActorMethod methodOf(CallMessage.Call call) {
     ActorType<?> type = catalog.type(call.actor().type());
     if (type == null) {
@@ -273,9 +295,10 @@ final class HostDispatcher {
       site.stats().refused(Answer.Cause.STORE_UNAVAILABLE);
       return new Answer.Refused(Answer.Cause.STORE_UNAVAILABLE, STOPPED);
     }
-    if (site.slumber().objection(method, nowMs) instanceof Answer.Refused refusal) {
-      site.stats().refused(refusal.cause());
-      return refusal;
+    // Its outcome would be kept until then.
+    if (from instanceof AuthorizedConnection
+        && (call.bornMs() < 0 || call.bornMs() > site.cluster().dateMs(nowMs) + MOST_AHEAD_MS)) {
+      return DATED_AHEAD;
     }
     if (intake.turnsAway(call, from)) {
       site.stats().refused(Answer.Cause.OVERLOADED);

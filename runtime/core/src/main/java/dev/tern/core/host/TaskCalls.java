@@ -125,7 +125,11 @@ final class TaskCalls implements TaskContext {
 
   @Override
   public void call(Request asked, Consumer<Answer> listener) {
-    Request request = lessOmitted(asked).withTrace(call.trace()).withCaller(callerName);
+    Request request =
+        lessOmitted(asked)
+            .withTrace(call.trace())
+            .withCaller(callerName)
+            .withBornMs(log.runDateMs());
     ActorId callee = ActorId.of(request.method().type().id(), request.key());
     Consumer<Answer> watched =
         answer -> {
@@ -239,7 +243,8 @@ final class TaskCalls implements TaskContext {
             it.ifVersion(),
             false,
             it.arguments())
-        .withCaller(callerName);
+        .withCaller(callerName)
+        .withBornMs(it.bornMs());
   }
 
   private void add(

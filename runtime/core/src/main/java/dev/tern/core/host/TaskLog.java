@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.SecretRandom;
+import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.shard.CallAttempt;
@@ -56,6 +57,9 @@ final class TaskLog {
   /** A run may outlast a restore, which then may have undone what it did at first. */
   private final int beganInEra;
 
+  /** The run's calls bear the date of its start, which no pause of its host can make young. */
+  private final long runDateMs;
+
   private Origin origin;
   private int length;
   private Vintage vintage = Vintage.HOLDS_AND_DAYS;
@@ -74,6 +78,7 @@ final class TaskLog {
     this.call = call;
     this.outcomePlace = new TaskOutcomeLocation(storage, call, recordId(0, -1));
     this.beganInEra = era();
+    this.runDateMs = shard.forgotten().dateMs();
     HostContext site = shard.site();
     this.origin =
         new Origin(
@@ -167,6 +172,10 @@ final class TaskLog {
   void release() {
     outcomePlace.close();
     storage.release();
+  }
+
+  long runDateMs() {
+    return runDateMs;
   }
 
   long startedWallMs() {
@@ -264,6 +273,10 @@ final class TaskLog {
    * survived a loss, and a new run could not be made to send the same ones under the same ids.
    */
   private @Nullable Answer doubtOfFirstRun() {
+    if (shard.forgotten().mayInclude(call.bornMs())) {
+      shard.site().stats().add(HostStats.Event.CALL_TOO_OLD);
+      return CallDates.TOO_OLD;
+    }
     // A task that awaits this one may repeat it for days, and says whether it does.
     if (call.repeated()
         && TaskKeyStamp.dayOfCallingTask(call).stream()
@@ -294,7 +307,9 @@ final class TaskLog {
   private boolean keep(CallId id, Answer value, Term term) {
     return !shard.batchFull()
         && storage.keep(
-            id, new StoredOutcome(shard.clockS(), call.method(), value, beganInEra, term));
+            id,
+            new StoredOutcome(shard.clockS(), call.method(), value, beganInEra, term)
+                .bornAt(Math.max(call.bornMs(), runDateMs)));
   }
 
   /** The log tells of other actors, which a restore may have taken back without it. */

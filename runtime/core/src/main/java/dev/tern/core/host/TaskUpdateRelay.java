@@ -54,7 +54,8 @@ final class TaskUpdateRelay {
     Request request =
         Request.of(method, call.actor().key(), call.arguments())
             .withIfVersion(call.ifVersion())
-            .withCaller(call.caller());
+            .withCaller(call.caller())
+            .withBornMs(call.bornMs());
     caller.call(request, call.id(), call.floor(), answer -> answer(from, relay, answer));
   }
 

@@ -111,7 +111,7 @@ final class CallForwarder {
     while (!forwarded.isEmpty() && forwarded.get(forwarded.firstLongKey()).attempt().answered()) {
       forwarded.removeFirst();
     }
-    if (!attempt.stillWanted()) {
+    if (attempt.answered()) {
       return;
     }
     if (shard.clock().longUnconfirmed()) {

@@ -4,6 +4,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
 import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
@@ -66,6 +67,10 @@ final class CallRun {
   private Answer update(
       int index, RecordedUpdate update, ReplayingRunner passes, @Nullable Answer withheld) {
     Answer earlier = update.id().named() ? null : clientele.recall(update.id());
+    if (earlier == null && shard.forgotten().mayInclude(update.bornMs())) {
+      shard.site().stats().add(HostStats.Event.CALL_TOO_OLD);
+      return CallDates.TOO_OLD;
+    }
     Integer twin = earlier == null ? ran.putIfAbsent(update.id(), index) : null;
     if (earlier == null && twin == null) {
       if (withheld != null) {
@@ -105,6 +110,7 @@ final class CallRun {
             .memories()
             .keep(resident.outcomeKey(call.id()), StoredOutcome.of(call, answers[index], nowS));
         resident.hasMemoriesUntil(nowS + Term.of(call.id()).lengthS());
+        clientele.addNamed(call.bornMs());
       } else {
         clientele.add(call, answers[index], nowS);
       }

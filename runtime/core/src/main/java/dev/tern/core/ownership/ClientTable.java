@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
+import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.ClientOutcomes;
@@ -32,6 +33,12 @@ final class ClientTable {
           Answer.Cause.OVERLOADED,
           "the actor keeps too many outcomes for this client; let its oldest call end first");
 
+  /** Flags of the header. Disk formats before 6 have only the first. */
+  private static final int HAS_ANNEX = 1;
+
+  private static final int ANNEX_HAS_DATES = 2;
+  private static final int HAS_NAMED_DATE = 4;
+
   private final OwnershipRecord home;
   private final Shard shard;
   private final ActorId id;
@@ -42,6 +49,9 @@ final class ClientTable {
   private @Nullable ClientOutcomes inHeader;
   private @Nullable ClientTableOverflow annex;
 
+  /** The latest date among the actor's named outcomes, which lie under keys of their own. */
+  private long namedBornMs;
+
   ClientTable(OwnershipRecord home, Shard shard, ActorId id) {
     this.id = id;
     this.home = home;
@@ -50,9 +60,11 @@ final class ClientTable {
 
   /** Takes the rest of a header. {@code shiftS} restates its times on this shard's clock. */
   void readHeader(Input in, long shiftS) {
-    if (in.readBoolean()) {
-      annex().readHeader(in, shiftS);
+    int flags = in.readByte();
+    if ((flags & HAS_ANNEX) != 0) {
+      annex().readHeader(in, shiftS, (flags & ANNEX_HAS_DATES) != 0);
     }
+    namedBornMs = (flags & HAS_NAMED_DATE) == 0 ? 0 : CallDates.read(in);
     unread = in;
     if (shiftS != 0) {
       inHeader().shiftClock(shiftS);
@@ -64,11 +76,16 @@ final class ClientTable {
     if (annex != null && annex.expire(nowS)) {
       annex = null;
     }
-    out.writeBoolean(annex != null);
+    boolean hasNamed = hasNamed();
+    out.writeByte(
+        (annex == null ? 0 : HAS_ANNEX | ANNEX_HAS_DATES) | (hasNamed ? HAS_NAMED_DATE : 0));
     if (annex != null) {
       annex.writeHeader(out);
     }
-    inHeader().forgetExpired(nowS, _ -> false);
+    if (hasNamed) {
+      CallDates.write(namedBornMs, out);
+    }
+    inHeader().forgetExpired(nowS, shard.forgotten()::tryForget);
     inHeader().shedResults(Limits.RESULT_BYTES);
     inHeader().write(out);
   }
@@ -76,6 +93,18 @@ final class ClientTable {
   /** Whether the store may hold some of this under keys that a handover must take along. */
   boolean hasAnnex() {
     return annex != null;
+  }
+
+  /** Whether a named outcome would be missed, were it left behind. */
+  boolean hasNamed() {
+    return !shard.forgotten().cover(namedBornMs);
+  }
+
+  /** Notes the date of a named outcome, and returns whether the header has changed. */
+  boolean addNamed(long bornMs) {
+    boolean later = bornMs > namedBornMs;
+    namedBornMs = Math.max(namedBornMs, CallDates.rounded(bornMs));
+    return later;
   }
 
   /** Whether all that is known of a client is in memory. If not, {@link #fetch} it. */
@@ -108,9 +137,9 @@ final class ClientTable {
     boolean annexed =
         annexed(client) != null
             || (inHeader().clientCount() >= mostInHeader() && !inHeader().knows(client));
-    ClientOutcomes outcomes = annexed ? annex().toChange(client, nowS) : inHeader();
+    ClientOutcomes outcomes = annexed ? annex().toChange(client, call.bornMs(), nowS) : inHeader();
     outcomes.raiseFloor(client, call.floor(), nowS);
-    outcomes.add(call.id(), outcome, nowS);
+    outcomes.add(call.id(), outcome, call.bornMs(), nowS);
   }
 
   /** Ends a run of calls, none of which may still be queued. The header must be saved with it. */

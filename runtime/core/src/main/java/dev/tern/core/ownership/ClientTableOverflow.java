@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
+import dev.tern.core.call.CallDates;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.OutcomeStore;
 import dev.tern.core.shard.Shard;
@@ -33,8 +34,11 @@ final class ClientTableOverflow {
 
   private static final int HELD_OVERHEAD_BYTES = 200;
 
-  /** A generation of the actor that has written here, and until when that may still be stored. */
-  private record Term(long generation, long untilS) {}
+  /**
+   * A generation of the actor that has written here, until when that may be stored, and its latest
+   * date.
+   */
+  private record Term(long generation, long untilS, long bornMs) {}
 
   private record Held(ClientOutcomes outcomes, int bytes) {}
 
@@ -58,18 +62,27 @@ final class ClientTableOverflow {
     this.shard = shard;
   }
 
-  void readHeader(Input in, long shiftS) {
+  void readHeader(Input in, long shiftS, boolean dated) {
     terms.addAll(
-        in.readList(it -> new Term(it.readVarLong(), Math.max(0, it.readVarLong() + shiftS))));
+        in.readList(
+            it ->
+                new Term(
+                    it.readVarLong(),
+                    Math.max(0, it.readVarLong() + shiftS),
+                    dated ? CallDates.read(it) : 0)));
   }
 
   void writeHeader(Output out) {
-    out.writeList(terms, (it, to) -> to.writeVarLong(it.generation()).writeVarLong(it.untilS()));
+    out.writeList(
+        terms,
+        (it, to) ->
+            CallDates.write(
+                it.bornMs(), to.writeVarLong(it.generation()).writeVarLong(it.untilS())));
   }
 
   /** Forgets the generations whose clients have all been silent for too long; true if all have. */
   boolean expire(long nowS) {
-    terms.removeIf(term -> term.untilS() < nowS);
+    terms.removeIf(term -> term.untilS() < nowS && shard.forgotten().tryForget(term.bornMs()));
     return terms.isEmpty();
   }
 
@@ -94,10 +107,11 @@ final class ClientTableOverflow {
   }
 
   /** The outcomes of a client that is held or new, which the next {@link #save} will write. */
-  ClientOutcomes toChange(long client, long nowS) {
+  ClientOutcomes toChange(long client, long bornMs, long nowS) {
     long generation = home.location().generation();
-    terms.removeIf(term -> term.generation() == generation);
-    terms.add(new Term(generation, nowS + ClientOutcomes.KEPT_S));
+    boolean goesOn = !terms.isEmpty() && terms.getLast().generation() == generation;
+    long latestMs = Math.max(bornMs, goesOn ? terms.removeLast().bornMs() : 0);
+    terms.add(new Term(generation, nowS + ClientOutcomes.KEPT_S, latestMs));
     changed.add(client);
     if (!holds(client)) {
       hold(client, new ClientOutcomes(), 0);
@@ -117,8 +131,11 @@ final class ClientTableOverflow {
       outcomes.write(packed);
       roomBytes = Math.max(0, roomBytes - packed.size());
       hold(client, outcomes, packed.size());
-      Answer record = new Answer.Confirmed(0, packed.toBytes());
-      shard.memories().keep(key(client, home.location().generation()), 0, record);
+      StoredOutcome record =
+          new StoredOutcome(shard.clockS(), 0, new Answer.Confirmed(0, packed.toBytes()));
+      shard
+          .memories()
+          .keep(key(client, home.location().generation()), record.bornAt(outcomes.bornMs(client)));
       shard.site().stats().add(HostStats.Event.CLIENT_ANNEXED);
     }
     while (heldBytes > MOST_HELD_BYTES) {

@@ -74,7 +74,7 @@ final class Handover {
               ? sequencer.feed().untaken()
               : List.of();
       List<Store.Entry> memories = toSend(lastMemories);
-      memories.addAll(shard.meta().forgottenDays().entries());
+      memories.addAll(shard.forgotten().entries());
       shard.send(
           region,
           new ShardMessage.Handover(
@@ -118,7 +118,10 @@ final class Handover {
       holds.meet(entry.key(), memory, nowS);
       if (!StoreKeys.isOutcome(entry.key())) {
         sent.add(entry);
-      } else if (!memory.expired(nowS) || holds.hold(entry.key()) || resident.sequencer() != null) {
+      } else if (!memory.expired(nowS)
+          || holds.hold(entry.key())
+          || resident.sequencer() != null
+          || !shard.forgotten().tryForget(memory.bornMs())) {
         StoredOutcome leaving = memory.leaving(shard, destination.generation());
         sent.add(new Store.Entry(entry.key(), leaving.toBytes()));
       }

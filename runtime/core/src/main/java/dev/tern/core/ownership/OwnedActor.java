@@ -119,7 +119,10 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   }
 
   boolean hasMemories() {
-    return memoriesUntilS >= shard.clockS() || clientele.hasAnnex() || sequencer != null;
+    return memoriesUntilS >= shard.clockS()
+        || clientele.hasAnnex()
+        || clientele.hasNamed()
+        || sequencer != null;
   }
 
   void hasMemoriesUntil(long untilS) {
@@ -132,8 +135,8 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
    */
   void noteMemory(StoredOutcome memory) {
     long untilS = shard.clockS() + memory.termS();
-    if (sequencer == null && memoriesUntilS < untilS) {
-      memoriesUntilS = untilS;
+    if (sequencer == null && (clientele.addNamed(memory.bornMs()) || memoriesUntilS < untilS)) {
+      hasMemoriesUntil(untilS);
       home.write(savedState(), StoredState.NO_BYTES);
     }
   }

@@ -63,7 +63,7 @@ public final class OwnershipRecord extends Activation {
   }
 
   private void take(CallAttempt attempt) {
-    if (!attempt.stillWanted()) {
+    if (attempt.answered()) {
       return;
     }
     if (standing != Standing.RESIDENT) {

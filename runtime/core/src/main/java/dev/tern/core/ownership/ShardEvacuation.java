@@ -226,7 +226,7 @@ public final class ShardEvacuation {
           if (shard.site().links().others().size() > 1) {
             clocks.add(shard.witnesses().othersMarks());
           }
-          clocks.addAll(shard.meta().forgottenDays().entries());
+          clocks.addAll(shard.forgotten().entries());
           ownership.bequeath(shard.heir(), clocks, List.of(), () -> emptied = true);
         };
     Runnable memories = () -> bequeathAll(StoreKeys.memories(), exceptClocks, last);

@@ -13,25 +13,12 @@ public interface Loop {
   /** Monotonic time, from an arbitrary origin. */
   long nanos();
 
-  /** The wall clock, which may step either way. Nothing but an actor's context may rely on it. */
+  /** The wall clock, which may step either way. Nothing that is confirmed may rest on it. */
   long wallMs();
 
   /** The wall clock, finely. Hosts use it to act in step, which saves work and decides nothing. */
   default long wallMicros() {
     return wallMs() * 1000;
-  }
-
-  /**
-   * Grows when a peer's clock shows time that both of this machine's have missed. It does so before
-   * anything is sent to that peer, and may only ever be a reason to refuse.
-   */
-  default long missedMs() {
-    return 0;
-  }
-
-  /** Leaps ahead when a suspension of this machine is noticed. It does not tell the time. */
-  default long wallAndMissedMs() {
-    return wallMs() + missedMs();
   }
 
   RandomGenerator random();

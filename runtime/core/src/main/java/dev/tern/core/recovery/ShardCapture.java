@@ -1,5 +1,6 @@
 package dev.tern.core.recovery;
 
+import dev.tern.core.shard.ForgottenCalls;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardMeta;
 import dev.tern.core.shard.StoreKeys;
@@ -81,6 +82,9 @@ final class ShardCapture extends ShardReader implements Commit.Visitor {
     }
     List<Store.Entry> present = new ArrayList<>(stored);
     present.addAll(ShardMeta.rowsOf(shard.acceptedLosses()));
+    present.addAll(
+        ForgottenCalls.entries(
+            shard.meta().forgottenThroughMs(), shard.meta().keysForgottenThroughMs()));
     List<byte[]> deleted = new ArrayList<>();
     for (long bytes = 0; scanned() && !recorded.isEmpty() && bytes < PAGE_BYTES; ) {
       Map.Entry<byte[], Optional<byte[]>> write = recorded.pollFirstEntry();

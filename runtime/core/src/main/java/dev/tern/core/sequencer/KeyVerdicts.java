@@ -3,6 +3,7 @@ package dev.tern.core.sequencer;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
 import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.call.CallDates;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.OutcomeStore;
@@ -47,6 +48,8 @@ final class KeyVerdicts {
     private final Map<CallId, StoredOutcome> earlier = new HashMap<>();
     private final Map<CallId, StoredOutcome> decided = new LinkedHashMap<>();
     private int repeats;
+    private int tooOld;
+    private long forgottenThroughMs;
 
     /**
      * Gives a named update the verdict that its key has, or else has it run.
@@ -55,9 +58,14 @@ final class KeyVerdicts {
      */
     Answer decide(RecordedUpdate update, boolean full, Supplier<Answer> run) {
       StoredOutcome first = earlier.getOrDefault(update.id(), decided.get(update.id()));
+      if (first == null && update.bornMs() != 0 && update.bornMs() <= forgottenThroughMs) {
+        tooOld++;
+        return CallDates.TOO_OLD;
+      }
       if (first == null) {
         Answer verdict = update.isWithdrawal() ? VerdictRun.LOST : run.get();
-        decided.put(update.id(), new StoredOutcome(0, update.method(), verdict));
+        decided.put(
+            update.id(), new StoredOutcome(0, update.method(), verdict).bornAt(update.bornMs()));
         return verdict;
       }
       repeats++;
@@ -91,6 +99,7 @@ final class KeyVerdicts {
 
   /** Tells a judge the verdicts so far on a batch's keys, which are {@link #known}. */
   void brief(Judge judge, UpdateBatch batch) {
+    judge.forgottenThroughMs = shard.meta().keysForgottenThroughMs();
     if (readings.get(batch) instanceof Reading reading) {
       reading.lookups.forEach(
           (id, lookup) -> {
@@ -117,6 +126,7 @@ final class KeyVerdicts {
       unsavedBytes += AnswerCodec.payloadBytes(each.answer());
     }
     shard.site().stats().add(HostStats.Event.KEY_ORDERED_BEFORE, judge.repeats);
+    shard.site().stats().add(HostStats.Event.KEY_TOO_OLD, judge.tooOld);
   }
 
   boolean saveIsDue() {
@@ -131,7 +141,7 @@ final class KeyVerdicts {
 
   /** Adds the verdicts since the last save to the open batch, which must also hold the state. */
   void save() {
-    unsaved.forEach((id, it) -> shard.memories().keep(key(id), it.method(), it.answer()));
+    unsaved.forEach((id, it) -> shard.memories().keep(key(id), it.arrivingAt(shard.clockS())));
     revert();
   }
 

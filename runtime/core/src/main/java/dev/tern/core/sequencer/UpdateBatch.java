@@ -3,6 +3,7 @@ package dev.tern.core.sequencer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.core.call.CallDates;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.RecordedUpdates;
 import java.util.function.Consumer;
@@ -18,6 +19,7 @@ public record UpdateBatch(long first, int count, byte[] bytes) implements Record
   private static final int CONDITIONAL = EntryIdCodec.FIRST_FREE_FLAG;
   private static final int NEW_TIME = 2 * EntryIdCodec.FIRST_FREE_FLAG;
   private static final int NEW_PLAYER = 4 * EntryIdCodec.FIRST_FREE_FLAG;
+  private static final int NEW_DATE = 8 * EntryIdCodec.FIRST_FREE_FLAG;
 
   private static final int HAS_KEYS_AT = Long.BYTES + Integer.BYTES;
 
@@ -63,6 +65,7 @@ public record UpdateBatch(long first, int count, byte[] bytes) implements Record
     private final EntryIdCodec entry = new EntryIdCodec();
     private long wallMs;
     private String player = "";
+    private long bornMs;
 
     private Cursor(byte[] bytes) {
       this.bytes = bytes;
@@ -76,9 +79,18 @@ public record UpdateBatch(long first, int count, byte[] bytes) implements Record
       long ifVersion = (flags & CONDITIONAL) != 0 ? in.readVarLong() : Request.ANY_VERSION;
       wallMs = (flags & NEW_TIME) != 0 ? in.readVarLong() : wallMs;
       player = (flags & NEW_PLAYER) != 0 ? in.readString() : player;
+      bornMs = (flags & NEW_DATE) != 0 ? CallDates.read(in) : bornMs;
       int length = in.readCount();
       return new RecordedUpdate(
-          entry.id, entry.method, ifVersion, wallMs, bytes, in.skip(length), length, player);
+          entry.id,
+          entry.method,
+          ifVersion,
+          wallMs,
+          bytes,
+          in.skip(length),
+          length,
+          player,
+          bornMs);
     }
   }
 
@@ -90,6 +102,7 @@ public record UpdateBatch(long first, int count, byte[] bytes) implements Record
     private int count;
     private long wallMs;
     private String player = "";
+    private long bornMs;
 
     public Builder(long first) {
       this.first = first;
@@ -103,10 +116,14 @@ public record UpdateBatch(long first, int count, byte[] bytes) implements Record
       boolean conditional = update.ifVersion() != Request.ANY_VERSION;
       boolean newTime = update.wallMs() != wallMs;
       boolean newPlayer = !update.player().equals(player);
+      boolean newDate = CallDates.rounded(update.bornMs()) != bornMs;
       entry.write(
           update.id(),
           update.method(),
-          (conditional ? CONDITIONAL : 0) | (newTime ? NEW_TIME : 0) | (newPlayer ? NEW_PLAYER : 0),
+          (conditional ? CONDITIONAL : 0)
+              | (newTime ? NEW_TIME : 0)
+              | (newPlayer ? NEW_PLAYER : 0)
+              | (newDate ? NEW_DATE : 0),
           out);
       if (conditional) {
         out.writeVarLong(update.ifVersion());
@@ -118,6 +135,10 @@ public record UpdateBatch(long first, int count, byte[] bytes) implements Record
       if (newPlayer) {
         player = update.player();
         out.writeString(player);
+      }
+      if (newDate) {
+        bornMs = CallDates.rounded(update.bornMs());
+        CallDates.write(bornMs, out);
       }
       out.writeBytes(update.bytes(), update.argumentsAt(), update.argumentsLength());
       count++;

@@ -160,20 +160,6 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
     return list == null;
   }
 
-  /**
-   * Whether it is still to be answered, and may be acted on. A write that may have waited through a
-   * suspension of the machine is refused here, since its time has not run out by the loop's clock.
-   */
-  public boolean stillWanted() {
-    if (!answered()) {
-      HostContext site = Objects.requireNonNull(shard).site();
-      if (site.slumber().objection(method, site.loop().millis()) instanceof Answer refusal) {
-        answer(refusal);
-      }
-    }
-    return !answered();
-  }
-
   /** When it runs out of time, by the loop's clock. */
   public long deadlineMs() {
     return deadlineMs;
@@ -280,7 +266,8 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
             call.position(),
             call.repeated(),
             call.era(),
-            call.caller());
+            call.caller(),
+            call.bornMs());
     stripped = true;
     staged = answer;
     list.hold(weightBytes() - bytesBefore);

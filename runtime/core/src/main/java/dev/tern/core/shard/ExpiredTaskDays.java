@@ -7,7 +7,6 @@ import dev.tern.core.CallId;
 import dev.tern.core.store.Store;
 import java.math.BigInteger;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * The {@linkplain CallId#day days} of the tasks whose awaited outcomes a shard has deleted. Any id
@@ -31,20 +30,16 @@ public record ExpiredTaskDays(BigInteger bits, int lossDay) {
   private static final long CLOCK_SLACK_MS = 3_600_000;
 
   /** Under which they travel among memories. No region has the id 0. */
-  private static final byte[] KEY = StoreKeys.memoryOfRegion(0);
+  static final byte[] KEY = StoreKeys.memoryOfRegion(0);
 
   /** Whether tasks of a key's day have had their time. One that is yet to come must stay usable. */
   static boolean mayInclude(byte[] key, long wallMs) {
     return dayOf(key) > 0 && dayOf(key) < CallId.dayAt(wallMs - WEEK_MS);
   }
 
-  /** Whether an entry is one of {@link #entries}. */
+  /** Whether an entry is one of {@link ForgottenCalls#entries}. */
   public static boolean areIn(Store.Entry entry) {
     return Arrays.equals(entry.key(), KEY);
-  }
-
-  static ExpiredTaskDays of(Store.Entry entry) {
-    return read(new Input(entry.value()));
   }
 
   static ExpiredTaskDays read(Input in) {
@@ -53,11 +48,6 @@ public record ExpiredTaskDays(BigInteger bits, int lossDay) {
 
   byte[] toBytes() {
     return new Output().writeBytes(bits.toByteArray()).writeVarLong(lossDay).toBytes();
-  }
-
-  /** What to send along with the last of the memories that another shard takes over. */
-  public List<Store.Entry> entries() {
-    return equals(NONE) ? List.of() : List.of(new Store.Entry(KEY, toBytes()));
   }
 
   boolean include(byte[] key) {

@@ -3,7 +3,6 @@ package dev.tern.core.shard;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
-import dev.tern.core.caller.PauseDetector;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.cluster.RegionClock;
 import dev.tern.core.directory.Directory;
@@ -53,7 +52,6 @@ public record HostContext(
     SlowCalls slowCalls,
     StopQueue sequencerStops,
     WallClocks wallClocks,
-    PauseDetector slumber,
     HostStats stats,
     ActorFailures failures,
     Quarantine quarantine,

@@ -66,6 +66,8 @@ public final class HostStats {
     STOPPED_AT_OWNER,
     STOPPED_AT_COPY,
     REBASE_STOPPED,
+    CALL_TOO_OLD,
+    KEY_TOO_OLD,
     OUTCOME_READ,
     OUTCOME_OUTDATED,
     OUTCOME_RELEASED,

@@ -159,7 +159,12 @@ public final class OutcomeStore {
         it -> {
           if (it != null && it.term() != StoredOutcome.Term.USUAL && !shard.batchFull()) {
             shard.site().stats().add(HostStats.Event.OUTCOME_RELEASED);
-            keep(key, new StoredOutcome(shard.clockS(), it.method(), it.answer(), it.era()));
+            // Each run of the task dated its attempts anew, and all have left by now.
+            long bornMs = Math.max(it.bornMs(), shard.forgotten().dateMs());
+            keep(
+                key,
+                new StoredOutcome(shard.clockS(), it.method(), it.answer(), it.era())
+                    .bornAt(bornMs));
           }
         });
   }
@@ -177,7 +182,7 @@ public final class OutcomeStore {
   public void inherit(List<Store.Entry> entries) {
     for (Store.Entry entry : entries) {
       if (ExpiredTaskDays.areIn(entry)) {
-        shard.meta().forget(ExpiredTaskDays.of(entry));
+        shard.forgotten().inherit(entry);
         continue;
       }
       StoredOutcome memory = StoredOutcome.read(entry.value());
@@ -315,7 +320,8 @@ public final class OutcomeStore {
         if (mayChange
             && memory.expired(shard.clockS())
             && !holds.hold(entry.key())
-            && !held.test(entry.key(), memory)) {
+            && !held.test(entry.key(), memory)
+            && shard.forgotten().tryForget(memory.bornMs())) {
           shard.delete(entry.key());
         } else if (mayChange
             && memory.abandoned(shard.clockS())

@@ -43,6 +43,7 @@ public final class Shard {
   private final MissedPushes lapses;
   private final BudgetShare tracking;
   private final OutcomeStore memories = new OutcomeStore(this);
+  private final ForgottenCalls forgotten = new ForgottenCalls(this);
   private final ShardFlags flags = new ShardFlags(this);
   private final StagedValue staged = new StagedValue(this);
   private final List<Runnable> beforeCommit = new ArrayList<>();
@@ -87,6 +88,7 @@ public final class Shard {
           witnesses.consult(
               () -> {
                 staged.dropLeftovers();
+                forgotten.announce();
                 memories.open(stored.hasMemories());
                 opened.accept(senders);
               });
@@ -120,6 +122,10 @@ public final class Shard {
   /** How often its group has gone on from an older copy, by an operator's word. */
   public long acceptedLosses() {
     return epoch() / Store.EPOCHS_BETWEEN_LOSSES;
+  }
+
+  public ForgottenCalls forgotten() {
+    return forgotten;
   }
 
   public OutcomeStore memories() {

@@ -52,6 +52,7 @@ public final class ShardMeta {
    * @param unnotedMarksUntilS see {@link #mayHaveUnnotedMarks}
    * @param coldStart see {@link #trustedColdStart}
    * @param forgottenThroughMs see {@link #forgottenThroughMs}
+   * @param keysForgottenThroughMs see {@link #keysForgottenThroughMs}
    */
   record Stored(
       long clockS,
@@ -70,7 +71,8 @@ public final class ShardMeta {
       ExpiredTaskDays forgottenDays,
       LossWindow lossWindow,
       long coldStart,
-      long forgottenThroughMs) {
+      long forgottenThroughMs,
+      long keysForgottenThroughMs) {
     static final Stored FRESH =
         new Stored(
             1,
@@ -88,6 +90,7 @@ public final class ShardMeta {
             0,
             ExpiredTaskDays.NONE,
             LossWindow.NONE,
+            0,
             0,
             0);
 
@@ -113,6 +116,7 @@ public final class ShardMeta {
           in.remaining() > 0 ? LossWindow.read(in) : LossWindow.NONE,
           // And format 5 here.
           in.remaining() > 0 ? in.readLong() : 0,
+          in.remaining() > 0 ? in.readVarLong() : 0,
           in.remaining() > 0 ? in.readVarLong() : 0);
     }
 
@@ -135,6 +139,7 @@ public final class ShardMeta {
           .writeRaw(lossWindow.toBytes())
           .writeLong(coldStart)
           .writeVarLong(forgottenThroughMs)
+          .writeVarLong(keysForgottenThroughMs)
           .toBytes();
     }
   }
@@ -149,6 +154,7 @@ public final class ShardMeta {
   private LossWindow lossWindow = LossWindow.NONE;
   private long coldStart;
   private long forgottenThroughMs;
+  private long keysForgottenThroughMs;
   private boolean savedInEpoch;
   private boolean copiesHeld;
 
@@ -175,6 +181,12 @@ public final class ShardMeta {
   public static List<Store.Entry> rowsOf(long losses) {
     byte[] count = new Output().writeVarLong(losses).toBytes();
     return losses == 0 ? List.of() : List.of(new Store.Entry(StoreKeys.acceptedLosses(), count));
+  }
+
+  /** What a backup of such a shard holds of its {@link ForgottenCalls}. */
+  public static List<Store.Entry> forgottenIn(List<Store.Entry> entries) {
+    Stored stored = storedIn(entries);
+    return ForgottenCalls.entries(stored.forgottenThroughMs(), stored.keysForgottenThroughMs());
   }
 
   private static Stored storedIn(List<Store.Entry> entries) {
@@ -330,6 +342,18 @@ public final class ShardMeta {
     }
   }
 
+  /** The same for the keys of the shard's sequencers. */
+  public long keysForgottenThroughMs() {
+    return keysForgottenThroughMs;
+  }
+
+  void forgetKeysThrough(long bornMs) {
+    if (bornMs > keysForgottenThroughMs) {
+      keysForgottenThroughMs = bornMs;
+      save(stored.hasMemories(), stored.heir(), stored.topologyVersion());
+    }
+  }
+
   /** Whether a region is out of reach, or was in the last quarter of an hour, under any epoch. */
   public boolean latelyApart() {
     return clock.nowS() < outageCountsUntilS();
@@ -360,6 +384,7 @@ public final class ShardMeta {
     forgottenDays = found.forgottenDays();
     coldStart = found.coldStart();
     forgottenThroughMs = found.forgottenThroughMs();
+    keysForgottenThroughMs = found.keysForgottenThroughMs();
     clock.startAt(found.clockS(), found.receiptCapS());
     lossWindow = found.lossWindow().after(shard.acceptedLosses(), clock.nowS());
     if (!lossWindow.equals(found.lossWindow())) {
@@ -429,7 +454,8 @@ public final class ShardMeta {
             forgottenDays,
             lossWindow,
             coldStart,
-            forgottenThroughMs);
+            forgottenThroughMs,
+            keysForgottenThroughMs);
     savedInEpoch = true;
     stored = next;
     shard.put(StoreKeys.META, next.toBytes());

@@ -5,6 +5,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
 import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.state.ClientOutcomes;
 
@@ -17,6 +18,7 @@ import dev.tern.core.state.ClientOutcomes;
  * @param earlierS how old it already was at {@code keptAtS}, having come from another region
  * @param generation that of the handover with which it came from another region, or 0
  * @param predatesLoss whether a shard that it has left accepted a loss after it was kept
+ * @param bornMs the date of its call, or 0; see {@link ForgottenCalls}
  */
 public record StoredOutcome(
     long keptAtS,
@@ -26,7 +28,8 @@ public record StoredOutcome(
     long earlierS,
     Term term,
     long generation,
-    boolean predatesLoss) {
+    boolean predatesLoss,
+    long bornMs) {
   public static final long LASTING_S = 7 * 86_400;
 
   public static final Answer OTHER_METHOD =
@@ -70,12 +73,13 @@ public record StoredOutcome(
   }
 
   public StoredOutcome(long keptAtS, int method, Answer answer, int era, Term term) {
-    this(keptAtS, method, answer, era, 0, term, 0, false);
+    this(keptAtS, method, answer, era, 0, term, 0, false, 0);
   }
 
   /** The outcome of a named call. */
   public static StoredOutcome of(CallMessage.Call call, Answer outcome, long nowS) {
-    return new StoredOutcome(nowS, call.method(), outcome, 0, Term.of(call.id()));
+    return new StoredOutcome(
+        nowS, call.method(), outcome, 0, 0, Term.of(call.id()), 0, false, call.bornMs());
   }
 
   public static StoredOutcome read(byte[] value) {
@@ -88,20 +92,26 @@ public record StoredOutcome(
         in.remaining() > 0 ? in.readVarLong() : 0,
         in.remaining() > 0 ? in.readEnum(Term.ALL) : Term.USUAL,
         in.remaining() > 0 ? in.readVarLong() : 0,
-        in.remaining() > 0 && in.readBoolean());
+        in.remaining() > 0 && in.readBoolean(),
+        in.remaining() > 0 ? CallDates.read(in) : 0);
   }
 
   public byte[] toBytes() {
     Output out = new Output().writeVarLong(keptAtS).writeInt(method);
     AnswerCodec.write(answer, out);
     out.writeVarLong(era);
-    if (earlierS > 0 || term != Term.USUAL || generation > 0) {
+    if (earlierS > 0 || term != Term.USUAL || generation > 0 || bornMs != 0) {
       out.writeVarLong(earlierS).writeByte(term.ordinal()).writeVarLong(generation);
-      if (predatesLoss) {
-        out.writeBoolean(true);
+      if (predatesLoss || bornMs != 0) {
+        CallDates.write(bornMs, out.writeBoolean(predatesLoss));
       }
     }
     return out.toBytes();
+  }
+
+  public StoredOutcome bornAt(long dateMs) {
+    return new StoredOutcome(
+        keptAtS, method, answer, era, earlierS, term, generation, predatesLoss, dateMs);
   }
 
   public long ageS(long nowS) {
@@ -121,12 +131,13 @@ public record StoredOutcome(
   public StoredOutcome leaving(Shard from, long handover) {
     long nowS = from.clockS();
     return new StoredOutcome(
-        nowS, method, answer, era, ageS(nowS), term, handover, predatesLossIn(from));
+        nowS, method, answer, era, ageS(nowS), term, handover, predatesLossIn(from), bornMs);
   }
 
   /** This memory as it is kept by a shard with another clock. */
   public StoredOutcome arrivingAt(long nowS) {
-    return new StoredOutcome(nowS, method, answer, era, earlierS, term, generation, predatesLoss);
+    return new StoredOutcome(
+        nowS, method, answer, era, earlierS, term, generation, predatesLoss, bornMs);
   }
 
   /**
@@ -148,7 +159,7 @@ public record StoredOutcome(
    */
   StoredOutcome stub() {
     return new StoredOutcome(
-        keptAtS, method, NEVER_COLLECTED, era, earlierS, term, generation, predatesLoss);
+        keptAtS, method, NEVER_COLLECTED, era, earlierS, term, generation, predatesLoss, bornMs);
   }
 
   /** Whether this says that a call was applied, and a restore since may have taken that back. */

@@ -5,6 +5,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
 import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.call.CallDates;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,8 +64,15 @@ public final class ClientOutcomes {
     touch(clientId, nowS).raiseFloor(floor);
   }
 
-  public void add(CallId id, Answer outcome, long nowS) {
-    touch(id.client(), nowS).add(id.sequence(), outcome);
+  public void add(CallId id, Answer outcome, long bornMs, long nowS) {
+    Client client = touch(id.client(), nowS);
+    client.add(id.sequence(), outcome);
+    client.bornMs = Math.max(client.bornMs, bornMs);
+  }
+
+  /** The date of a client's latest call, or 0. */
+  public long bornMs(long clientId) {
+    return client(clientId) instanceof Client it ? it.bornMs : 0;
   }
 
   /** How many of the outcomes are of updates that were lost. */
@@ -84,9 +92,9 @@ public final class ClientOutcomes {
     return clients.isEmpty();
   }
 
-  /** Forgets the clients that have been silent for too long, except those whose ids are spared. */
-  public void forgetExpired(long nowS, LongPredicate spared) {
-    if (clients.removeIf(client -> client.expiresAtS < nowS && !spared.test(client.id))) {
+  /** Forgets the clients that have been silent for too long, if their latest dates are let go. */
+  public void forgetExpired(long nowS, LongPredicate letsGo) {
+    if (clients.removeIf(client -> client.expiresAtS < nowS && letsGo.test(client.bornMs))) {
       byId = null;
     }
   }
@@ -128,6 +136,10 @@ public final class ClientOutcomes {
       }
       outcomes.clients.add(client);
     }
+    // Disk formats before 6 end here.
+    for (int i = 0; i < outcomes.clients.size() && in.remaining() > 0; i++) {
+      outcomes.clients.get(i).bornMs = CallDates.read(in);
+    }
     return outcomes;
   }
 
@@ -141,6 +153,9 @@ public final class ClientOutcomes {
         AnswerCodec.write(client.answers[i], out.writeVarLong(client.sequences[i] - previous));
         previous = client.sequences[i];
       }
+    }
+    for (Client client : clients) {
+      CallDates.write(client.bornMs, out);
     }
   }
 
@@ -180,6 +195,7 @@ public final class ClientOutcomes {
     final long id;
     long floor;
     long expiresAtS;
+    long bornMs;
     long[] sequences = new long[2];
     Answer[] answers = new Answer[2];
     int start;

@@ -9,6 +9,7 @@ import dev.tern.core.call.CallMessage;
  * An update with all that it may depend on, so that it can run again to the same effect.
  *
  * @param player whom a sequencer holds its letters against, or empty
+ * @param bornMs the date of its call, or 0
  */
 public record RecordedUpdate(
     CallId id,
@@ -18,7 +19,8 @@ public record RecordedUpdate(
     byte[] bytes,
     int argumentsAt,
     int argumentsLength,
-    String player)
+    String player,
+    long bornMs)
     implements UpdateOrigin {
   /** The method that only deletes its actor. No generated method has this id. */
   public static final int DELETE = 1;
@@ -33,12 +35,12 @@ public record RecordedUpdate(
       byte[] bytes,
       int argumentsAt,
       int argumentsLength) {
-    this(id, method, ifVersion, wallMs, bytes, argumentsAt, argumentsLength, "");
+    this(id, method, ifVersion, wallMs, bytes, argumentsAt, argumentsLength, "", 0);
   }
 
   public RecordedUpdate by(String caller) {
     return new RecordedUpdate(
-        id, method, ifVersion, wallMs, bytes, argumentsAt, argumentsLength, caller);
+        id, method, ifVersion, wallMs, bytes, argumentsAt, argumentsLength, caller, bornMs);
   }
 
   public static RecordedUpdate of(CallMessage.Call call, long wallMs) {
@@ -50,7 +52,9 @@ public record RecordedUpdate(
         wallMs,
         call.arguments(),
         0,
-        call.arguments().length);
+        call.arguments().length,
+        "",
+        call.bornMs());
   }
 
   static RecordedUpdate ofQuery(int method, byte[] arguments, long wallMs) {
@@ -62,8 +66,8 @@ public record RecordedUpdate(
    * Takes the place of a named update that is to be rejected as lost, unless the sequencer has had
    * it from another region. It is conditional on a version that never comes, so it changes nothing.
    */
-  public static RecordedUpdate withdrawal(CallId id, int method) {
-    return new RecordedUpdate(id, method, WITHDRAWAL, 0, StoredState.NO_BYTES, 0, 0);
+  public static RecordedUpdate withdrawal(CallId id, int method, long bornMs) {
+    return new RecordedUpdate(id, method, WITHDRAWAL, 0, StoredState.NO_BYTES, 0, 0, "", bornMs);
   }
 
   public boolean isWithdrawal() {

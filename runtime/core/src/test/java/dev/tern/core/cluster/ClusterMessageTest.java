@@ -79,7 +79,7 @@ final class ClusterMessageTest {
             news,
             List.of(),
             ClusterMessage.Lease.NONE,
-            new ClockReading(1, 1, 0, 1))
+            null)
         .write(out);
     return out.toBytes();
   }

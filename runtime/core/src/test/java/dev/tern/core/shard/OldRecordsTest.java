@@ -51,6 +51,7 @@ final class OldRecordsTest {
                 ExpiredTaskDays.NONE,
                 LossWindow.NONE,
                 0,
+                0,
                 0));
   }
 

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -59,6 +60,10 @@ final class ActorRoutes {
     Request request =
         request(target, idempotencyKey(headers), () -> JsonCalls.parse(body))
             .withTrace(Trace.parse(headers.get("traceparent")));
+    List<String> dates = headers.getAll(KeyDates.HEADER);
+    if (!dates.isEmpty()) {
+      request = dated(request, String.join(",", dates), BadRequest::malformed);
+    }
     ActorMethod method = request.method();
     boolean awaitVerdict = target.choice("wait", WAITS).equals("confirmed");
     Consumer<Answer> listener = answer -> respond.accept(AnswerJson.of(method, answer));
@@ -84,6 +89,35 @@ final class ActorRoutes {
     } catch (IllegalArgumentException e) {
       throw BadRequest.malformed(String.valueOf(e.getMessage()));
     }
+  }
+
+  /**
+   * A request with the date that its client gave. {@code ifAhead} makes the error for one in the
+   * future.
+   */
+  Request dated(Request request, String given, Function<String, BadRequest> ifAhead) {
+    long keyDateMs = KeyDates.parse(given, request.idempotencyKey());
+    long nowMs = timeMs();
+    if (KeyDates.objection(keyDateMs, nowMs) instanceof String objection) {
+      throw ifAhead.apply(objection);
+    }
+    return KeyDates.dated(request, keyDateMs, nowMs);
+  }
+
+  /** The time by which the region dates calls. */
+  long timeMs() {
+    long timeMs = gateway.routes().dateMs(gateway.endpoint().millis());
+    if (timeMs == 0) {
+      gateway.routes().doubt(0);
+      throw BadRequest.unavailable("this node does not know its region's time yet; try again");
+    }
+    return timeMs;
+  }
+
+  /** {@code /v1/time} */
+  Response time() {
+    long timeMs = timeMs();
+    return Response.json(200, json -> json.writeNumberField("timeMs", timeMs));
   }
 
   /** The version that a target says its caller has been told, or 0. */

@@ -6,6 +6,7 @@ import io.netty.handler.codec.TooLongFrameException;
 /** A request that is wrong. The message says how to mend it. */
 final class BadRequest extends RuntimeException {
   private static final long serialVersionUID = 1;
+  private static final int UNAVAILABLE = 503;
 
   private final int code;
 
@@ -42,8 +43,16 @@ final class BadRequest extends RuntimeException {
     return new BadRequest(413, reason);
   }
 
+  /** For one that may be right if it is made again. */
+  static BadRequest unavailable(String reason) {
+    return new BadRequest(UNAVAILABLE, reason);
+  }
+
   Response response() {
-    return Response.failure(code, "invalid", String.valueOf(getMessage()));
+    String reason = String.valueOf(getMessage());
+    return code == UNAVAILABLE
+        ? Response.unavailable(reason)
+        : Response.failure(code, "invalid", reason);
   }
 
   static BadRequest unreadable(Throwable cause) {

@@ -20,7 +20,7 @@ record OriginCheck(NetworkConfig network, boolean secured) {
               Map.of(
                   "Access-Control-Allow-Methods", "GET, POST",
                   "Access-Control-Allow-Headers",
-                      "Authorization, Content-Type, Idempotency-Key, traceparent, tracestate",
+                      "Authorization, Content-Type, Idempotency-Key, Idempotency-Key-Date, traceparent, tracestate",
                   "Access-Control-Max-Age", "600"));
 
   /**

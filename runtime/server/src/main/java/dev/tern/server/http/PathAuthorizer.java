@@ -32,7 +32,7 @@ record PathAuthorizer(NodeAuthentication access) {
 
   /** The rules judge each call under these. */
   private static final Set<String> FOR_PLAYERS =
-      Set.of("actors", "receipts", "keys", "openapi.json");
+      Set.of("actors", "receipts", "keys", "time", "openapi.json");
 
   /** What a request to a public path holds, whatever it sent. It opens nothing else. */
   private static final VerifiedToken NONE =

@@ -144,6 +144,7 @@ final class Router {
       case "/v1/status" -> operator.status();
       case "/v1/cluster" -> operator.overview(target);
       case "/v1/admin/letters" -> operator.deadLetterSenders(target);
+      case "/v1/time" -> CompletableFuture.completedFuture(actors.time());
       case "/v1/openapi.json" -> CompletableFuture.completedFuture(actors.describe());
       case WebSocketUpgrader.PATH ->
           throw BadRequest.malformed("this path takes a WebSocket, version 13");

@@ -16,7 +16,16 @@ record SocketMessage(long id, JsonNode fields) {
   /** Fields that name a call. Any other is an option, and is judged as in a URL. */
   private static final Set<String> NAMING =
       Set.of(
-          "id", "op", "actor", "key", "method", "args", "idempotencyKey", "after", "traceparent");
+          "id",
+          "op",
+          "actor",
+          "key",
+          "method",
+          "args",
+          "idempotencyKey",
+          KeyDates.FIELD,
+          "after",
+          "traceparent");
 
   static SocketMessage parse(byte[] text) {
     JsonNode fields;

@@ -24,7 +24,7 @@ final class SocketSession {
   private static final int MOST_OPEN = 1024;
 
   private static final int CALL_OVERHEAD_BYTES = 2048;
-  private static final Response OK = Response.json(200, it -> it.writeStringField("status", "ok"));
+
   private static final Response NO_ROOM =
       Response.overloaded("this socket or its node has too many requests open; let some end");
 
@@ -113,7 +113,7 @@ final class SocketSession {
       }
       case "unwatch" -> unwatch(id);
       case "mint" -> send(id, door.actors().mintKey());
-      case "ping" -> send(id, OK);
+      case "ping" -> send(id, pong());
       default ->
           throw BadRequest.malformed(
               "op cannot be \"" + op + "\" now; use call, follow, watch, unwatch, mint or ping");
@@ -135,6 +135,7 @@ final class SocketSession {
     if (!door.punctuality().started()) {
       return LoadShedder.STARTING;
     }
+    long timeMs = door.actors().timeMs();
     pass = door.doorman().admit(token);
     admitted.accept(pass);
     return Response.json(
@@ -143,13 +144,30 @@ final class SocketSession {
           json.writeStringField("status", "ok");
           json.writeStringField("region", region.name());
           json.writeNumberField("regionId", routes.region());
+          json.writeNumberField("timeMs", timeMs);
+        });
+  }
+
+  private Response pong() {
+    long timeMs = door.actors().timeMs();
+    return Response.json(
+        200,
+        json -> {
+          json.writeStringField("status", "ok");
+          json.writeNumberField("timeMs", timeMs);
         });
   }
 
   private Request request(SocketMessage message) {
-    return door.actors()
-        .request(message.target(), message.textOrNull("idempotencyKey"), message::arguments)
-        .withTrace(Trace.parse(message.textOrNull("traceparent")));
+    Request request =
+        door.actors()
+            .request(message.target(), message.textOrNull("idempotencyKey"), message::arguments)
+            .withTrace(Trace.parse(message.textOrNull("traceparent")));
+    // A client takes its dates from the node, so one that is ahead is mended by trying again.
+    return message.fields().hasNonNull(KeyDates.FIELD)
+        ? door.actors()
+            .dated(request, message.fields().get(KeyDates.FIELD).asText(), BadRequest::unavailable)
+        : request;
   }
 
   /**

@@ -71,6 +71,7 @@ public final class OpenApi {
     List<String> names = new ArrayList<>(List.of("key"));
     if (kind != Kind.QUERY) {
       names.add("idempotencyKey");
+      names.add("idempotencyKeyDate");
     }
     if (kind == Kind.UPDATE) {
       names.add("ifVersion");

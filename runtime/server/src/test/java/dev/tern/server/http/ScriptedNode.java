@@ -126,6 +126,11 @@ final class ScriptedNode implements Routes, OperatorApi, AutoCloseable {
   }
 
   @Override
+  public long dateMs(long steadyMs) {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public void doubt(int shard) {}
 
   @Override

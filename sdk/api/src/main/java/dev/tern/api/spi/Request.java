@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param ifVersion the version at which alone an update applies, or {@link #ANY_VERSION}
  * @param moveHere asks that a single-instance actor first move to the caller's region
  * @param trace the span that the call belongs under, if it is traced
+ * @param bornMs the date of a call that a node passes on, or 0 for one that is being made now
  */
 public record Request(
     ActorMethod method,
@@ -22,7 +23,8 @@ public record Request(
     long ifVersion,
     boolean moveHere,
     @Nullable Trace trace,
-    String caller) {
+    String caller,
+    long bornMs) {
   public static final long ANY_VERSION = -1;
 
   /**
@@ -54,7 +56,7 @@ public record Request(
       @Nullable String idempotencyKey,
       long ifVersion,
       boolean moveHere) {
-    this(method, key, arguments, view, idempotencyKey, ifVersion, moveHere, null, "");
+    this(method, key, arguments, view, idempotencyKey, ifVersion, moveHere, null, "", 0);
   }
 
   /** A call with no options. */
@@ -64,26 +66,36 @@ public record Request(
 
   public Request withArguments(byte[] others) {
     return new Request(
-        method, key, others, view, idempotencyKey, ifVersion, moveHere, trace, caller);
+        method, key, others, view, idempotencyKey, ifVersion, moveHere, trace, caller, bornMs);
   }
 
   public Request withView(View newView) {
     return new Request(
-        method, key, arguments, newView, idempotencyKey, ifVersion, moveHere, trace, caller);
+        method,
+        key,
+        arguments,
+        newView,
+        idempotencyKey,
+        ifVersion,
+        moveHere,
+        trace,
+        caller,
+        bornMs);
   }
 
   public Request withIdempotencyKey(String name) {
-    return new Request(method, key, arguments, view, name, ifVersion, moveHere, trace, caller);
+    return new Request(
+        method, key, arguments, view, name, ifVersion, moveHere, trace, caller, bornMs);
   }
 
   public Request withIfVersion(long version) {
     return new Request(
-        method, key, arguments, view, idempotencyKey, version, moveHere, trace, caller);
+        method, key, arguments, view, idempotencyKey, version, moveHere, trace, caller, bornMs);
   }
 
   public Request withMoveHere() {
     return new Request(
-        method, key, arguments, view, idempotencyKey, ifVersion, true, trace, caller);
+        method, key, arguments, view, idempotencyKey, ifVersion, true, trace, caller, bornMs);
   }
 
   /** For a node that passes a call on: whom to hold it against. It is ignored from a client. */
@@ -91,14 +103,28 @@ public record Request(
     return name.equals(caller)
         ? this
         : new Request(
-            method, key, arguments, view, idempotencyKey, ifVersion, moveHere, trace, name);
+            method, key, arguments, view, idempotencyKey, ifVersion, moveHere, trace, name, bornMs);
+  }
+
+  public Request withBornMs(long dateMs) {
+    return new Request(
+        method, key, arguments, view, idempotencyKey, ifVersion, moveHere, trace, caller, dateMs);
   }
 
   public Request withTrace(@Nullable Trace parent) {
     return parent == null
         ? this
         : new Request(
-            method, key, arguments, view, idempotencyKey, ifVersion, moveHere, parent, caller);
+            method,
+            key,
+            arguments,
+            view,
+            idempotencyKey,
+            ifVersion,
+            moveHere,
+            parent,
+            caller,
+            bornMs);
   }
 
   /** HTTP would trim or refuse any other, so it would be another key there. */

@@ -16,6 +16,8 @@ import dev.tern.testkit.world.SimProcess;
 public final class SimClient {
   private final SimRegion region;
   private final SimProcess process;
+  private final Loop loop;
+  private final SimNetwork.Endpoint network;
   private final Routes routes;
   private final Caller caller;
 
@@ -23,9 +25,8 @@ public final class SimClient {
     this.region = region;
     this.process =
         new SimProcess(region.cluster.world, region.name(), name, SimProcess.Role.CLIENT);
-    Loop loop = process.newLoop();
-    SimNetwork.Endpoint network =
-        region.cluster.internet.bind(process, new Address(region.name(), name, 0, 0));
+    this.loop = process.newLoop();
+    this.network = region.cluster.internet.bind(process, new Address(region.name(), name, 0, 0));
     network.present(pass);
     this.routes = new RemoteRoutes(loop, network, region.seeds());
     this.caller = new Caller(loop, network, routes, settings);
@@ -46,6 +47,18 @@ public final class SimClient {
 
   public Caller caller() {
     return caller;
+  }
+
+  /** The date that a call of its would bear now. */
+  public long dateMs() {
+    return routes.dateMs(loop.millis());
+  }
+
+  /** Sends an attempt as it is to its actor's host, as a proxy would. Nobody hears the answer. */
+  public void deliver(CallMessage.Call attempt) {
+    if (routes.owner(attempt.actor().shard()) instanceof Address host) {
+      network.peer(host).send(attempt.withTicket(0));
+    }
   }
 
   /** The id of the incarnation of its region that it believes it is calling, or 0. */

@@ -3,6 +3,7 @@ package dev.tern.testkit.cluster;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
 import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.cluster.Membership;
 import dev.tern.core.cluster.MembershipSettings;
@@ -225,6 +226,12 @@ public final class SimNode {
       Run first = loops.getFirst();
       first.loop().execute(() -> first.host().caller().call(request, listener));
     }
+  }
+
+  /** Makes a call under an id of a task's, which no client may. */
+  public void callAsTask(Request request, CallId id, long floor, Consumer<Answer> listener) {
+    Run first = loops.getFirst();
+    first.loop().execute(() -> first.host().caller().call(request, id, floor, listener));
   }
 
   /** Drops every actor that is at rest from its memory. */

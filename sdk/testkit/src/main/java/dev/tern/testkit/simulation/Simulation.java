@@ -65,6 +65,7 @@ public final class Simulation {
   final SimWorkload workload;
   private final WatchWorkload audience;
   private final StopInjector stops;
+  private final HeldAttempts held;
   final Nemesis nemesis;
   private boolean evicted;
   private @Nullable Market market;
@@ -96,7 +97,14 @@ public final class Simulation {
           List.of(), VerifiedToken.until(Long.MAX_VALUE, Identity.of("game", "service")));
     }
     this.recorder = new HistoryRecorder(world, new EarnedBans(stops.stoppedRuns()));
-    cluster.internet().onCall(recorder::sent);
+    this.held = new HeldAttempts(cluster);
+    cluster
+        .internet()
+        .onCall(
+            (from, call) -> {
+              recorder.sent(from, call);
+              held.sent(from, call);
+            });
     this.workload = new SimWorkload(world, recorder, shape.magnitude());
     this.audience = new WatchWorkload(world, recorder, workload::clients);
     this.nemesis = new Nemesis(cluster, shape, workload::connect);
@@ -115,6 +123,13 @@ public final class Simulation {
   /** Whether the seed's run also stops runs of the probes' code. */
   static boolean hasStops(long seed) {
     return seed % 5 == 4;
+  }
+
+  /**
+   * Whether the seed's run ends with attempts that were held until their outcomes were forgotten.
+   */
+  static boolean holdsAttempts(long seed) {
+    return seed % 7 == 5;
   }
 
   private Catalog catalog() {
@@ -150,6 +165,9 @@ public final class Simulation {
       check(readBack());
       auditTasks();
       auditMarket();
+      if (holdsAttempts(seed)) {
+        deliverHeldAttempts();
+      }
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failure = e;
     }
@@ -267,6 +285,38 @@ public final class Simulation {
         grants(),
         cluster.internet().stalls(),
         new History.Strains(hasStops(seed), evicted));
+  }
+
+  private void deliverHeldAttempts() {
+    held.deliverLate(workload.clients(), this::updateAll);
+    updateAll();
+    List<Supplier<Operation>> reads = new ArrayList<>();
+    for (ProbedActor subject : recorder.operations().keySet()) {
+      reads.add(() -> recorder.read(anyClient(), subject, View.LATEST, identity()));
+    }
+    for (Operation read : insist(reads)) {
+      Sight last = Objects.requireNonNull(read.heard().getLast().sight(), read::toString);
+      HeldAttempts.check(last.log(), recorder.operations().get(read.subject()));
+    }
+    checkAlarms();
+  }
+
+  /** Through a new client each time, and moving some of the actors. */
+  private void updateAll() {
+    awaitReady();
+    SimClient writer = recorder.connect(anyClient().region());
+    List<Supplier<Operation>> appends = new ArrayList<>();
+    for (ProbedActor subject : recorder.operations().keySet()) {
+      boolean moves = !subject.multi() && world.random().nextBoolean();
+      appends.add(
+          () ->
+              recorder.append(
+                  writer,
+                  subject,
+                  Intent.Append.plain(workload.nextTag()),
+                  it -> moves ? it.withMoveHere() : it));
+    }
+    insist(appends);
   }
 
   private List<EpochGrant> grants() {

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimNetwork {
   private static final long REDIAL_NANOS = 50 * World.MS;
   private static final long RETRANSMIT_NANOS = 200 * World.MS;
+  private static final long SILENCE_CHECK_NANOS = 5000 * World.MS;
   private static final int MAX_HELD_MESSAGES = 500;
 
   private final World world;
@@ -250,6 +251,7 @@ public final class SimNetwork {
     final Endpoint to;
     final Queue<Packet> held = new ArrayDeque<>(0);
     long heldSinceMs;
+    boolean losing;
     long lastSentNanos = -1;
     long lastArrivalNanos;
 
@@ -302,8 +304,22 @@ public final class SimNetwork {
           heldSinceMs = world.millis();
           world.after(RETRANSMIT_NANOS, this::retransmit);
         }
+      } else if (!passes && !losing) {
+        losing = true;
+        closeIfStillCut(world.millis());
       }
       return true;
+    }
+
+    /** Whether it holds messages or loses them, a connection that stays silent is closed. */
+    private void closeIfStillCut(long sinceMs) {
+      if (connection.broken || links.passes(from.process, to.process)) {
+        losing = false;
+      } else if (world.millis() - sinceMs > Network.LONGEST_SILENCE_MS) {
+        connection.sever();
+      } else {
+        world.after(SILENCE_CHECK_NANOS, () -> closeIfStillCut(sinceMs));
+      }
     }
 
     private void retransmit() {

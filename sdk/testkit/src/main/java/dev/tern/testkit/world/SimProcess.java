@@ -26,7 +26,7 @@ public final class SimProcess {
   private final long originNanos;
   private final Queue<World.Event> overdue = new ArrayDeque<>(0);
   private long wallStepMs;
-  private long missedMs;
+
   private boolean dead;
   private int pauses;
   private boolean inTurn;
@@ -91,11 +91,6 @@ public final class SimProcess {
     wallStepMs += ms;
   }
 
-  /** Has it learn from a peer's clock that it was suspended with both its own. */
-  public void learnOfSuspension(long ms) {
-    missedMs += ms;
-  }
-
   public Loop newLoop() {
     return new SimLoop(world.random().split());
   }
@@ -157,11 +152,6 @@ public final class SimProcess {
     @Override
     public long wallMs() {
       return WALL_ORIGIN_MS + nowNanos() / World.MS + wallStepMs;
-    }
-
-    @Override
-    public long missedMs() {
-      return missedMs;
     }
 
     @Override

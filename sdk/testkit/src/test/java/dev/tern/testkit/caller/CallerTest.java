@@ -11,12 +11,7 @@ import dev.tern.core.call.CallMessage.Inquiry;
 import dev.tern.core.call.CallMessage.Reply;
 import dev.tern.core.call.CallMessage.Track;
 import dev.tern.core.caller.AttemptObserver;
-import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.caller.PauseDetector;
-import dev.tern.core.port.Address;
-import dev.tern.core.port.Loop;
-import dev.tern.core.port.Network;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import java.util.ArrayList;
@@ -116,23 +111,6 @@ final class CallerTest {
 
     assertThat(stage.second.calls()).isEmpty();
     assertThat(answers).singleElement().isInstanceOf(Answer.InDoubt.class);
-  }
-
-  @Test
-  void aGatewayThatWakesRefusesTheUpdatesThatMayHaveLainInItsSockets() {
-    Loop loop = stage.client.newLoop();
-    Network network = stage.internet.bind(stage.client, new Address("here", "gateway", 0, 0));
-    Caller gateway =
-        new Caller(loop, network, stage, CallerSettings.withinHost(), new PauseDetector(loop));
-    List<Answer> answers = new ArrayList<>();
-    stage.client.pause(30 * 60_000);
-    loop.execute(() -> gateway.call(UPDATE, answers::add));
-    stage.world.runForMs(30 * 60_000 + 3000);
-    assertThat(answers).containsExactly(PauseDetector.JUST_ENDED);
-
-    gateway.call(UPDATE, answers::add);
-    stage.world.runForMs(10);
-    assertThat(stage.first.calls()).hasSize(1);
   }
 
   @Test

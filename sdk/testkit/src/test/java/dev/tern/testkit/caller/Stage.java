@@ -8,6 +8,7 @@ import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
@@ -29,13 +30,17 @@ final class Stage implements Routes {
   final SimProcess client = new SimProcess(world, "here", "client", SimProcess.Role.CLIENT);
   final Caller caller;
   int doubts;
+  boolean dateKnown = true;
+  long dateOffsetMs;
 
   private final List<Runnable> listeners = new ArrayList<>();
   private ScriptedHost owner = first;
 
   Stage(CallerSettings settings) {
     Network network = internet.bind(client, new Address("here", "client", 0, 0));
-    caller = new Caller(client.newLoop(), network, this, settings);
+    Loop loop = client.newLoop();
+    dateOffsetMs = loop.wallMs() - loop.millis();
+    caller = new Caller(loop, network, this, settings);
     network.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
   }
 
@@ -66,6 +71,11 @@ final class Stage implements Routes {
   @Override
   public Address owner(int shard) {
     return owner.address;
+  }
+
+  @Override
+  public long dateMs(long steadyMs) {
+    return dateKnown ? steadyMs + dateOffsetMs : 0;
   }
 
   @Override

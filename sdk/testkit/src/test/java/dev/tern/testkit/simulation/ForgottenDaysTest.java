@@ -19,7 +19,8 @@ import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The west's copy has applied an update of a task, which never released its outcome. */
 final class ForgottenDaysTest {
@@ -66,12 +67,19 @@ final class ForgottenDaysTest {
     assertThat(isKept(today + 30)).isTrue();
   }
 
-  @Test
-  @ExpectedToFail("G40")
-  void anOutcomeWhoseIdBearsNoDayIsForgottenToo() {
-    abandon(0);
+  /** With no day, or one that is far off, its outcome would stay for good. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60_000})
+  void aClientCannotCallUnderSuchAnId(int day) {
+    List<Answer> answers = new ArrayList<>();
+    scenario
+        .inWest
+        .caller()
+        .call(MultiProbeRef.Requests.append("m", 1, 0), idOf(day), 0, answers::add);
+    world.runForMs(5000);
 
-    assertThat(isKept(0)).isFalse();
+    assertThat(answers).singleElement().isInstanceOf(Answer.Invalid.class);
+    assertThat(isKept(day)).isFalse();
   }
 
   /** The actor lives in the east, so that no handover takes the days there. */
@@ -98,7 +106,11 @@ final class ForgottenDaysTest {
 
   private Answer send(SimClient client, int day) {
     List<Answer> answers = new ArrayList<>();
-    client.caller().call(MultiProbeRef.Requests.append("m", 1, 0), idOf(day), 0, answers::add);
+    client
+        .region()
+        .nodes()
+        .getFirst()
+        .callAsTask(MultiProbeRef.Requests.append("m", 1, 0), idOf(day), 0, answers::add);
     world.runForMs(5000);
     return answers.getLast();
   }

@@ -45,8 +45,10 @@ final class LastRelaysTest {
   private void send(SimClient client, long number, boolean keyOfItsOwn, boolean doubtful) {
     CallId id = CallId.named("update" + number);
     client
-        .caller()
-        .call(
+        .region()
+        .nodes()
+        .getFirst()
+        .callAsTask(
             MultiProbeRef.Requests.append(register, number, 0),
             keyOfItsOwn ? id : id.asAwaited(0),
             keyOfItsOwn ? TaskKeyStamp.insteadOf(id).asFloor(doubtful) : 0,

@@ -52,7 +52,11 @@ final class OldTaskTest {
     makeOld(seed, 1, lessBytes);
     CallId child = TASK.withClient(TASK.client() ^ seed).child(CROWN, 1);
     CallId payment = lessBytes == NEWER_BYTES ? child : child.asAwaited(0);
-    scenario.inEast.caller().call(TreasuryRef.Requests.change("far", 90), payment, 0, _ -> {});
+    scenario
+        .east
+        .nodes()
+        .getFirst()
+        .callAsTask(TreasuryRef.Requests.change("far", 90), payment, 0, _ -> {});
     scenario.world.runForMs(5000);
     scenario.west.nodes().forEach(SimNode::start);
     scenario.heal();

@@ -32,6 +32,7 @@ final class SimulationTest {
       List.of(
           "region left and was deleted",
           "healthy region cut off",
+          "clocks set back after outcomes were forgotten",
           "region left and joined again",
           "key repeated at an heir",
           "key sent to an heir and a namesake",

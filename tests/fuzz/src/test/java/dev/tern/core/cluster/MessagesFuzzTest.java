@@ -42,7 +42,8 @@ final class MessagesFuzzTest {
             0,
             ViewUpdate.NONE,
             Collections.nCopies(1000, Assignment.NONE),
-            ClusterMessage.Lease.NONE)
+            ClusterMessage.Lease.NONE,
+            new ClockReading(1, 1, 0, 1, 0, 1))
         .write(out);
     return Stream.concat(Stream.of(out.toBytes()), deepMessages().map(Decoding::encode));
   }

@@ -134,6 +134,11 @@ public final class DeposedHostReader implements AutoCloseable {
     }
 
     @Override
+    public long dateMs(long steadyMs) {
+      return current.dateMs(steadyMs);
+    }
+
+    @Override
     public void doubt(int shard) {}
 
     @Override

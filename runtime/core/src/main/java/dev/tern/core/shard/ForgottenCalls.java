@@ -1,0 +1,126 @@
+package dev.tern.core.shard;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.cluster.CallClock;
+import dev.tern.core.store.Store;
+import java.util.List;
+
+/**
+ * The dates of the calls whose outcomes a shard may have forgotten. Such a call cannot be told from
+ * a new one, so it never runs. Whoever drops an outcome or a client asks here first, and the date
+ * is saved in the same batch or an earlier one. No clock need be right for that: the clock only
+ * puts forgetting off, until no call that is still being retried would be turned away for it.
+ *
+ * <p>A sequencer's keys have a date of their own. An update may wait in a journal for as long as a
+ * partition lasts, and only they are kept for that long.
+ */
+public final class ForgottenCalls {
+  /** For so long a key names one call, so its repeats may bear dates that are so much later. */
+  public static final long KEY_LASTS_MS = 15 * 60_000;
+
+  /** For callers whose dates differ. Times are also rounded up to it, so that saves are few. */
+  private static final long SLACK_MS = 30_000;
+
+  /** The longest deadline of a caller. */
+  private static final long RETRIED_FOR_MS = 3 * 60_000;
+
+  /** A minute short of the usual retention, so that no outcome with a right date waits for it. */
+  private static final long KEPT_MS = KEY_LASTS_MS + 2 * SLACK_MS + RETRIED_FOR_MS;
+
+  private final Shard shard;
+
+  ForgottenCalls(Shard shard) {
+    this.shard = shard;
+  }
+
+  /** Whether a call of this date that has no outcome may have had one. 0 is no date. */
+  public boolean mayInclude(long bornMs) {
+    return bornMs != 0 && bornMs <= shard.meta().forgottenThroughMs();
+  }
+
+  /** Whether the outcome of a call of this date can be dropped with no more ado. */
+  public boolean cover(long bornMs) {
+    return bornMs == 0 || lastRepeatMs(bornMs) <= shard.meta().forgottenThroughMs();
+  }
+
+  /** Says whether an expired outcome of this date may be dropped, and if so takes note of it. */
+  public boolean tryForget(long bornMs) {
+    if (cover(bornMs)) {
+      return true;
+    }
+    boolean old = isOld(bornMs, 0);
+    if (old) {
+      raise(lastRepeatMs(bornMs), 0);
+    }
+    return old;
+  }
+
+  /**
+   * The same for a sequencer's key, when all updates that were accepted so long ago are resolved.
+   */
+  public boolean tryForgetKey(long bornMs, long resolvedAgoMs) {
+    boolean old = isOld(bornMs, resolvedAgoMs);
+    if (old && bornMs != 0) {
+      raise(lastRepeatMs(bornMs), lastRepeatMs(bornMs));
+    }
+    return old;
+  }
+
+  /** The date of a call that is made now. */
+  public long dateMs() {
+    return clock().dateMs(shard.site().loop().millis());
+  }
+
+  /** What goes along with outcomes to another shard, the {@link ExpiredTaskDays} included. */
+  public List<Store.Entry> entries() {
+    ShardMeta meta = shard.meta();
+    return entries(meta.forgottenDays(), meta.forgottenThroughMs(), meta.keysForgottenThroughMs());
+  }
+
+  /** What a backup holds. A restore leaves every earlier task in doubt, so it needs no days. */
+  public static List<Store.Entry> entries(long throughMs, long keysThroughMs) {
+    return entries(ExpiredTaskDays.NONE, throughMs, keysThroughMs);
+  }
+
+  private static List<Store.Entry> entries(ExpiredTaskDays days, long throughMs, long keysMs) {
+    if (throughMs == 0 && days.equals(ExpiredTaskDays.NONE)) {
+      return List.of();
+    }
+    Output out = new Output().writeRaw(days.toBytes()).writeVarLong(throughMs).writeVarLong(keysMs);
+    return List.of(new Store.Entry(ExpiredTaskDays.KEY, out.toBytes()));
+  }
+
+  /** Takes on one of another shard's {@link #entries}. */
+  void inherit(Store.Entry entry) {
+    Input in = new Input(entry.value());
+    shard.meta().forget(ExpiredTaskDays.read(in));
+    raise(in.readVarLong(), in.readVarLong());
+  }
+
+  /** Has callers told a later date than any that is forgotten, whatever the clocks now say. */
+  void announce() {
+    long throughMs = shard.meta().forgottenThroughMs();
+    if (throughMs != 0) {
+      clock().raiseFloor(throughMs + RETRIED_FOR_MS, shard.site().loop().millis());
+    }
+  }
+
+  private void raise(long throughMs, long keysThroughMs) {
+    shard.meta().forgetThrough(throughMs);
+    shard.meta().forgetKeysThrough(keysThroughMs);
+    announce();
+  }
+
+  private boolean isOld(long bornMs, long agoMs) {
+    return bornMs + KEPT_MS <= clock().ownDateMs(shard.site().loop().millis()) - agoMs;
+  }
+
+  private CallClock clock() {
+    return shard.site().regionClock().calls();
+  }
+
+  private static long lastRepeatMs(long bornMs) {
+    return Math.ceilDiv(bornMs + KEY_LASTS_MS + SLACK_MS, SLACK_MS) * SLACK_MS;
+  }
+}
