@@ -30,6 +30,8 @@ public final class SimDirectory {
   /** For each replica, when it was last seen to be in touch with a majority. */
   private final Map<SimStore, Long> syncedNanos = new LinkedHashMap<>();
 
+  private long extraLagNanos;
+
   public SimDirectory(World world, SimLinks links) {
     this.world = world;
     this.links = links;
@@ -44,6 +46,11 @@ public final class SimDirectory {
   /** As when an operator accepts the loss of the directory's last entries. */
   public void loseTopologiesAfter(long version) {
     topologies.removeIf(it -> it.value().version() > version);
+  }
+
+  /** Has every replica lag by so much more than it would. */
+  public void lagByMs(long ms) {
+    extraLagNanos = ms * World.MS;
   }
 
   /** The directory as one loop of the process sees it, through its region's store. */
@@ -73,7 +80,7 @@ public final class SimDirectory {
     }
     return Math.min(
         syncedNanos.getOrDefault(replica, 0L),
-        world.nanos() - world.random().nextLong(MAX_LAG_NANOS));
+        world.nanos() - extraLagNanos - world.random().nextLong(MAX_LAG_NANOS));
   }
 
   private Location location(ActorId actor, long nanos) {

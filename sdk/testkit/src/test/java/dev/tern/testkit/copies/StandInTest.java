@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
@@ -304,9 +305,7 @@ final class StandInTest {
     assertThat(TickerCluster.valueOf(read(TickerRef.Requests.ticks("other")))).isOne();
   }
 
-  /**
-   * That format has no notes of marks, and what a shard stores of itself ends two numbers sooner.
-   */
+  /** That format has no notes of marks, and what a shard stores of itself ends sooner. */
   private void upgradeFromDiskFormatFour() {
     ticker.near.nodes().forEach(SimNode::crash);
     ActorId actor = ActorId.of(TickerType.INSTANCE.id(), KEY);
@@ -319,21 +318,25 @@ final class StandInTest {
     }
     byte[] metaKey = {'w'};
     byte[] meta = store.peek(actor.shard(), metaKey).orElseThrow();
-    // Format 5 added two times, no forgotten days (a length and a zero), and two counts of no loss.
-    for (int numbers = 0; numbers < 6; numbers++) {
-      meta = withoutLastNumber(meta);
-    }
-    store.poke(actor.shard(), metaKey, meta);
+    store.poke(actor.shard(), metaKey, partOfFormatFour(meta));
     ticker.near.nodes().forEach(SimNode::start);
     world.runForMs(15_000);
   }
 
-  private static byte[] withoutLastNumber(byte[] record) {
-    int length = record.length - 1;
-    while (record[length - 1] < 0) {
-      length--;
+  /** Seven numbers, the lulls, the restore's window, the backups, and what is written off. */
+  private static byte[] partOfFormatFour(byte[] meta) {
+    Input in = new Input(meta);
+    skipNumbers(in, 7);
+    skipNumbers(in, 2 * in.readCount() + 2);
+    in.readList(Input::readLong);
+    skipNumbers(in, 1);
+    return Arrays.copyOf(meta, in.position());
+  }
+
+  private static void skipNumbers(Input in, int count) {
+    for (int i = 0; i < count; i++) {
+      in.readVarLong();
     }
-    return Arrays.copyOf(record, length);
   }
 
   private void restartRegion() {

@@ -83,9 +83,11 @@ final class RepeatedBequestTest {
     leaveUntilAPageIsSent();
     assertThat(submit(70, APPEND)).hasExactlyElementsOfTypes(Answer.Confirmed.class);
     assertThat(world.runUntil(() -> scenario.west.is(Standing.LEFT), 60_000)).isTrue();
+    scenario.cluster.directory().lagByMs(10_000);
     leaver.crash();
     leaver.start();
     ShardEnvelope secondOwnersHeader = awaitBequestOf(RepeatedBequestTest::isHeader);
+    scenario.cluster.directory().lagByMs(0);
     scenario.west.destroy();
     deliverLate(secondOwnersHeader);
     world.runForMs(3000);
