@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
+import dev.tern.core.call.CallDates;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
@@ -33,6 +34,20 @@ final class RestoredOutcomesTest {
     assertThat(drill.confirm("south", keyed(2))).containsExactly(1L, 2L);
     assertThat(drill.confirm("east", keyed(2).withMoveHere())).containsExactly(1L, 2L);
     assertThat(log()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void norIsAHeldAttemptWhoseOutcomeWasForgottenBeforeTheBackup() {
+    Request held = keyed(1).withBornMs(drill.client("west").dateMs());
+    drill.confirm("west", held);
+    drill.world.runForMs(35 * 60_000);
+    BackupFolder backup = drill.backUp(folder, "west");
+    drill.region("west").destroy();
+    drill.declareLost("west");
+    drill.restore("east", backup);
+
+    assertThat(drill.call("south", held)).containsExactly(CallDates.TOO_OLD);
+    assertThat(log()).containsExactly(1L);
   }
 
   @Test

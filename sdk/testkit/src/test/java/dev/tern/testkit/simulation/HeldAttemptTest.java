@@ -70,6 +70,29 @@ final class HeldAttemptTest {
     assertThat(log(kind)).containsExactly(1L, 9L);
   }
 
+  /** These hosts have room in an actor's header for two clients, and keep the others apart. */
+  @ParameterizedTest
+  @ValueSource(ints = {21, 55})
+  void norIfTheHeaderHadNoRoomForItsClient(int afterMinutes) {
+    scenario.settled(
+        scenario.newClientInWest(), append(Kind.SINGLE, 7).withIdempotencyKey("sweeps"));
+    scenario.world.runForMs(5 * MINUTE_MS);
+    List<SimClient> regulars = List.of(scenario.newClientInWest(), scenario.newClientInWest());
+    Runnable keepBusy =
+        () -> regulars.forEach(it -> scenario.settled(it, append(Kind.SINGLE, 0).withIfVersion(0)));
+    keepBusy.run();
+    CallMessage.Call held = make(scenario.inWest, append(Kind.SINGLE, 1));
+    for (int minutes = 0; minutes < afterMinutes; minutes++) {
+      scenario.world.runForMs(MINUTE_MS);
+      keepBusy.run();
+    }
+
+    deliver(scenario.inWest, held);
+
+    assertThat(scenario.cluster.count(HostStats.Event.CLIENT_ANNEXED)).isPositive();
+    assertThat(log(Kind.SINGLE)).containsExactly(7L, 1L);
+  }
+
   /** The journal has the call's date, and the copy's header has never been saved with it. */
   @Test
   void norIfItsCopyRestartedBeforeTheVerdict() {
@@ -234,6 +257,27 @@ final class HeldAttemptTest {
         .isInstanceOf(Answer.Confirmed.class);
     client.process().stepWallClock(errorMs);
     assertThat(scenario.settled(client, append(Kind.SINGLE, 3)))
+        .isInstanceOf(Answer.Confirmed.class);
+  }
+
+  /** Its outcome would be kept until then. */
+  @Test
+  void aClientCannotDateACallFarAhead() {
+    Request ahead = append(Kind.SINGLE, 1).withBornMs(scenario.inWest.dateMs() + 2 * HOUR_MS);
+
+    assertThat(scenario.settled(scenario.inWest, ahead)).isInstanceOf(Answer.Refused.class);
+  }
+
+  /** One that is let in is not forgotten before its time, so it turns no other call away. */
+  @Test
+  void norDoesOneThatIsALittleAheadBlockOthers() {
+    scenario.settled(
+        scenario.inWest,
+        first(Kind.SINGLE, true).withBornMs(scenario.inWest.dateMs() + 55 * MINUTE_MS));
+    scenario.world.runForMs(35 * MINUTE_MS);
+    long trueMs = scenario.inWest.process().newLoop().wallMs();
+
+    assertThat(scenario.settled(scenario.inWest, append(Kind.SINGLE, 2).withBornMs(trueMs)))
         .isInstanceOf(Answer.Confirmed.class);
   }
 
