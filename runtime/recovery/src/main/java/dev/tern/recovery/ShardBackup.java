@@ -66,6 +66,7 @@ final class ShardBackup {
       }
     }
     ShardMeta.rowsOf(ShardMeta.lossesIn(entries)).forEach(snapshot::put);
+    ShardMeta.forgottenIn(entries).forEach(snapshot::put);
     return snapshot;
   }
 
@@ -122,6 +123,7 @@ final class ShardBackup {
     ShardBackup part = new ShardBackup();
     part.clockS = clockS;
     under(StoreKeys.acceptedLosses()).forEach(part::put);
+    forgottenCalls().forEach(part::put);
     actors.stream()
         .flatMap(
             actor ->
@@ -144,7 +146,11 @@ final class ShardBackup {
         OwnershipHeader.readdress(image.header(), to),
         image.state(),
         outbox(StoreKeys.Role.HOME, actor).toList(),
-        List.of());
+        forgottenCalls());
+  }
+
+  private List<Store.Entry> forgottenCalls() {
+    return under(StoreKeys.memoryOfRegion(0)).toList();
   }
 
   long acceptedLosses() {

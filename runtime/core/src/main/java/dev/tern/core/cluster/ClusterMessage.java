@@ -43,14 +43,16 @@ sealed interface ClusterMessage extends Message {
       Headroom headroom,
       BuildAge build,
       List<Load> loads,
-      List<ViewVersion> wanted)
+      List<ViewVersion> wanted,
+      @Nullable ClockReading clock)
       implements ClusterMessage {
     private static final int DRAINING = 1;
     private static final int UNADMITTED = 2;
     private static final int STALLED = 4;
     private static final int DEAF = 8;
 
-    static Heartbeat read(Input in) {
+    /** One that is relayed tells no time, which would be stale. */
+    static Heartbeat read(Input in, boolean relayed) {
       int flags = in.readByte();
       return new Heartbeat(
           Member.read(in),
@@ -67,12 +69,14 @@ sealed interface ClusterMessage extends Message {
           in.readEnum(Headroom.ALL),
           in.readEnum(BuildAge.ALL),
           in.readList(Load::read),
-          in.readList(ViewVersion::read));
+          in.readList(ViewVersion::read),
+          relayed ? null : ClockReading.read(in));
     }
 
     @Override
     public void write(Output out) {
       writeFields(out.writeByte(0));
+      ClockReading.write(clock, out);
     }
 
     private void writeFields(Output out) {
@@ -115,7 +119,7 @@ sealed interface ClusterMessage extends Message {
     }
 
     private static Heartbeat readHeartbeat(Input in) {
-      Heartbeat heartbeat = Heartbeat.read(in);
+      Heartbeat heartbeat = Heartbeat.read(in, true);
       if (heartbeat.news().assignment() != null) {
         throw new Malformed("a heartbeat carries no assignment");
       }
@@ -201,7 +205,8 @@ sealed interface ClusterMessage extends Message {
       int clearedInMs,
       ViewUpdate news,
       List<Assignment> abroad,
-      Lease lease)
+      Lease lease,
+      @Nullable ClockReading clock)
       implements ClusterMessage {
     private static final int MOST_REGIONS = 100;
 
@@ -217,7 +222,8 @@ sealed interface ClusterMessage extends Message {
           in.readVarInt() + LeaseBarrier.NOT_YET,
           ViewUpdate.read(in),
           readAbroad(in),
-          Lease.read(in));
+          Lease.read(in),
+          ClockReading.read(in));
     }
 
     /** Nine bytes can decode to two tables of all the shards, so the length alone is no bound. */
@@ -240,6 +246,7 @@ sealed interface ClusterMessage extends Message {
       out.writeVarLong(topologyVersion).writeVarLong(assignmentNumber);
       news.write(out.writeVarLong((long) clearedInMs - LeaseBarrier.NOT_YET));
       lease.write(out.writeList(abroad, Assignment::write));
+      ClockReading.write(clock, out);
     }
   }
 
@@ -269,7 +276,8 @@ sealed interface ClusterMessage extends Message {
       ViewUpdate news,
       long sentMs,
       long echoedMs,
-      int heldMs)
+      int heldMs,
+      @Nullable ClockReading clock)
       implements ClusterMessage {
     static final int NO_ECHO = Integer.MAX_VALUE;
 
@@ -289,7 +297,8 @@ sealed interface ClusterMessage extends Message {
           ViewUpdate.read(in),
           in.readLong(),
           in.readLong(),
-          in.readVarInt());
+          in.readVarInt(),
+          ClockReading.read(in));
     }
 
     @Override
@@ -298,6 +307,7 @@ sealed interface ClusterMessage extends Message {
       known.write(out.writeVarLong(region).writeByte(kind.ordinal()));
       news.write(out);
       out.writeLong(sentMs).writeLong(echoedMs).writeVarLong(heldMs);
+      ClockReading.write(clock, out);
     }
   }
 
@@ -381,7 +391,7 @@ sealed interface ClusterMessage extends Message {
 
   static ClusterMessage read(Input in) {
     return switch (in.readByte()) {
-      case 0 -> Heartbeat.read(in);
+      case 0 -> Heartbeat.read(in, false);
       case 1 -> new Ask(in.readLong(), ViewVersion.read(in));
       case 2 -> Report.read(in);
       case 3 -> new Released(in.readVarLong(), in.readList(ClusterMessage::readShard));

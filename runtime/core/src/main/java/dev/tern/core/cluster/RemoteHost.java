@@ -19,6 +19,7 @@ final class RemoteHost {
   private long outageEndedAtMs = MembershipTimeouts.NEVER;
   private long heardAtMs = MembershipTimeouts.NEVER;
   private long sentAtMs = MembershipTimeouts.NEVER;
+  private long timeToldAtMs = MembershipTimeouts.NEVER;
   private long theirSentMs;
   private ViewVersion told = ViewVersion.NOTHING;
   private long toldAtMs = MembershipTimeouts.NEVER;
@@ -84,7 +85,13 @@ final class RemoteHost {
   }
 
   /** Sends a ping, with whatever of the chart has not been sent before. */
-  void ping(Address self, ClusterView chart, ViewVersion ofTheirs, boolean answer, long nowMs) {
+  void ping(
+      Address self,
+      ClusterView chart,
+      ViewVersion ofTheirs,
+      boolean answer,
+      RegionClock clock,
+      long nowMs) {
     sentAtMs = nowMs;
     ViewUpdate news = chart.newsFor(told);
     if (!news.equals(ViewUpdate.NONE)) {
@@ -95,7 +102,20 @@ final class RemoteHost {
         answer
             ? Ping.Kind.ANSWER
             : nowMs - heardAtMs > LOST_MS ? Ping.Kind.QUESTION : Ping.Kind.ROUTINE;
+    boolean tellsTime = kind != Ping.Kind.ROUTINE || nowMs - timeToldAtMs >= ClockReading.EVERY_MS;
+    timeToldAtMs = tellsTime ? nowMs : timeToldAtMs;
     int heldMs = (int) Math.min(nowMs - heardAtMs, Ping.NO_ECHO);
-    peer().send(new Ping(self, chart.region(), kind, ofTheirs, news, nowMs, theirSentMs, heldMs));
+    peer()
+        .send(
+            new Ping(
+                self,
+                chart.region(),
+                kind,
+                ofTheirs,
+                news,
+                nowMs,
+                theirSentMs,
+                heldMs,
+                tellsTime ? clock.read() : null));
   }
 }

@@ -6,7 +6,6 @@ import dev.tern.core.Catalog;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
-import dev.tern.core.caller.PauseDetector;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.cluster.Headroom;
 import dev.tern.core.cluster.ShardHost;
@@ -22,7 +21,6 @@ import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.recovery.RecoveryHandler;
 import dev.tern.core.recovery.RecoveryMessage;
 import dev.tern.core.schema.Schema;
-import dev.tern.core.shard.ActorClock;
 import dev.tern.core.shard.ByteBudget;
 import dev.tern.core.shard.CircuitBreaker;
 import dev.tern.core.shard.CopyMemory;
@@ -107,8 +105,6 @@ public final class Host implements ShardHost {
             new SlowCalls(loop),
             new StopQueue(loop),
             new WallClocks(loop),
-            new PauseDetector(loop),
-            new ActorClock(loop),
             stats,
             new ActorFailures(loop::wallMs),
             new Quarantine(loop, network, cluster, catalog, stats),
@@ -129,7 +125,7 @@ public final class Host implements ShardHost {
             settings.thresholds());
     meters = new CallMeters(loop);
     strain = new HeadroomGauge(loop, stats);
-    caller = new Caller(loop, network, cluster, CallerSettings.withinHost(), site.slumber());
+    caller = new Caller(loop, network, cluster, CallerSettings.withinHost());
     slots = new HostedShards(site, settings, new Landlord());
     site.reads().afterEach(slots::makeRoom);
     ByteBudget unanswered = work.part(LEAST_WORKING_BYTES);

@@ -119,7 +119,10 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   }
 
   boolean hasMemories() {
-    return memoriesUntilS >= shard.clockS() || clientele.hasAnnex() || sequencer != null;
+    return memoriesUntilS >= shard.clockS()
+        || clientele.hasAnnex()
+        || clientele.hasNamed()
+        || sequencer != null;
   }
 
   void hasMemoriesUntil(long untilS) {
@@ -132,8 +135,8 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
    */
   void noteMemory(StoredOutcome memory) {
     long untilS = shard.clockS() + memory.termS();
-    if (sequencer == null && memoriesUntilS < untilS) {
-      memoriesUntilS = untilS;
+    if (sequencer == null && (clientele.addNamed(memory.bornMs()) || memoriesUntilS < untilS)) {
+      hasMemoriesUntil(untilS);
       home.write(savedState(), StoredState.NO_BYTES);
     }
   }
@@ -337,7 +340,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       attempt.answer(banned);
       return;
     }
-    Answer answer = query(call, shard.site().actorClock().nowMs());
+    Answer answer = query(call, shard.site().regionClock().nowMs());
     if (live().stop() instanceof StopCause stop) {
       revert();
       shard.stoppedRuns().pause(id, false, stop.during() == StopCause.During.METHOD);

@@ -3,8 +3,8 @@ package dev.tern.core.shard;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
-import dev.tern.core.caller.PauseDetector;
 import dev.tern.core.cluster.Cluster;
+import dev.tern.core.cluster.RegionClock;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.RegionCheck;
 import dev.tern.core.link.RegionLinks;
@@ -52,8 +52,6 @@ public record HostContext(
     SlowCalls slowCalls,
     StopQueue sequencerStops,
     WallClocks wallClocks,
-    PauseDetector slumber,
-    ActorClock actorClock,
     HostStats stats,
     ActorFailures failures,
     Quarantine quarantine,
@@ -74,6 +72,10 @@ public record HostContext(
   /** A state as an object that runs on this host. */
   public LiveState instantiate(ActorType<?> type, ActorId id, byte[] state, long version) {
     return new LiveState(type, id, state, version, this::deployed, scratch, failures);
+  }
+
+  public RegionClock regionClock() {
+    return cluster.clock();
   }
 
   /** Any thread may ask, and may be told what is a little out of date. */

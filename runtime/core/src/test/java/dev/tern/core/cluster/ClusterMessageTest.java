@@ -78,7 +78,8 @@ final class ClusterMessageTest {
             LeaseBarrier.NOT_YET,
             news,
             List.of(),
-            ClusterMessage.Lease.NONE)
+            ClusterMessage.Lease.NONE,
+            null)
         .write(out);
     return out.toBytes();
   }

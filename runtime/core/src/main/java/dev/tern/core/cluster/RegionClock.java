@@ -1,0 +1,127 @@
+package dev.tern.core.cluster;
+
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The time that actors see. It is this host's wall clock, unless most nodes agree on another time;
+ * see {@link ClockMajority}.
+ *
+ * <p>A step of that time against the monotonic clock may be a mistake, a correction or the end of a
+ * suspend, and only waiting tells which. Until it has lasted, actors are given the earlier of the
+ * two times that it could be, since a reminder that has fired cannot be taken back.
+ */
+public final class RegionClock {
+  /** A step that has lasted this long is believed. */
+  public static final long SETTLES_MS = 70_000;
+
+  /** Clocks that differ by less agree, and a smaller step is believed at once. */
+  static final long LEAST_STEP_MS = 2000;
+
+  private final Loop loop;
+  private final ClockMajority majority;
+  private final CallClock calls = new CallClock();
+
+  /** Each is a wall clock less the monotonic one. */
+  private long ownOffsetMs;
+
+  private long believedOffsetMs;
+
+  private long seenOffsetMs;
+  private long steppedAtMs;
+  private long lookedAtWallMs;
+  private boolean hadMajority;
+
+  RegionClock(Loop loop, Address self) {
+    this.loop = loop;
+    this.majority = new ClockMajority(self);
+    this.believedOffsetMs = loop.wallMs() - loop.millis();
+    this.seenOffsetMs = believedOffsetMs;
+    calls.follow(believedOffsetMs);
+  }
+
+  public CallClock calls() {
+    return calls;
+  }
+
+  /**
+   * For an actor's context and its reminders. Unless the wall clock has leapt, it reads no other.
+   */
+  public long nowMs() {
+    long wallMs = loop.wallMs();
+    if (wallMs < lookedAtWallMs || !agree(wallMs, lookedAtWallMs)) {
+      look(loop.millis(), wallMs);
+    }
+    return wallMs - ownOffsetMs + Math.min(seenOffsetMs, believedOffsetMs);
+  }
+
+  /** Whether the last {@link #nowMs} may have been behind the true time, by any amount. */
+  public boolean inDoubt() {
+    return seenOffsetMs != believedOffsetMs;
+  }
+
+  /** What to tell another node. Heartbeats ask for it, so even an idle host notices a step. */
+  ClockReading read() {
+    long steadyMs = loop.millis();
+    long wallMs = loop.wallMs();
+    look(steadyMs, wallMs);
+    return new ClockReading(
+        wallMs,
+        steadyMs + seenOffsetMs,
+        majority.ageMs(steadyMs),
+        steadyMs + believedOffsetMs,
+        calls.floorMs(steadyMs),
+        calls.dateMs(steadyMs));
+  }
+
+  /** Whether three or more clocks were behind the last reading. */
+  boolean agreed() {
+    return hadMajority;
+  }
+
+  void heard(Address from, @Nullable ClockReading theirs) {
+    if (theirs == null) {
+      return;
+    }
+    long steadyMs = loop.millis();
+    long wallMs = loop.wallMs();
+    majority.heard(from, theirs, wallMs, steadyMs);
+    look(steadyMs, wallMs);
+    // A machine that wakes from a suspend need not wait for a time that the others never doubted.
+    if (theirs.agreed() && agree(theirs.believedMs(), steadyMs + seenOffsetMs)) {
+      believe(seenOffsetMs);
+    }
+    calls.heard(theirs, hadMajority, steadyMs);
+  }
+
+  private void look(long steadyMs, long wallMs) {
+    boolean hasMajority = majority.ageMs(steadyMs) != ClockReading.NO_MAJORITY;
+    lookedAtWallMs = wallMs;
+    ownOffsetMs = wallMs - steadyMs;
+    long offsetMs = ownOffsetMs;
+    // The own clock is the finer one, since no network lies in between.
+    if (hasMajority && !agree(offsetMs, majority.offsetMs())) {
+      offsetMs = majority.offsetMs();
+    }
+    if (!agree(offsetMs, seenOffsetMs)) {
+      steppedAtMs = steadyMs;
+    }
+    seenOffsetMs = offsetMs;
+    if (agree(offsetMs, believedOffsetMs)
+        || steadyMs - steppedAtMs >= SETTLES_MS
+        || (hasMajority && !hadMajority)) {
+      believe(offsetMs);
+    }
+    hadMajority = hasMajority;
+  }
+
+  private void believe(long offsetMs) {
+    believedOffsetMs = offsetMs;
+    calls.follow(offsetMs);
+  }
+
+  private static boolean agree(long oneMs, long otherMs) {
+    return Math.abs(oneMs - otherMs) < LEAST_STEP_MS;
+  }
+}
