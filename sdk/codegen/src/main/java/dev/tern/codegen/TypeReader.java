@@ -5,6 +5,7 @@ import com.palantir.javapoet.TypeName;
 import dev.tern.api.spi.codec.Field;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,6 +38,8 @@ final class TypeReader {
   private static final String SUPPORTED =
       "Use a primitive or its box, String, a primitive array, an enum, a record, a plain class,"
           + " List, Deque, Set, Map, Optional, Instant, Duration or UUID";
+  private static final String USE_OWN_TYPES =
+      "Keep the data in a List, a Map or a record of your own";
   private static final Map<String, String> SCALARS =
       Map.of(
           "java.lang.String", "STRING",
@@ -51,7 +54,14 @@ final class TypeReader {
   private final CompileErrors mistakes;
   private final Map<TypeElement, StructModel> structs = new LinkedHashMap<>();
   private final Set<TypeElement> enums = new LinkedHashSet<>();
+  private final HiddenState hiddenState;
   private List<ClassName> services = List.of();
+
+  /** The innermost field, parameter or method of the sources that leads to what is being read. */
+  private Element holder;
+
+  /** Those of them that have been blamed for a library's class. Its first flaw is enough. */
+  private final Set<Element> blamed = new HashSet<>();
 
   TypeReader(ProcessingEnvironment environment, TypeElement actor, CompileErrors mistakes) {
     this.environment = environment;
@@ -59,6 +69,8 @@ final class TypeReader {
     this.types = environment.getTypeUtils();
     this.actor = actor;
     this.mistakes = mistakes;
+    this.hiddenState = new HiddenState(environment, actor);
+    this.holder = actor;
   }
 
   List<StructModel> structs() {
@@ -77,6 +89,8 @@ final class TypeReader {
     if (type.getKind().isPrimitive()) {
       return new ValueType.Primitive(primitive(type));
     }
+    Element outer = holder;
+    holder = hiddenState.isFromLibrary(where) ? outer : where;
     ValueType value =
         switch (type.getKind()) {
           case ARRAY -> array((ArrayType) type, where);
@@ -84,6 +98,7 @@ final class TypeReader {
           case WILDCARD, TYPEVAR -> unsupported(type, where, "Name one exact type");
           default -> unsupported(type, where, SUPPORTED);
         };
+    holder = outer;
     return isNullable(type) ? new ValueType.OrNull(value) : value;
   }
 
@@ -136,7 +151,7 @@ final class TypeReader {
     if (enums.add(element)) {
       constants.forEach(it -> StoredNames.checkNotDropped(it, element, mistakes));
       if (Set.copyOf(constants).size() < constants.size()) {
-        mistakes.report(
+        report(
             element,
             "Two constants of " + element.getSimpleName() + " would be stored under one name",
             "Rename the newer one");
@@ -170,7 +185,7 @@ final class TypeReader {
     } else if (!isRecord
         && !hasUsableConstructor(element)
         && !(where.equals(actor) && !services.isEmpty())) {
-      mistakes.report(
+      report(
           where,
           element.getSimpleName() + " has no constructor without parameters that Tern can call",
           "Add one that is not private and throws nothing, and give fields their defaults there"
@@ -181,6 +196,7 @@ final class TypeReader {
       // Entered before its members are read, as they may lead back to it.
       List<StructModel.Member> members = new ArrayList<>();
       structs.put(element, new StructModel(element, members));
+      checkStoredWhole(element);
       if (isRecord) {
         element.getRecordComponents().forEach(part -> members.add(member(part, element)));
       } else {
@@ -191,13 +207,27 @@ final class TypeReader {
     return new ValueType.Struct(ClassName.get(element));
   }
 
+  private void checkStoredWhole(TypeElement struct) {
+    for (TypeElement owner = struct;
+        owner != null && !isFromJdk(owner);
+        owner = (TypeElement) types.asElement(owner.getSuperclass())) {
+      if (hiddenState.signIn(owner).orElse(null) instanceof String sign) {
+        blameHolder(
+            "%s %s, so some of its state may not come back".formatted(owner, sign),
+            "%s. If the class only recomputes what Tern does not store, mark %s @StoredWhole(%s.class)"
+                .formatted(USE_OWN_TYPES, actor.getSimpleName(), owner.getSimpleName()));
+      }
+    }
+  }
+
   private void addFields(TypeElement owner, Element where, List<StructModel.Member> members) {
     TypeElement parent = (TypeElement) types.asElement(owner.getSuperclass());
     if (parent.getSuperclass().getKind() != TypeKind.NONE) {
       if (isFromJdk(parent) || !isVisible(parent)) {
-        mistakes.report(
+        report(
             where,
-            "Tern cannot store what %s inherits from %s".formatted(owner.getSimpleName(), parent),
+            "Tern cannot store what %s inherits from %s, used by %s"
+                .formatted(owner.getSimpleName(), parent, where.getSimpleName()),
             "Keep it in a field instead of extending it");
       } else {
         addFields(parent, where, members);
@@ -214,7 +244,7 @@ final class TypeReader {
   private StructModel.Member member(Element field, TypeElement owner) {
     boolean isService = owner.equals(actor) && services.contains(TypeName.get(field.asType()));
     if (isService) {
-      mistakes.report(
+      report(
           field,
           "The service " + field.getSimpleName() + " would be saved as state",
           "Make it transient");
@@ -223,7 +253,7 @@ final class TypeReader {
     boolean isFinal =
         field.getKind() == ElementKind.FIELD && field.getModifiers().contains(Modifier.FINAL);
     if (isFinal && !(type instanceof ValueType.Container) && !type.equals(REPORTED)) {
-      mistakes.report(
+      report(
           field,
           "Tern cannot restore the final field " + field.getSimpleName(),
           "Remove final, which suits only collections, or make it static if it is a constant");
@@ -243,7 +273,7 @@ final class TypeReader {
       StoredNames.checkNotDropped(member.storedName(), struct, mistakes);
       String other = byId.put(Field.idOf(member.storedName()), member.name());
       if (other != null) {
-        mistakes.report(
+        report(
             struct,
             "The fields " + other + " and " + member.name() + " would be stored under one id",
             "Rename the newer one");
@@ -254,7 +284,7 @@ final class TypeReader {
   private void checkKey(CollectionFamily family, TypeMirror key, Element where) {
     TypeMirror comparable = types.erasure(elements.getTypeElement("java.lang.Comparable").asType());
     if (family.sorted() && !types.isAssignable(key, comparable)) {
-      mistakes.report(
+      report(
           where,
           "A sorted collection is restored in natural order, which " + key + " lacks",
           "Make it implement Comparable");
@@ -299,8 +329,24 @@ final class TypeReader {
     return TypeName.get(types.getPrimitiveType(type.getKind()));
   }
 
+  private void report(Element where, String problem, String remedy) {
+    if (hiddenState.isFromLibrary(where)) {
+      Element owner = where instanceof TypeElement ? where : where.getEnclosingElement();
+      blameHolder("in %s, %s".formatted(owner, problem), remedy + ". Or else: " + USE_OWN_TYPES);
+    } else {
+      mistakes.report(where, problem, remedy);
+    }
+  }
+
+  private void blameHolder(String problem, String remedy) {
+    if (blamed.add(holder)) {
+      mistakes.report(
+          holder, "Tern cannot save %s whole: %s".formatted(holder.getSimpleName(), problem), remedy);
+    }
+  }
+
   private ValueType unsupported(TypeMirror type, Element where, String remedy) {
-    mistakes.report(
+    report(
         where, "Tern cannot encode %s, used by %s".formatted(type, where.getSimpleName()), remedy);
     return REPORTED;
   }

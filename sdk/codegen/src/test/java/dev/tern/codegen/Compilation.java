@@ -9,6 +9,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.TypedMethod;
 import dev.tern.api.spi.codec.Names;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -47,6 +48,16 @@ record Compilation(Path classes, List<String> complaints) {
   }
 
   static Compilation of(String declarations) {
+    return of(declarations, System.getProperty("java.class.path"));
+  }
+
+  /** Compiles more, to which this compilation is a library. */
+  Compilation then(String declarations) {
+    assertThat(complaints).isEmpty();
+    return of(declarations, classes + File.pathSeparator + System.getProperty("java.class.path"));
+  }
+
+  private static Compilation of(String declarations, String classPath) {
     try {
       Path classes =
           Files.createTempDirectory(Files.createDirectories(Path.of("target/compilations")), "");
@@ -56,7 +67,7 @@ record Compilation(Path classes, List<String> complaints) {
         JavaFileObject source =
             SimpleJavaFileObject.forSource(URI.create("text:///Game.java"), HEADER + declarations);
         List<String> options =
-            List.of("-d", classes.toString(), "-Xlint:all,-processing,-auxiliaryclass,-path");
+            List.of("-d", classes.toString(), "-cp", classPath, "-Xlint:all,-processing,-auxiliaryclass,-path");
         JavaCompiler.CompilationTask task =
             javac.getTask(null, files, complaints, options, null, List.of(source));
         task.setProcessors(List.of(new ActorProcessor()));
