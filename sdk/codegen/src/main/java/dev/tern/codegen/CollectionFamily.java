@@ -34,6 +34,10 @@ enum CollectionFamily {
     return this == SORTED_SET || this == SORTED_MAP;
   }
 
+  boolean keyed() {
+    return this != LIST && this != DEQUE;
+  }
+
   /** The class that values are read back as. */
   Class<?> readAs() {
     return switch (this) {

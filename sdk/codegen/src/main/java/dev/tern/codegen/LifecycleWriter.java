@@ -12,6 +12,8 @@ import dev.tern.api.Services;
 import dev.tern.api.UpdateContext;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.codec.CompoundCodec;
+import dev.tern.api.spi.codec.SharedReading;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -71,9 +73,12 @@ final class LifecycleWriter {
 
   private MethodSpec.Builder readState(CodeBlock construction) {
     CodeBlock read =
-        lifecycle.services().isEmpty()
-            ? CodeBlock.of("$L.read(in, 0)", constants.codec(new ValueType.Struct(actor)))
-            : CodeBlock.of("$T.readInto($L, in, 0)", constants.codecClass(actor), construction);
+        CodeBlock.of(
+            "$T.readState(($T) $L, $L, in)",
+            SharedReading.class,
+            TypeWriter.generic(CompoundCodec.class, actor),
+            constants.codec(new ValueType.Struct(actor)),
+            lifecycle.services().isEmpty() ? "null" : construction);
     return override("readState", actor)
         .addParameter(Input.class, "in")
         .beginControlFlow("if (in.remaining() == 0)")

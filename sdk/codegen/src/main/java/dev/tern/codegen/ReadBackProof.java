@@ -86,9 +86,7 @@ final class ReadBackProof {
    * collections may have been made equal in place.
    */
   private boolean contentsReadable(ValueType.Container container) {
-    boolean keyed =
-        container.family() != CollectionFamily.LIST && container.family() != CollectionFamily.DEQUE;
-    return !(keyed && isCompound(container.arguments().getFirst()))
+    return !(container.family().keyed() && isCompound(container.arguments().getFirst()))
         && container.arguments().stream().allMatch(this::readable);
   }
 

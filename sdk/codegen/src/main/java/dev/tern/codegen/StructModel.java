@@ -17,6 +17,8 @@ record StructModel(TypeElement element, List<Member> members) {
    *
    * @param owner the class that declares it
    * @param refilled whether it is a final collection, which is read into and never assigned
+   * @param frozen whether it is a component that its record always copies into an unmodifiable
+   *     collection
    * @param initial as {@link InitialValues} digests it
    */
   record Member(
@@ -25,6 +27,7 @@ record StructModel(TypeElement element, List<Member> members) {
       ValueType type,
       ClassName owner,
       boolean refilled,
+      boolean frozen,
       String initial) {}
 
   ClassName name() {

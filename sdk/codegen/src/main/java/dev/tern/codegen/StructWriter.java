@@ -13,7 +13,8 @@ import com.palantir.javapoet.TypeSpec;
 import dev.tern.api.Dropped;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
-import dev.tern.api.spi.codec.Codec;
+import dev.tern.api.spi.codec.CollectionCheck;
+import dev.tern.api.spi.codec.CompoundCodec;
 import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Sizes;
@@ -25,18 +26,21 @@ import java.lang.invoke.VarHandle;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Writes the codec of one record or class. */
 final class StructWriter {
   private final StructModel struct;
   private final Constants constants;
+  private final Mutability mutability;
   private final ClassName name;
   private final boolean injected;
   private final Map<Member, CodeBlock> fields = new HashMap<>();
   private final Map<Member, CodeBlock> handles = new HashMap<>();
 
   /** An {@code injected} class cannot be made here, and is read into an object that is given. */
-  StructWriter(StructModel struct, Constants constants, boolean injected) {
+  StructWriter(StructModel struct, Constants constants, Mutability mutability, boolean injected) {
+    this.mutability = mutability;
     this.injected = injected;
     this.struct = struct;
     this.constants = constants;
@@ -47,10 +51,11 @@ final class StructWriter {
   TypeSpec write() {
     return TypeSpec.classBuilder(constants.codecClass(name))
         .addModifiers(PRIVATE, STATIC, FINAL)
-        .addSuperinterface(ParameterizedTypeName.get(ClassName.get(Codec.class), name))
+        .addSuperinterface(ParameterizedTypeName.get(ClassName.get(CompoundCodec.class), name))
         .addMethod(shapeMethod())
         .addMethod(writeMethod())
-        .addMethods(readMethods())
+        .addMethod(readMethod())
+        .addMethods(checkMethods())
         .build();
   }
 
@@ -98,6 +103,10 @@ final class StructWriter {
             .addParameter(name, "value")
             .addParameter(Output.class, "out")
             .addParameter(int.class, "depth")
+            .addStatement(
+                "$T.place(value, this, $L, out)",
+                Structs.class,
+                mutability.isMutable(new ValueType.Struct(name)))
             .beginControlFlow(
                 "if ($T.begin(value, $T.class, $L, out, depth))",
                 Structs.class,
@@ -115,25 +124,47 @@ final class StructWriter {
     return method.endControlFlow().build();
   }
 
-  private List<MethodSpec> readMethods() {
-    MethodSpec.Builder read = withInput(TypeWriter.override("read", name));
-    if (!injected) {
-      return List.of(reading(read));
+  private List<MethodSpec> checkMethods() {
+    List<CodeBlock> checks =
+        struct.storedOrder().stream()
+            .filter(member -> mutability.needsCheck(member, struct))
+            .map(this::check)
+            .toList();
+    if (checks.isEmpty()) {
+      return List.of();
     }
-    read.addStatement("throw new $T($S)", UnsupportedOperationException.class, "use readInto");
-    MethodSpec.Builder readInto =
-        MethodSpec.methodBuilder("readInto")
-            .addModifiers(STATIC)
-            .returns(name)
-            .addParameter(name, "value");
-    return List.of(read.build(), reading(withInput(readInto)));
+    return List.of(
+        TypeWriter.override("isAsLoaded", TypeName.BOOLEAN)
+            .addParameter(name, "value")
+            .addParameter(CollectionCheck.class, "check")
+            .addParameter(int.class, "depth")
+            .addStatement(
+                "return value == null$W|| (check.visit(depth)$W&& $L)",
+                CodeBlock.join(checks, "$W&& "))
+            .build(),
+        TypeWriter.override("isAlwaysAsLoaded", TypeName.BOOLEAN)
+            .addStatement("return false")
+            .build());
   }
 
-  private static MethodSpec.Builder withInput(MethodSpec.Builder method) {
-    return method.addParameter(Input.class, "in").addParameter(int.class, "depth");
+  private CodeBlock check(Member member) {
+    if (mutability.hasChangeableKeys(member.type())) {
+      return CodeBlock.of("$T.isEmpty($L)", CollectionCheck.class, field(member));
+    }
+    boolean classComesBack = struct.keepsClassOf(member) || member.frozen();
+    return CodeBlock.of(
+        "$L.$L($L, check, depth + 1)",
+        classComesBack ? constants.codec(member.type().bare()) : codec(member),
+        classComesBack ? "holdsAsLoaded" : "isAsLoaded",
+        field(member));
   }
 
-  private MethodSpec reading(MethodSpec.Builder method) {
+  private MethodSpec readMethod() {
+    MethodSpec.Builder method =
+        TypeWriter.override("readInto", name)
+            .addParameter(name, "target")
+            .addParameter(Input.class, "in")
+            .addParameter(int.class, "depth");
     method
         .addStatement("int left = $T.begin(in, depth)", Structs.class)
         .beginControlFlow("if (left == $T.NULL)", Sizes.class)
@@ -143,8 +174,10 @@ final class StructWriter {
       for (Member member : struct.members()) {
         method.addStatement("$T $L = $L", member.type().java(), local(member), absent(member));
       }
-    } else if (!injected) {
-      method.addStatement("$T value = new $T()", name, name);
+    } else if (injected) {
+      method.addStatement("$T value = $T.requireNonNull(target)", name, Objects.class);
+    } else {
+      method.addStatement("$T value = target != null ? target : new $T()", name, name);
     }
     method
         .addStatement("$T unknown = null", UnknownFields.Remainder.class)
@@ -196,10 +229,13 @@ final class StructWriter {
 
   /** A record is sent as its accessors show it, but stored as it is. */
   private CodeBlock get(Member member) {
-    CodeBlock field = CodeBlock.of("($T) $L.get(value)", member.type().java(), handles.get(member));
     return struct.isRecord()
-        ? CodeBlock.of("out.takesFields() ? $L : value.$L()", field, member.name())
-        : field;
+        ? CodeBlock.of("out.takesFields() ? $L : value.$L()", field(member), member.name())
+        : field(member);
+  }
+
+  private CodeBlock field(Member member) {
+    return CodeBlock.of("($T) $L.get(value)", member.type().java(), handles.get(member));
   }
 
   private CodeBlock set(Member member) {

@@ -3,6 +3,7 @@ package dev.tern.codegen;
 import com.palantir.javapoet.ClassName;
 import com.palantir.javapoet.TypeName;
 import dev.tern.api.spi.codec.Field;
+import dev.tern.api.spi.codec.Links;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -264,11 +265,13 @@ final class TypeReader {
         type,
         ClassName.get(owner),
         isFinal,
+        FrozenComponents.includes(field, environment),
         InitialValues.of(field, type, environment));
   }
 
   private void checkIds(List<StructModel.Member> members, TypeElement struct) {
     Map<Integer, String> byId = new HashMap<>();
+    byId.put(Field.idIn(Links.FIELD.tag()), Links.FIELD.name());
     for (StructModel.Member member : members) {
       StoredNames.checkNotDropped(member.storedName(), struct, mistakes);
       String other = byId.put(Field.idOf(member.storedName()), member.name());

@@ -36,10 +36,12 @@ import java.util.function.Predicate;
 final class TypeWriter {
   private final ActorModel model;
   private final Constants constants;
+  private final Mutability mutability;
 
   TypeWriter(ActorModel model) {
     this.model = model;
     this.constants = new Constants(model);
+    this.mutability = new Mutability(model.structs());
   }
 
   static MethodSpec.Builder override(String name, TypeName result) {
@@ -81,7 +83,7 @@ final class TypeWriter {
     for (StructModel struct : model.structs()) {
       boolean injected =
           struct.element().equals(model.element()) && !model.lifecycle().services().isEmpty();
-      type.addType(new StructWriter(struct, constants, injected).write());
+      type.addType(new StructWriter(struct, constants, mutability, injected).write());
     }
     List<FieldSpec> methods = model.methods().stream().map(this::constant).toList();
     return type.addFields(constants.fields())
@@ -168,8 +170,9 @@ final class TypeWriter {
         .addParameter(model.actor(), "actor")
         .addParameter(Output.class, "out")
         .addStatement(
-            "$T.writeState($L, actor, out, alwaysReadsBack())",
+            "$T.$L($L, actor, out, alwaysReadsBack())",
             Structs.class,
+            mutability.mayShare(model.actor()) ? "writeSharingState" : "writeState",
             constants.codec(new ValueType.Struct(model.actor())))
         .build();
   }

@@ -32,6 +32,20 @@ sealed interface ValueType {
     return java().equals(TypeName.VOID) ? ClassName.get(Void.class) : java().box();
   }
 
+  /** The same without {@link OrNull}. */
+  default ValueType bare() {
+    return this instanceof OrNull(ValueType value) ? value.bare() : this;
+  }
+
+  /** What a collection or an {@code Optional} holds. */
+  default List<ValueType> contents() {
+    return switch (bare()) {
+      case Container container -> container.arguments();
+      case Maybe(ValueType value) -> List.of(value);
+      default -> List.of();
+    };
+  }
+
   /** Fields are stored by rising rank, so that those which grow shift as few others as can be. */
   default int rank() {
     return switch (this) {

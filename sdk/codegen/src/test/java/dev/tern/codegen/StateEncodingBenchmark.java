@@ -58,7 +58,19 @@ public class StateEncodingBenchmark {
     public Map<String, Long> scores = new LinkedHashMap<>();
   }
 
-  @Param({"flat", "rich"})
+  /** Mutable objects, any of which could be held twice. */
+  @Actor(Instances.SINGLE)
+  public static class Mutable {
+    public static final class Item {
+      public String name;
+      public int count;
+      public long acquiredMs;
+    }
+
+    public List<Item> items = new ArrayList<>();
+  }
+
+  @Param({"flat", "rich", "mutable20", "mutable2000"})
   public String state;
 
   @Param({"tern", "cbor", "smile"})
@@ -66,13 +78,16 @@ public class StateEncodingBenchmark {
 
   private Callable<byte[]> encoder;
   private Callable<Object> decoder;
+  private Callable<byte[]> recoder;
 
   @Setup
   public void prepare() throws Exception {
     if (state.equals("flat")) {
       use(FlatType.INSTANCE, flat(new Random(1)));
-    } else {
+    } else if (state.equals("rich")) {
       use(RichType.INSTANCE, rich(new Random(1)));
+    } else {
+      use(MutableType.INSTANCE, mutable(Integer.parseInt(state.replace("mutable", ""))));
     }
     System.out.printf("%n%s in %s: %d bytes%n", state, format, encoder.call().length);
   }
@@ -87,6 +102,12 @@ public class StateEncodingBenchmark {
     return decoder.call();
   }
 
+  /** As a call does. Objects that are new have no identity hash yet. */
+  @Benchmark
+  public byte[] decodeAndEncode() throws Exception {
+    return recoder.call();
+  }
+
   private <A> void use(ActorType<A> type, A actor) throws IOException {
     if (format.equals("tern")) {
       Output scratch = new Output();
@@ -98,6 +119,11 @@ public class StateEncodingBenchmark {
             type.writeState(actor, scratch.truncate(0));
             return scratch.toBytes();
           };
+      recoder =
+          () -> {
+            type.writeState(type.readState(new Input(bytes)), scratch.truncate(0));
+            return scratch.toBytes();
+          };
     } else {
       ObjectMapper mapper = format.equals("cbor") ? new CBORMapper() : new SmileMapper();
       ObjectWriter writer = mapper.writerFor(actor.getClass());
@@ -105,6 +131,7 @@ public class StateEncodingBenchmark {
       byte[] bytes = writer.writeValueAsBytes(actor);
       decoder = () -> reader.readValue(bytes);
       encoder = () -> writer.writeValueAsBytes(actor);
+      recoder = () -> writer.writeValueAsBytes(reader.readValue(bytes));
     }
   }
 
@@ -116,6 +143,17 @@ public class StateEncodingBenchmark {
     flat.body = new byte[1024];
     random.nextBytes(flat.body);
     return flat;
+  }
+
+  private static Mutable mutable(int items) {
+    Mutable mutable = new Mutable();
+    for (int i = 0; i < items; i++) {
+      Mutable.Item item = new Mutable.Item();
+      item.name = "item-" + i;
+      item.count = i;
+      mutable.items.add(item);
+    }
+    return mutable;
   }
 
   private static Rich rich(Random random) {

@@ -10,6 +10,8 @@ import dev.tern.api.spi.NewerArgument;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.RunStopped;
+import dev.tern.api.spi.codec.Codec;
+import dev.tern.api.spi.codec.CollectionCheck;
 import dev.tern.api.spi.codec.HalfCharacters;
 import dev.tern.api.spi.codec.StateWriting;
 import dev.tern.api.spi.codec.UnknownFields;
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * <p>That second run is the one that is saved, and it may differ from the first. So all that an
  * owner tells must hold for it too: results and effects are compared, a rejection is decided again,
  * and no undo goes back past a query.
+ *
+ * <p>No call can tell whether the actor was loaded just before it. An update may leave a collection
+ * that a load would replace, such as a {@code HashMap}; the actor is then loaded anew.
  *
  * <p>A checkpoint is known to be readable before it is taken, and nothing that the actor's code
  * throws gets out of this class. Once any of that code is stopped, this object runs and saves
@@ -116,6 +121,12 @@ public final class LiveState {
 
   /** Whether the object has had an unproved query, or an update: its maps may change when read. */
   private boolean unfitToShare;
+
+  /** Whether an update has had the object since it was loaded, or its collections were checked. */
+  private boolean unchecked;
+
+  /** Whether it has to be loaded anew, and could not be saved for that. */
+  private boolean reloadFailed;
 
   /** What the updates have asked for since {@link #takeEffects}, its weight, and the most. */
   private List<Effect> effects = List.of();
@@ -300,6 +311,7 @@ public final class LiveState {
     if (isOwner() || mayChange) {
       fixCheckpoint();
     }
+    reloadIfItWouldShow();
     if (queried && (unfitToShare || checkpoint.length <= MAX_UNSHARED_BYTES)) {
       actor = null;
     }
@@ -386,7 +398,29 @@ public final class LiveState {
     return checkpoint.length;
   }
 
+  /**
+   * Goes before every call. So of the updates since a checkpoint only the last can have left a
+   * collection that a load would replace, and a redo need not look.
+   */
+  @SuppressWarnings("unchecked") // The codec of the state is that of the type's actors.
+  private void reloadIfItWouldShow() {
+    if (!unchecked || actor == null || deleted || reloadFailed) {
+      return;
+    }
+    unchecked = false;
+    if (type.state().codec() instanceof Codec<?> codec
+        && !CollectionCheck.passes((Codec<Object>) codec, actor)) {
+      if (checkpoint(Integer.MAX_VALUE)) {
+        actor = null;
+      } else {
+        diverged = true;
+        reloadFailed = true;
+      }
+    }
+  }
+
   private Answer run(RecordedUpdate update) {
+    reloadIfItWouldShow();
     if (diverged && isOwner()) {
       // Its owner starts again, and to go on could mean a redo of all for each rejection.
       return StateLoss.START_AGAIN;
@@ -487,6 +521,7 @@ public final class LiveState {
     checkpoint = state;
     version = lastVersion;
     sinceCheckpoint = since;
+    reloadFailed = false;
     actor = null;
     deleted = Arrays.equals(state, DELETED);
   }
@@ -564,6 +599,7 @@ public final class LiveState {
     }
     checkpoint = scratch.toBytes();
     sinceCheckpoint.clear();
+    reloadFailed = false;
     return true;
   }
 
@@ -640,6 +676,7 @@ public final class LiveState {
   /** Runs an update between the hooks that belong to it. */
   private void update(Object target, RecordedUpdate turn) {
     unfitToShare = true;
+    unchecked = true;
     if (newborn) {
       type.onCreate(target, context);
     }
@@ -714,6 +751,7 @@ public final class LiveState {
     if (actor == null) {
       newborn = version == sinceCheckpoint.size();
       unfitToShare = false;
+      unchecked = false;
       Input stored = new Input(checkpoint);
       actor =
           newborn

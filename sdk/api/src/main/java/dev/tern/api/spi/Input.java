@@ -1,5 +1,6 @@
 package dev.tern.api.spi;
 
+import dev.tern.api.spi.codec.SharedReading;
 import dev.tern.api.spi.codec.UnknownFields;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ public final class Input {
   private final int end;
   private int position;
   private @Nullable UnknownFields unknownFields;
+  private @Nullable SharedReading sharing;
 
   public Input(byte[] bytes) {
     this(bytes, 0, bytes.length);
@@ -148,5 +150,14 @@ public final class Input {
 
   public void setUnknownFields(UnknownFields all) {
     unknownFields = all;
+  }
+
+  /** Null unless a state that holds an object twice is being read. */
+  public @Nullable SharedReading sharing() {
+    return sharing;
+  }
+
+  public void setSharing(@Nullable SharedReading sharing) {
+    this.sharing = sharing;
   }
 }

@@ -1,5 +1,6 @@
 package dev.tern.api.spi;
 
+import dev.tern.api.spi.codec.SharedWriting;
 import dev.tern.api.spi.codec.StateWriting;
 import dev.tern.api.spi.codec.UnknownFields;
 import java.lang.invoke.MethodHandles;
@@ -22,6 +23,7 @@ public final class Output {
   private int size;
   private @Nullable UnknownFields unknownFields;
   private @Nullable StateWriting stateWriting;
+  private @Nullable SharedWriting sharing;
 
   public Output() {
     this(64);
@@ -154,6 +156,15 @@ public final class Output {
 
   public void setStateWriting(@Nullable StateWriting stateWriting) {
     this.stateWriting = stateWriting;
+  }
+
+  /** Null unless a state that may hold an object twice is being written. */
+  public @Nullable SharedWriting sharing() {
+    return sharing;
+  }
+
+  public void setSharing(@Nullable SharedWriting sharing) {
+    this.sharing = sharing;
   }
 
   /** Whether a record is written from its fields, and not as its accessors show it. */

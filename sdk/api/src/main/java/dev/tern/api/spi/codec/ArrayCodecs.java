@@ -74,6 +74,24 @@ public final class ArrayCodecs {
     return (int) length;
   }
 
+  /** Writes bytes that stand for another value, such as a string, and so are no array's place. */
+  static void writeBytes(byte @Nullable [] value, Output out) {
+    Sizes.write(value == null ? Sizes.NULL : value.length, out);
+    if (value != null) {
+      out.writeRaw(value);
+    }
+  }
+
+  private static void note(Object array, int length, Codec<?> codec, Output out) {
+    if (out.sharing() instanceof SharedWriting sharing) {
+      if (length == 0) {
+        sharing.pass(1);
+      } else {
+        sharing.note(array, codec);
+      }
+    }
+  }
+
   private static void put(ByteBuffer bytes, boolean[] array) {
     for (boolean value : array) {
       bytes.put((byte) (value ? 1 : 0));
@@ -90,7 +108,7 @@ public final class ArrayCodecs {
     return ByteBuffer.wrap(bytes, start, length).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  private record Bytes() implements Codec<byte[]> {
+  private record Bytes() implements CompoundCodec<byte[]> {
     @Override
     public Shape shape() {
       return new Shape.ArrayOf(Primitive.BYTE);
@@ -98,14 +116,14 @@ public final class ArrayCodecs {
 
     @Override
     public void write(byte @Nullable [] value, Output out, int depth) {
-      Sizes.write(value == null ? Sizes.NULL : value.length, out);
       if (value != null) {
-        out.writeRaw(value);
+        note(value, value.length, this, out);
       }
+      writeBytes(value, out);
     }
 
     @Override
-    public byte @Nullable [] read(Input in, int depth) {
+    public byte @Nullable [] readInto(byte @Nullable [] unused, Input in, int depth) {
       int size = Sizes.read(in);
       return size == Sizes.NULL ? null : in.readRaw(size);
     }
@@ -121,7 +139,7 @@ public final class ArrayCodecs {
       IntFunction<A> allocator,
       BiConsumer<ByteBuffer, A> writer,
       BiConsumer<ByteBuffer, A> reader)
-      implements Codec<A> {
+      implements CompoundCodec<A> {
     @Override
     public Shape shape() {
       return new Shape.ArrayOf(element);
@@ -134,6 +152,7 @@ public final class ArrayCodecs {
         return;
       }
       int count = Array.getLength(array);
+      note(array, count, this, out);
       Sizes.write(count, out);
       int length = lengthBytes(count, element);
       int start = out.extend(length);
@@ -141,7 +160,7 @@ public final class ArrayCodecs {
     }
 
     @Override
-    public @Nullable A read(Input in, int depth) {
+    public @Nullable A readInto(@Nullable A unused, Input in, int depth) {
       int count = Sizes.read(in);
       if (count == Sizes.NULL) {
         return null;

@@ -20,4 +20,14 @@ public interface Codec<T extends @Nullable Object> {
   default @Nullable T absent() {
     return null;
   }
+
+  /** Whether each collection in the value is as a load would make it. */
+  default boolean isAsLoaded(@Nullable T value, CollectionCheck check, int depth) {
+    return true;
+  }
+
+  /** Whether {@link #isAsLoaded} holds for every value. */
+  default boolean isAlwaysAsLoaded() {
+    return true;
+  }
 }

@@ -146,7 +146,7 @@ public final class Codecs {
           value == null
               ? null
               : Utf8.canEncode(value) ? value.getBytes(UTF_8) : HalfCharacters.encode(value);
-      ArrayCodecs.BYTES.write(bytes, out, depth);
+      ArrayCodecs.writeBytes(bytes, out);
     }
 
     @Override
@@ -191,6 +191,16 @@ public final class Codecs {
     public Optional<T> absent() {
       return Optional.empty();
     }
+
+    @Override
+    public boolean isAsLoaded(@Nullable Optional<T> value, CollectionCheck check, int depth) {
+      return value == null || content.isAsLoaded(value.orElse(null), check, depth);
+    }
+
+    @Override
+    public boolean isAlwaysAsLoaded() {
+      return content.isAlwaysAsLoaded();
+    }
   }
 
   private record OrNull<T>(Codec<T> content) implements Codec<T> {
@@ -207,6 +217,16 @@ public final class Codecs {
     @Override
     public @Nullable T read(Input in, int depth) {
       return content.read(in, depth);
+    }
+
+    @Override
+    public boolean isAsLoaded(@Nullable T value, CollectionCheck check, int depth) {
+      return content.isAsLoaded(value, check, depth);
+    }
+
+    @Override
+    public boolean isAlwaysAsLoaded() {
+      return content.isAlwaysAsLoaded();
     }
   }
 }

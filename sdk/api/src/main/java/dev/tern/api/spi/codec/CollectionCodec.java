@@ -13,20 +13,23 @@ import org.jspecify.annotations.Nullable;
  * Stores a list, deque or set in the order of its iteration.
  *
  * @param factory makes an empty collection with room for so many elements
+ * @param loadedAs the class of what it makes
  */
 public record CollectionCodec<E, C extends Collection<E>>(
-    Shape shape, Codec<E> element, IntFunction<C> factory) implements Codec<C> {
+    Shape shape, Codec<E> element, IntFunction<C> factory, Class<?> loadedAs) implements CompoundCodec<C> {
 
   public static <E, C extends Collection<E>> CollectionCodec<E, C> list(
       Codec<E> element, IntFunction<C> factory) {
-    boolean isDeque = factory.apply(0) instanceof Deque;
-    return new CollectionCodec<>(new Shape.ListOf(element.shape(), isDeque), element, factory);
+    C empty = factory.apply(0);
+    Shape shape = new Shape.ListOf(element.shape(), empty instanceof Deque);
+    return new CollectionCodec<>(shape, element, factory, empty.getClass());
   }
 
   public static <E, C extends Collection<E>> CollectionCodec<E, C> set(
       Codec<E> element, IntFunction<C> factory) {
-    boolean isSorted = factory.apply(0) instanceof SortedSet;
-    return new CollectionCodec<>(new Shape.SetOf(element.shape(), isSorted), element, factory);
+    C empty = factory.apply(0);
+    Shape shape = new Shape.SetOf(element.shape(), empty instanceof SortedSet);
+    return new CollectionCodec<>(shape, element, factory, empty.getClass());
   }
 
   @Override
@@ -46,6 +49,9 @@ public record CollectionCodec<E, C extends Collection<E>>(
     if (items instanceof SortedSet<?> sorted) {
       Ordering.requireNatural(sorted.comparator());
     }
+    if (out.sharing() instanceof SharedWriting sharing) {
+      sharing.note(items, this);
+    }
     Sizes.write(items.size(), out);
     if (Ordering.isOrdered(items)) {
       for (E item : items) {
@@ -57,17 +63,49 @@ public record CollectionCodec<E, C extends Collection<E>>(
   }
 
   @Override
-  public @Nullable C read(Input in, int depth) {
+  public @Nullable C readInto(@Nullable C target, Input in, int depth) {
     int size = Sizes.read(in);
-    return size == Sizes.NULL
-        ? null
-        : fill(factory.apply(Sizes.capacityFor(size)), size, in, depth);
+    if (size == Sizes.NULL) {
+      return null;
+    }
+    if (target != null) {
+      target.clear();
+    }
+    return fill(target != null ? target : factory.apply(Sizes.capacityFor(size)), size, in, depth);
   }
 
   /** Reads into the collection that a final field already holds. */
+  @SuppressWarnings("ReferenceEquality")
   public void refill(C items, Input in, int depth) {
-    items.clear();
-    fill(items, Sizes.read(in), in, depth);
+    C found = in.sharing() instanceof SharedReading sharing ? sharing.refill(this, items, in, depth) : readInto(items, in, depth);
+    if (found != items) {
+      items.clear();
+      if (found != null) {
+        items.addAll(found);
+      }
+    }
+  }
+
+  @Override
+  public boolean isAsLoaded(@Nullable C items, CollectionCheck check, int depth) {
+    return items == null || (items.getClass() == loadedAs && holdsAsLoaded(items, check, depth));
+  }
+
+  /** As {@link #isAsLoaded}, for a collection whose own class is known to come back. */
+  public boolean holdsAsLoaded(@Nullable C items, CollectionCheck check, int depth) {
+    if (items != null && !element.isAlwaysAsLoaded()) {
+      for (E item : items) {
+        if (!check.visit(depth) || !element.isAsLoaded(item, check, depth)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public boolean isAlwaysAsLoaded() {
+    return false;
   }
 
   @Override

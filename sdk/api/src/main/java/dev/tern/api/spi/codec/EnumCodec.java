@@ -38,7 +38,7 @@ public final class EnumCodec<E extends Enum<E>> implements Codec<E> {
 
   @Override
   public void write(@Nullable E value, Output out, int depth) {
-    ArrayCodecs.BYTES.write(value == null ? null : names[value.ordinal()], out, depth);
+    ArrayCodecs.writeBytes(value == null ? null : names[value.ordinal()], out);
   }
 
   @Override

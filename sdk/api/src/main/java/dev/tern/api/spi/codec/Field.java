@@ -101,6 +101,7 @@ public record Field(
     in.skip(rest.position() - in.position());
     Input value = new Input(converted.array(), 0, converted.size());
     value.setUnknownFields(UnknownFields.keptWith(in));
+    value.setSharing(in.sharing());
     return value;
   }
 

@@ -13,16 +13,18 @@ import org.jspecify.annotations.Nullable;
  * Stores a map in the order of its iteration.
  *
  * @param factory makes an empty map with room for so many entries
+ * @param loadedAs the class of what it makes
  */
 public record MapCodec<K, V, M extends Map<K, V>>(
-    Shape shape, Codec<K> key, Codec<V> value, IntFunction<M> factory) implements Codec<M> {
+    Shape shape, Codec<K> key, Codec<V> value, IntFunction<M> factory, Class<?> loadedAs) implements CompoundCodec<M> {
 
   public MapCodec(Codec<K> key, Codec<V> value, IntFunction<M> factory) {
     this(
         new Shape.MapOf(key.shape(), value.shape(), factory.apply(0) instanceof SortedMap),
         key,
         value,
-        factory);
+        factory,
+        factory.apply(0).getClass());
   }
 
   @Override
@@ -46,6 +48,9 @@ public record MapCodec<K, V, M extends Map<K, V>>(
       throw new IllegalArgumentException(
           "an IdentityHashMap would lose equal keys when read back; use a LinkedHashMap");
     }
+    if (out.sharing() instanceof SharedWriting sharing) {
+      sharing.note(map, this);
+    }
     Sizes.write(map.size(), out);
     if (Ordering.isOrdered(map)) {
       for (Map.Entry<K, V> entry : map.entrySet()) {
@@ -57,17 +62,51 @@ public record MapCodec<K, V, M extends Map<K, V>>(
   }
 
   @Override
-  public @Nullable M read(Input in, int depth) {
+  public @Nullable M readInto(@Nullable M target, Input in, int depth) {
     int size = Sizes.read(in);
-    return size == Sizes.NULL
-        ? null
-        : fill(factory.apply(Sizes.capacityFor(size)), size, in, depth);
+    if (size == Sizes.NULL) {
+      return null;
+    }
+    if (target != null) {
+      target.clear();
+    }
+    return fill(target != null ? target : factory.apply(Sizes.capacityFor(size)), size, in, depth);
   }
 
   /** Reads into the map that a final field already holds. */
+  @SuppressWarnings("ReferenceEquality")
   public void refill(M map, Input in, int depth) {
-    map.clear();
-    fill(map, Sizes.read(in), in, depth);
+    M found = in.sharing() instanceof SharedReading sharing ? sharing.refill(this, map, in, depth) : readInto(map, in, depth);
+    if (found != map) {
+      map.clear();
+      if (found != null) {
+        map.putAll(found);
+      }
+    }
+  }
+
+  @Override
+  public boolean isAsLoaded(@Nullable M map, CollectionCheck check, int depth) {
+    return map == null || (map.getClass() == loadedAs && holdsAsLoaded(map, check, depth));
+  }
+
+  /** As {@link #isAsLoaded}, for a map whose own class is known to come back. */
+  public boolean holdsAsLoaded(@Nullable M map, CollectionCheck check, int depth) {
+    if (map != null && !(key.isAlwaysAsLoaded() && value.isAlwaysAsLoaded())) {
+      for (Map.Entry<K, V> entry : map.entrySet()) {
+        if (!check.visit(depth)
+            || !key.isAsLoaded(entry.getKey(), check, depth)
+            || !value.isAsLoaded(entry.getValue(), check, depth)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public boolean isAlwaysAsLoaded() {
+    return false;
   }
 
   @Override

@@ -32,21 +32,25 @@ final class Ordering {
 
   /** Writes items that have no order of their own, as in {@code Set.of}, sorted by their bytes. */
   static <T> void writeSorted(Collection<T> items, BiConsumer<T, Output> writer, Output out) {
-    record Encoded(byte[] bytes, @Nullable StateWriting part) {}
+    record Encoded(byte[] bytes, @Nullable StateWriting part, @Nullable SharedWriting sharing) {}
     List<Encoded> encoded = new ArrayList<>(items.size());
     StateWriting whole = out.stateWriting();
     Output scratch = new Output();
     scratch.setUnknownFields(out.unknownFields());
     for (T item : items) {
       scratch.setStateWriting(whole == null ? null : whole.part());
+      scratch.setSharing(out.sharing() == null ? null : new SharedWriting());
       writer.accept(item, scratch.truncate(0));
-      encoded.add(new Encoded(scratch.toBytes(), scratch.stateWriting()));
+      encoded.add(new Encoded(scratch.toBytes(), scratch.stateWriting(), scratch.sharing()));
     }
     encoded.sort(Comparator.comparing(Encoded::bytes, Arrays::compareUnsigned));
     for (Encoded item : encoded) {
       out.writeRaw(item.bytes());
       if (whole != null && item.part() != null) {
         whole.append(item.part());
+      }
+      if (out.sharing() instanceof SharedWriting sharing && item.sharing() != null) {
+        sharing.append(item.sharing());
       }
     }
   }

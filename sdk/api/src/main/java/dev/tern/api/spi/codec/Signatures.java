@@ -56,35 +56,47 @@ final class Signatures {
     };
   }
 
-  /** Passes over one value. */
-  static void skip(Shape shape, Input in, int depth) {
+  /** Passes over one value, and returns how many {@linkplain Links places} it takes. */
+  static int skip(Shape declared, Input in, int depth) {
+    Shape shape = declared.bare();
     if (shape instanceof Primitive primitive) {
       in.skip(primitive.widthBytes);
-      return;
+      return 0;
     }
-    int size =
-        Math.max(0, shape instanceof Shape.Struct ? Structs.begin(in, depth) : Sizes.read(in));
-    switch (shape) {
-      case Shape.ArrayOf(Primitive element) -> in.skip(ArrayCodecs.lengthBytes(size, element));
-      case Shape.ListOf(Shape element, _) -> skipEach(size, List.of(element), in, depth);
-      case Shape.SetOf(Shape element, _) -> skipEach(size, List.of(element), in, depth);
-      case Shape.OptionalOf(Shape value) -> skipEach(size, List.of(value), in, depth);
-      case Shape.MapOf(Shape key, Shape value, _) -> skipEach(size, List.of(key, value), in, depth);
-      case Shape.Struct _ -> {
-        for (int left = size; left > 0; left--) {
-          skip(read(in.readInt() & 0xFF, in, 0), in, depth + 1);
-        }
+    int size = shape instanceof Shape.Struct ? Structs.begin(in, depth) : Sizes.read(in);
+    if (size == Sizes.NULL) {
+      return 0;
+    }
+    return switch (shape) {
+      case Shape.ArrayOf(Primitive element) -> {
+        in.skip(ArrayCodecs.lengthBytes(size, element));
+        yield 1;
       }
-      default -> in.skip(size);
-    }
+      case Shape.ListOf _, Shape.SetOf _, Shape.MapOf _ ->
+          1 + skipEach(size, shape.arguments(), in, depth);
+      case Shape.OptionalOf _ -> skipEach(size, shape.arguments(), in, depth);
+      case Shape.Struct _ -> {
+        int places = 1;
+        for (int left = size; left > 0; left--) {
+          places += skip(read(in.readInt() & 0xFF, in, 0), in, depth + 1);
+        }
+        yield places;
+      }
+      default -> {
+        in.skip(size);
+        yield 0;
+      }
+    };
   }
 
-  private static void skipEach(int count, List<Shape> entry, Input in, int depth) {
+  private static int skipEach(int count, List<Shape> entry, Input in, int depth) {
+    int places = 0;
     for (int left = count; left > 0; left--) {
       for (Shape part : entry) {
-        skip(part, in, depth);
+        places += skip(part, in, depth);
       }
     }
+    return places;
   }
 
   private static Shape argument(Input in, int depth) {

@@ -28,6 +28,37 @@ public final class Structs {
     }
   }
 
+  /** As {@link #writeState}, for an actor that may hold an object twice. */
+  public static <A> void writeSharingState(
+      Codec<A> codec, A actor, Output out, boolean alwaysReadsBack) {
+    int start = out.size();
+    SharedWriting sharing = new SharedWriting();
+    out.setSharing(sharing);
+    try {
+      writeState(codec, actor, out, alwaysReadsBack);
+    } finally {
+      out.setSharing(null);
+    }
+    if (sharing.links() instanceof Links links) {
+      links.insertInto(out, start);
+    }
+  }
+
+  /**
+   * Gives a struct its {@linkplain Links place}, just before it begins.
+   *
+   * @param isMutable false for a record in which nothing can change, and which is only a value
+   */
+  public static void place(@Nullable Object value, Codec<?> codec, boolean isMutable, Output out) {
+    if (value != null && out.sharing() instanceof SharedWriting sharing) {
+      if (isMutable) {
+        sharing.note(value, codec);
+      } else {
+        sharing.pass(1);
+      }
+    }
+  }
+
   /** Writes how a struct starts, and returns whether its fields must follow. */
   public static boolean begin(
       @Nullable Object value, Class<?> declared, int fields, Output out, int depth) {

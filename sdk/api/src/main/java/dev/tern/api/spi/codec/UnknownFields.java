@@ -19,6 +19,7 @@ public final class UnknownFields {
   public static final class Remainder {
     private final Output bytes = new Output(32);
     private int count;
+    private int places;
     private boolean newer;
 
     int count() {
@@ -27,6 +28,9 @@ public final class UnknownFields {
 
     void write(Output out) {
       out.writeRaw(bytes.array(), 0, bytes.size());
+      if (out.sharing() instanceof SharedWriting sharing) {
+        sharing.pass(places);
+      }
     }
   }
 
@@ -37,13 +41,25 @@ public final class UnknownFields {
 
   private int structsWithNewerFields;
 
+  /** Whether a newer field holds an object that is also held elsewhere. */
+  private boolean sharesWithNewerField;
+
   private UnknownFields() {}
 
   /** Passes over a field whose tag has been read, and adds it to the struct's earlier ones. */
-  public static Remainder skip(int tag, boolean dropped, Input in, @Nullable Remainder earlier) {
-    Remainder remainder = earlier == null ? new Remainder() : earlier;
+  public static @Nullable Remainder skip(
+      int tag, boolean dropped, Input in, @Nullable Remainder earlier) {
     int start = in.position();
-    Field.skip(tag, in);
+    int places = Signatures.skip(Signatures.read(tag & 0xFF, in, 0), in, 0);
+    if (tag == Links.FIELD.tag()) {
+      // Each save finds the links anew.
+      return earlier;
+    }
+    if (in.sharing() instanceof SharedReading sharing && sharing.pass(places) && !dropped) {
+      keptWith(in).sharesWithNewerField = true;
+    }
+    Remainder remainder = earlier == null ? new Remainder() : earlier;
+    remainder.places += places;
     remainder.bytes.writeInt(tag).writeRaw(in.array(), start, in.position() - start);
     remainder.count++;
     remainder.newer |= !dropped;
@@ -86,9 +102,12 @@ public final class UnknownFields {
     return out;
   }
 
-  /** Whether a record or class within this actor had a newer field. */
+  /**
+   * Whether an update could lose something of a newer field: one of a record or class within this
+   * actor, or one that shares an object, which would be written back as a stale copy.
+   */
   public boolean hasNewerWithin(Object actor) {
-    return structsWithNewerFields > (of(actor) instanceof Remainder own && own.newer ? 1 : 0);
+    return sharesWithNewerField || structsWithNewerFields > (of(actor) instanceof Remainder own && own.newer ? 1 : 0);
   }
 
   static UnknownFields keptWith(Input in) {

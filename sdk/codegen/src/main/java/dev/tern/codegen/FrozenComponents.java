@@ -1,0 +1,61 @@
+package dev.tern.codegen;
+
+import com.sun.source.tree.AssignmentTree;
+import com.sun.source.tree.ExpressionStatementTree;
+import com.sun.source.tree.MethodTree;
+import com.sun.source.tree.Tree;
+import com.sun.source.util.Trees;
+import java.util.List;
+import java.util.regex.Pattern;
+import javax.annotation.processing.ProcessingEnvironment;
+import javax.lang.model.element.Element;
+import javax.lang.model.element.ElementKind;
+import javax.lang.model.util.ElementFilter;
+
+/** Finds the components that a record's constructor always copies, as by {@code List.copyOf}. */
+final class FrozenComponents {
+  private static final String COPY =
+      "(java\\.util\\.)?((List|Set|Map)\\.copyOf\\(%1$s\\)|Collections\\.unmodifiable\\w+"
+          + "\\(new (ArrayList|LinkedHashSet|LinkedHashMap)<>\\(%1$s\\)\\))";
+
+  private FrozenComponents() {}
+
+  /** False also where the source cannot be seen. */
+  static boolean includes(Element member, ProcessingEnvironment environment) {
+    if (member.getKind() != ElementKind.RECORD_COMPONENT) {
+      return false;
+    }
+    Trees trees;
+    try {
+      trees = Trees.instance(environment);
+    } catch (IllegalArgumentException notJavac) {
+      return false;
+    }
+    return ElementFilter.constructorsIn(member.getEnclosingElement().getEnclosedElements()).stream()
+        .filter(environment.getElementUtils()::isCanonicalConstructor)
+        .map(trees::getTree)
+        .anyMatch(it -> it != null && freezes(it, member.getSimpleName().toString()));
+  }
+
+  private static boolean freezes(MethodTree constructor, String name) {
+    List<Tree> assignments =
+        SourceChecks.nodesOf(constructor).stream()
+            .filter(
+                it ->
+                    it instanceof AssignmentTree assignment
+                        && List.of(name, "this." + name)
+                            .contains(assignment.getVariable().toString()))
+            .toList();
+    return assignments.size() == 1
+        && constructor.getBody().getStatements().stream()
+            .anyMatch(
+                it ->
+                    it instanceof ExpressionStatementTree statement
+                        && statement.getExpression() instanceof AssignmentTree assignment
+                        && assignments.contains(assignment)
+                        && assignment
+                            .getExpression()
+                            .toString()
+                            .matches(COPY.formatted(Pattern.quote(name))));
+  }
+}
