@@ -55,6 +55,8 @@ mvn -q -Dquick -pl :tern-codegen -am test-compile dependency:build-classpath -Dm
 java -cp "sdk/codegen/target/test-classes:$(cat sdk/codegen/target/classpath)" org.openjdk.jmh.Main StateEncoding
 ```
 
+Objects that are held twice, and collections that a load replaces, are in [shared-objects.md](shared-objects.md).
+
 ## What went wrong
 
 - The reader checked the depth before it saw that a struct was null, and the writer after. A chain exactly 64

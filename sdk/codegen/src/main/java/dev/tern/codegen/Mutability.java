@@ -70,7 +70,9 @@ final class Mutability {
       }
       if (bare instanceof ValueType.Struct(ClassName name) && isMutable(bare) && !wasSeveral) {
         StructModel struct = structs.get(name);
-        struct.members().forEach(it -> add(it.type(), repeated, struct.keepsClassOf(it), it.frozen()));
+        struct
+            .members()
+            .forEach(it -> add(it.type(), repeated, struct.keepsClassOf(it), it.frozen()));
       }
       bare.contents()
           .forEach(it -> add(it, repeated || bare instanceof ValueType.Container, false, false));
@@ -124,7 +126,8 @@ final class Mutability {
   private static boolean overridesEquality(TypeElement type) {
     return type.getSuperclass() instanceof DeclaredType parent
         && (ElementFilter.methodsIn(type.getEnclosedElements()).stream()
-                .anyMatch(it -> List.of("hashCode", "equals").contains(it.getSimpleName().toString()))
+                .anyMatch(
+                    it -> List.of("hashCode", "equals").contains(it.getSimpleName().toString()))
             || overridesEquality((TypeElement) parent.asElement()));
   }
 

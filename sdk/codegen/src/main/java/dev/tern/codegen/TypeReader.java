@@ -344,7 +344,9 @@ final class TypeReader {
   private void blameHolder(String problem, String remedy) {
     if (blamed.add(holder)) {
       mistakes.report(
-          holder, "Tern cannot save %s whole: %s".formatted(holder.getSimpleName(), problem), remedy);
+          holder,
+          "Tern cannot save %s whole: %s".formatted(holder.getSimpleName(), problem),
+          remedy);
     }
   }
 

@@ -67,7 +67,12 @@ record Compilation(Path classes, List<String> complaints) {
         JavaFileObject source =
             SimpleJavaFileObject.forSource(URI.create("text:///Game.java"), HEADER + declarations);
         List<String> options =
-            List.of("-d", classes.toString(), "-cp", classPath, "-Xlint:all,-processing,-auxiliaryclass,-path");
+            List.of(
+                "-d",
+                classes.toString(),
+                "-cp",
+                classPath,
+                "-Xlint:all,-processing,-auxiliaryclass,-path");
         JavaCompiler.CompilationTask task =
             javac.getTask(null, files, complaints, options, null, List.of(source));
         task.setProcessors(List.of(new ActorProcessor()));

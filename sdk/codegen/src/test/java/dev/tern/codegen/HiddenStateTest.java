@@ -41,10 +41,7 @@ class HiddenStateTest {
           static class Own { transient int[] table; private void writeObject(java.io.ObjectOutputStream out) {} } Own loot; | transient field table
           """)
   void itIsRefused(String members, String reason) {
-    assertThat(hero("", members).complaints())
-        .singleElement()
-        .asString()
-        .contains(reason, "loot");
+    assertThat(hero("", members).complaints()).singleElement().asString().contains(reason, "loot");
   }
 
   @Test

@@ -63,7 +63,9 @@ class SharedObjectsTest {
   void aStateThatSharesNothingIsStoredAsItWasBeforeLinks() {
     var hero = hero("Sword a, b; @Update void act() { a = new Sword(); b = new Sword(); }");
 
-    assertThat(HexFormat.of().formatHex(act(hero))).isEqualTo("030c29481003f6d86a050000000011fd040e060201000000000000000c2d821003f6d86a050000000011fd040e06020100000000000000");
+    assertThat(HexFormat.of().formatHex(act(hero)))
+        .isEqualTo(
+            "030c29481003f6d86a050000000011fd040e060201000000000000000c2d821003f6d86a050000000011fd040e06020100000000000000");
   }
 
   @Test
@@ -87,7 +89,8 @@ class SharedObjectsTest {
   @Test
   void aBuildThatLacksOneOfTheFieldsReadsTheRestButMayNotUpdate() {
     byte[] saved = act(hero("Sword a, b, c;" + SHARE_ALL));
-    byte[] apart = act(hero("Sword a, b, c; @Update void act() { a = new Sword(); b = c = new Sword(); }"));
+    byte[] apart =
+        act(hero("Sword a, b, c; @Update void act() { a = new Sword(); b = c = new Sword(); }"));
     var earlier = hero("Sword b, c; @Query boolean look() { return b == c && b != null; }");
 
     assertThat(earlier.query(saved, "look")).isEqualTo(true);
@@ -98,7 +101,8 @@ class SharedObjectsTest {
 
   @Test
   void itStaysOneWhereAllOfItsFieldsAreWidenedAlike() {
-    String act = "@Update void act() { a = b = c = new LinkedHashMap<>(); a.put(1, d = new Sword()); }";
+    String act =
+        "@Update void act() { a = b = c = new LinkedHashMap<>(); a.put(1, d = new Sword()); }";
     byte[] saved = act(hero("Map<Integer, Sword> a, b, c; Sword d;" + act));
 
     var later =

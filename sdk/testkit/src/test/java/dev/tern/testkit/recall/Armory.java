@@ -28,7 +28,7 @@ public class Armory {
 
   static final int ALL_MOVES = 34;
 
-  static final class Sword {
+  static class Sword {
     int edge;
     int[] runes = new int[2];
   }
@@ -99,6 +99,12 @@ public class Armory {
     hand = given;
     bag.add(given);
     return old;
+  }
+
+  /** Leaves a state that cannot be saved, until the hand is given another sword. */
+  @Update
+  public void wieldSubclass() {
+    hand = new Sword() {};
   }
 
   private void share(int move, int n) {

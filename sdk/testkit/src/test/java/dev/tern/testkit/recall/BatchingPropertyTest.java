@@ -4,22 +4,24 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.core.ActorId;
-import dev.tern.core.CallId;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.core.state.ActorFailures;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.StoredState;
 import dev.tern.testkit.junit.SimulatedTern;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The same updates give the same answers and state, however they are batched and whenever the actor
@@ -103,12 +105,28 @@ final class BatchingPropertyTest {
       ArmoryRef together = ArmoryRef.of(tern.in("virginia"), "together" + seed);
       List<Step> steps = steps(new Random(seed), Armory.ALL_MOVES);
 
-      List<String> expected = steps.stream().map(it -> apart.move(it.move(), it.n()).join()).toList();
+      List<String> expected =
+          steps.stream().map(it -> apart.move(it.move(), it.n()).join()).toList();
       List<CompletableFuture<String>> batched =
           steps.stream().map(it -> together.move(it.move(), it.n())).toList();
 
       assertThat(batched).map(CompletableFuture::join).as("seed %d", seed).isEqualTo(expected);
     }
+  }
+
+  @Test
+  @ExpectedToFail("D203")
+  void norDoesThatToAnUpdateWhichLeavesWhatCannotBeSaved() {
+    var tern = new SimulatedTern(List.of("virginia"), 3, 1, List.of(ArmoryType.INSTANCE));
+    ArmoryRef armory = ArmoryRef.of(tern.in("virginia"), "a");
+    CompletableFuture<?> alone = ArmoryRef.of(tern.in("virginia"), "b").wieldSubclass();
+    tern.advance(Duration.ofSeconds(2));
+
+    // Calls that wait for an actor to be loaded share a batch.
+    CompletableFuture<?> mendedInItsBatch = armory.wieldSubclass();
+    armory.move(0, 0).join();
+
+    assertThat(mendedInItsBatch.state()).isEqualTo(alone.state());
   }
 
   private static long[] seeds() {
@@ -125,7 +143,9 @@ final class BatchingPropertyTest {
     return steps;
   }
 
-  /** Holds the actor as an owner or a tentative view does, and stores it as a snapshot and deltas. */
+  /**
+   * Holds the actor as an owner or a tentative view does, and stores it as a snapshot and deltas.
+   */
   private static final class Host {
     private final boolean isOwner;
     private final Output disk = new Output();
@@ -143,7 +163,13 @@ final class BatchingPropertyTest {
       Answer answer =
           live.apply(
               new RecordedUpdate(
-                  CallId.NONE, request.method().id(), Request.ANY_VERSION, 0, arguments, 0, arguments.length));
+                  CallId.NONE,
+                  request.method().id(),
+                  Request.ANY_VERSION,
+                  0,
+                  arguments,
+                  0,
+                  arguments.length));
       return answer instanceof Answer.Confirmed it
           ? "version %d: %s".formatted(it.version(), describe(step, requireNonNull(it.result())))
           : answer.toString();

@@ -33,7 +33,7 @@ final class UnprovedPurityTest {
         // Another class throws for it.
         "gold -= 30; dev.tern.testkit.shop.Rules.requireAtLeast(gold, 80);",
         // A collection is not quite the JDK's.
-        "gold -= 30; bag.add(\"sword\");",
+        "gold -= 30; sack.all().add(\"sword\");",
         "if (recent.all().get(\"a\") == 0) throw new Rejected(\"no\");",
         // The plain case.
         "gold -= 30; throw new Rejected(\"no\");"
@@ -229,13 +229,15 @@ final class UnprovedPurityTest {
       long visits;
       Client client;
       List<String> bag = new ArrayList<>();
+      record Sack(List<String> all) { Sack { all = new dev.tern.testkit.shop.Rules.Full(); } }
+      Sack sack;
       record Recent(Map<String, Long> all) {
         Recent { var given = all; all = new LinkedHashMap<>(4, 1, true); all.putAll(given); }
       }
       Recent recent = new Recent(Map.of());
       @Update public void visit() { visits++; }
       @Update public void prepare() {
-        bag = new dev.tern.testkit.shop.Rules.Full();
+        sack = new Sack(null);
         recent.all().put("a", 0L);
         recent.all().put("b", 0L);
       }

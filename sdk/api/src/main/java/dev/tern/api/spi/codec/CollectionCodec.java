@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param loadedAs the class of what it makes
  */
 public record CollectionCodec<E, C extends Collection<E>>(
-    Shape shape, Codec<E> element, IntFunction<C> factory, Class<?> loadedAs) implements CompoundCodec<C> {
+    Shape shape, Codec<E> element, IntFunction<C> factory, Class<?> loadedAs)
+    implements CompoundCodec<C> {
 
   public static <E, C extends Collection<E>> CollectionCodec<E, C> list(
       Codec<E> element, IntFunction<C> factory) {
@@ -77,7 +78,10 @@ public record CollectionCodec<E, C extends Collection<E>>(
   /** Reads into the collection that a final field already holds. */
   @SuppressWarnings("ReferenceEquality")
   public void refill(C items, Input in, int depth) {
-    C found = in.sharing() instanceof SharedReading sharing ? sharing.refill(this, items, in, depth) : readInto(items, in, depth);
+    C found =
+        in.sharing() instanceof SharedReading sharing
+            ? sharing.refill(this, items, in, depth)
+            : readInto(items, in, depth);
     if (found != items) {
       items.clear();
       if (found != null) {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param loadedAs the class of what it makes
  */
 public record MapCodec<K, V, M extends Map<K, V>>(
-    Shape shape, Codec<K> key, Codec<V> value, IntFunction<M> factory, Class<?> loadedAs) implements CompoundCodec<M> {
+    Shape shape, Codec<K> key, Codec<V> value, IntFunction<M> factory, Class<?> loadedAs)
+    implements CompoundCodec<M> {
 
   public MapCodec(Codec<K> key, Codec<V> value, IntFunction<M> factory) {
     this(
@@ -76,7 +77,10 @@ public record MapCodec<K, V, M extends Map<K, V>>(
   /** Reads into the map that a final field already holds. */
   @SuppressWarnings("ReferenceEquality")
   public void refill(M map, Input in, int depth) {
-    M found = in.sharing() instanceof SharedReading sharing ? sharing.refill(this, map, in, depth) : readInto(map, in, depth);
+    M found =
+        in.sharing() instanceof SharedReading sharing
+            ? sharing.refill(this, map, in, depth)
+            : readInto(map, in, depth);
     if (found != map) {
       map.clear();
       if (found != null) {

@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Notes the mutable objects of a state as it is written, and finds the {@link Links} among them. */
+/**
+ * Notes the mutable objects of a state as it is written, and finds the {@link Links} among them.
+ */
 public final class SharedWriting {
   /** An object's first identity hash costs as much as this many comparisons, and most are new. */
   private static final int MOST_COMPARED_IN_PAIRS = 96;

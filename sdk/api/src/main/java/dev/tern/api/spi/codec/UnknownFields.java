@@ -107,7 +107,8 @@ public final class UnknownFields {
    * actor, or one that shares an object, which would be written back as a stale copy.
    */
   public boolean hasNewerWithin(Object actor) {
-    return sharesWithNewerField || structsWithNewerFields > (of(actor) instanceof Remainder own && own.newer ? 1 : 0);
+    return sharesWithNewerField
+        || structsWithNewerFields > (of(actor) instanceof Remainder own && own.newer ? 1 : 0);
   }
 
   static UnknownFields keptWith(Input in) {
