@@ -14,7 +14,6 @@ import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.StoredState;
 import dev.tern.testkit.junit.SimulatedTern;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -117,16 +116,21 @@ final class BatchingPropertyTest {
   @Test
   @ExpectedToFail("D203")
   void norDoesThatToAnUpdateWhichLeavesWhatCannotBeSaved() {
-    var tern = new SimulatedTern(List.of("virginia"), 3, 1, List.of(ArmoryType.INSTANCE));
-    ArmoryRef armory = ArmoryRef.of(tern.in("virginia"), "a");
-    CompletableFuture<?> alone = ArmoryRef.of(tern.in("virginia"), "b").wieldSubclass();
-    tern.advance(Duration.ofSeconds(2));
+    RecordedUpdate unsavable = recorded(ArmoryRef.Requests.wieldSubclass("a"));
+    Host alone = new Host(true);
+    Host batched = new Host(true);
 
-    // Calls that wait for an actor to be loaded share a batch.
-    CompletableFuture<?> mendedInItsBatch = armory.wieldSubclass();
-    armory.move(0, 0).join();
+    alone.live.apply(unsavable);
+    batched.live.apply(unsavable);
+    batched.apply(new Step(Kind.MOVE, 0, 0));
 
-    assertThat(mendedInItsBatch.state()).isEqualTo(alone.state());
+    assertThat(batched.live.encode() == null).isEqualTo(alone.live.encode() == null);
+  }
+
+  private static RecordedUpdate recorded(Request request) {
+    byte[] arguments = request.arguments();
+    return new RecordedUpdate(
+        CallId.NONE, request.method().id(), Request.ANY_VERSION, 0, arguments, 0, arguments.length);
   }
 
   private static long[] seeds() {
@@ -158,18 +162,7 @@ final class BatchingPropertyTest {
     }
 
     String apply(Step step) {
-      Request request = step.request();
-      byte[] arguments = request.arguments();
-      Answer answer =
-          live.apply(
-              new RecordedUpdate(
-                  CallId.NONE,
-                  request.method().id(),
-                  Request.ANY_VERSION,
-                  0,
-                  arguments,
-                  0,
-                  arguments.length));
+      Answer answer = live.apply(recorded(step.request()));
       return answer instanceof Answer.Confirmed it
           ? "version %d: %s".formatted(it.version(), describe(step, requireNonNull(it.result())))
           : answer.toString();

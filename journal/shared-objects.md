@@ -1,0 +1,46 @@
+# Objects that are held twice, and collections that a load replaces
+
+An actor is turned into bytes and back between some calls and not between others. Whatever does not survive that makes an answer depend on timing.
+Two things did not: which objects are one ([D201](bugs/D201-an-object-held-twice-came-back-as-two.md)), and the class of a collection
+([D202](bugs/D202-a-collection-differed-until-it-was-loaded.md)).
+
+## Sharing: a tree, and a list of links
+
+The bytes stay the tree that they were, with a shared object written in full at each place. One more field of the actor lists the places that hold one object.
+A place is a count of the records, classes, arrays and collections before it. A state that shares nothing has the very bytes that it had.
+
+| option | why not |
+| --- | --- |
+| Reject a state that shares | It breaks programs that work, and the rejection would itself depend on batching. |
+| Back references within the bytes, as Java's serialization has | The first place may be in a field that a later build drops, or an older one carries unread. Every reader that goes by shapes would have to follow them. They would save room, which a tree never did. |
+| Links by byte offset | A widened field is read from a converted copy, and a string that grows would change a link. |
+| Cycles too | A record cannot be made before its components. They are refused, as before. |
+
+- A final field cannot be given a collection, so the other places must be given its own. If one of them comes first, the state is read twice, the second time into the holder that the first made.
+  Reflection could set the field, but later JDKs refuse that, and a view that the constructor made would go stale.
+- Unmodifiable collections are not linked. `List.of()` is one object in the whole JVM, and comes back as an `ArrayList`: two fields that were each given it would have changed together.
+- A record with nothing mutable in it is a value, and is only counted. One that holds something mutable is linked, since its constructor may copy that.
+- A build that carries a linked field unread would write it back stale. It runs no update on that actor, as with a new field of a record. To splice the live object into the carried bytes would be exact, and was not built.
+- The compiler counts the places for each type. If no mutable type has two, or all are final fields, the save looks for nothing.
+- Two objects of equal bytes in a set that has no order are written in the order of their identity hashes. If only one is linked, which comes first can differ between machines.
+
+BENCH
+
+## Collections: load again when it would show
+
+The rule is that every call sees the actor as a load would leave it. That is what nearly all calls saw already, since idle actors rest as bytes.
+
+| option | why not |
+| --- | --- |
+| Bring each collection back as its own class | `items = stream.toList()` followed by an `add` works today, and would throw. A `HashMap` of enums has another order in each JVM, so its copies would differ. A view would need its source. |
+| Reject such a collection at the save | It breaks more programs, and misses one that the next update of the batch uses and removes. |
+| Load after every update | Exact, and it would also mend [D203](bugs/D203-a-later-update-hides-what-cannot-be-saved.md). But a batch would cost as many saves as it has updates. |
+| Prove of each update that it stores only plain collections | It would spare large actors the walk. Bodies have no types yet when the processor runs, so it would be a second `QueryProof`. Not built. |
+
+So generated code walks the collections that an update could have replaced, and compares their classes. It leaves out final fields, and components that a record's constructor always copies with `copyOf`.
+Without the second, an actor with one such record would have been loaded again for every update. A set or map whose keys can change in place is always loaded again, since to find a stale hash would run the application's code outside the watchdog.
+
+## What went wrong
+
+- `refill` cleared a final collection before it asked whether that had been read already, and so emptied it in the second reading. The property test found it at once.
+- A test of rollbacks counted on a list of its own class outlasting the update that stored it. It had passed only because its calls shared a batch.

@@ -1,0 +1,65 @@
+package dev.tern.codegen;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.Codec;
+import dev.tern.api.spi.codec.CollectionCheck;
+import dev.tern.api.spi.codec.Names;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which actors must be loaded anew before their next call, and which are not even walked. */
+class CollectionCheckTest {
+  private static final String TYPES =
+      """
+      record Frozen(List<Long> all) { Frozen { all = List.copyOf(all); } }
+      record Lax(List<Long> all) { Lax { if (all == null) all = List.copyOf(List.of()); } }
+      record Deep(List<List<Long>> all) { Deep { all = List.copyOf(all); } }
+      static class Rack { final List<Long> all = new ArrayList<>(); }
+      static class Node { Node next; List<Long> all; }
+      """;
+
+  enum Verdict {
+    NOT_WALKED,
+    KEPT,
+    RELOADED
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          final List<Rack> a = new ArrayList<>();       | a.add(new Rack())                       | NOT_WALKED
+          final Set<Rack> a = new LinkedHashSet<>();    | a.add(new Rack())                       | NOT_WALKED
+          final Set<Frozen> a = new LinkedHashSet<>();  | a.add(new Frozen(List.of(1L)))          | NOT_WALKED
+          Map<Long, List<Long>> a;                      | a = new LinkedHashMap<>(Map.of(1L, new ArrayList<>())) | KEPT
+          final Set<Lax> a = new LinkedHashSet<>();     | a.clear()                               | KEPT
+          Map<Long, List<Long>> a;                      | a = new LinkedHashMap<>(Map.of(1L, List.of())) | RELOADED
+          Optional<Lax> a;                              | a = Optional.of(new Lax(List.of()))     | RELOADED
+          Deep a;                                       | a = new Deep(List.of(List.of()))        | RELOADED
+          @Nullable Deque<Long> a;                      | a = new LinkedList<>()                  | RELOADED
+          final Set<Lax> a = new LinkedHashSet<>();     | a.add(new Lax(new ArrayList<>()))       | RELOADED
+          Node a;                                       | a = new Node(); a.next = a              | RELOADED
+          """)
+  void afterAnUpdate(String field, String act, Verdict verdict) {
+    var hero = Compilation.ofHero("%s %s @Update void act() { %s; }".formatted(TYPES, field, act));
+
+    assertThat(verdictOf(hero.load().type())).isEqualTo(verdict);
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <A> Verdict verdictOf(ActorType<A> type) {
+    A actor = type.create();
+    type.invoke(actor, Names.hash("act"), new Input(new byte[0]), null, new Output());
+    Codec<A> codec = (Codec<A>) requireNonNull(type.state().codec());
+    if (!CollectionCheck.passes(codec, actor)) {
+      return Verdict.RELOADED;
+    }
+    return codec.isAlwaysAsLoaded() ? Verdict.NOT_WALKED : Verdict.KEPT;
+  }
+}
