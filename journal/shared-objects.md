@@ -24,7 +24,20 @@ A place is a count of the records, classes, arrays and collections before it. A 
 - The compiler counts the places for each type. If no mutable type has two, or all are final fields, the save looks for nothing.
 - Two objects of equal bytes in a set that has no order are written in the order of their identity hashes. If only one is linked, which comes first can differ between machines.
 
-BENCH
+### What it costs
+
+A decode and an encode, in ns of the thread's CPU time, with `StateEncodingBenchmark`'s states. The machine had a load of about 90 on 32 cores, and JMH's means were useless,
+so each figure is the best round of a 6 s loop. There were three runs of each, by turns.
+
+| state | before | after |
+| --- | --- | --- |
+| flat, where nothing can be shared | 290, 297, 283 | 284, 286, 280 |
+| rich, where nothing can be shared | 1,904, 1,654, 1,689 | 1,788, 1,896, 1,879 |
+| a list of 20 objects of a class | 789, 749, 773 | 1,025, 1,151, 992 |
+| a list of 2,000 | 85,600, 85,900, 84,100 | 155,700, 168,900, 167,400 |
+
+So an object that could be shared costs 12 ns in a small state, where pairs are compared, and 40 ns in a large one. That is about the price of an object's first identity hash, which every object of a state that was just decoded must pay.
+A mark in the object would be cheaper, but the classes are the application's. The walk between two updates was not measured.
 
 ## Collections: load again when it would show
 
