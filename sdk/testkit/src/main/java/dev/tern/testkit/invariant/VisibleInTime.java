@@ -1,6 +1,7 @@
 package dev.tern.testkit.invariant;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.call.AnswerCodec;
 import dev.tern.testkit.history.ActorHistory;
 import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
@@ -19,7 +20,8 @@ final class VisibleInTime implements Invariant {
       if (read.intent() instanceof Intent.Read && !read.heard().isEmpty()) {
         ObservedAnswer heard = read.heard().getFirst();
         long cutOffNanos = read.startNanos() - LIMIT_NANOS;
-        if (history.spared(cutOffNanos - RECOVERY_NANOS, heard.nanos(), _ -> true)) {
+        if (history.spared(cutOffNanos - RECOVERY_NANOS, heard.nanos(), _ -> true)
+            && !staleBehindAStall(heard, history, cutOffNanos)) {
           long version =
               switch (heard.answer()) {
                 case Answer.Confirmed it -> it.version();
@@ -30,6 +32,18 @@ final class VisibleInTime implements Invariant {
         }
       }
     }
+  }
+
+  /**
+   * A link whose stalls have added up to more than the limit is not healthy, however long ago the
+   * storm ended. That excuses only a view which says that it is stale.
+   */
+  private static boolean staleBehindAStall(
+      ObservedAnswer heard, History history, long cutOffNanos) {
+    return AnswerCodec.basisOf(heard.answer()) instanceof Answer.Basis view
+        && view.staleMs() > 0
+        && history.stalls().stream()
+            .anyMatch(it -> it.cutsRegions(LIMIT_NANOS, cutOffNanos, heard.nanos()));
   }
 
   private void requireNoneNewer(

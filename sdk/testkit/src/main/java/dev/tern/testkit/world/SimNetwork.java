@@ -62,7 +62,6 @@ public final class SimNetwork {
     return twinsSentNanos;
   }
 
-  /** The stalls inside regions. Those between regions excuse nothing, and are not kept. */
   public List<LinkStall> stalls() {
     return stalls;
   }
@@ -330,9 +329,12 @@ public final class SimNetwork {
       FaultRates mishaps = from.process == to.process ? FaultRates.NONE : links.mishaps();
       if (befalls(mishaps.stall(), "network: stalled")) {
         lastArrivalNanos += world.random().nextLong(1000 * World.MS);
-        if (from.process.region().equals(to.process.region())) {
-          stalls.add(new LinkStall(from.process.region(), world.nanos(), lastArrivalNanos));
-        }
+        String region = from.process.region();
+        stalls.add(
+            new LinkStall(
+                region.equals(to.process.region()) ? region : LinkStall.BETWEEN_REGIONS,
+                world.nanos(),
+                lastArrivalNanos));
       }
       if (befalls(mishaps.reset(), "network: connection reset")) {
         connection.sever();

@@ -184,6 +184,26 @@ final class InvariantTest {
   }
 
   @Test
+  void onlyALongStallBetweenRegionsExcusesALagAndOnlyOneThatIsAdmitted() {
+    long fromNanos = nowNanos;
+    nowNanos += 3000 * MS;
+    Answer stale = new Answer.Confirmed(1, null, 3000);
+    call(
+        "east",
+        new Intent.Read(View.CONFIRMED),
+        new ObservedAnswer(0, stale, new Sight(List.of(1L), 0)));
+    stalls.add(new LinkStall("east", fromNanos, nowNanos));
+    stalls.add(new LinkStall(LinkStall.BETWEEN_REGIONS, nowNanos - 3000 * MS, nowNanos));
+    assertThat(broken(1L, 2L)).isEqualTo("VisibleInTime");
+
+    stalls.add(new LinkStall(LinkStall.BETWEEN_REGIONS, fromNanos, nowNanos));
+    assertThat(broken(1L, 2L)).isEqualTo("nothing");
+
+    call("east", new Intent.Read(View.CONFIRMED), confirmed(1L));
+    assertThat(broken(1L, 2L)).isEqualTo("VisibleInTime");
+  }
+
+  @Test
   void aHealthyRegionThatRefusesAViewOfItsOwnCopy() {
     call("west", new Intent.Read(View.TENTATIVE), new ObservedAnswer(0, REFUSED, null));
     assertThat(broken(1L, 2L)).isEqualTo("CutOffRegionServes");
