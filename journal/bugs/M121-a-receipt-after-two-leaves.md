@@ -10,9 +10,12 @@
 
 **Test** `RejoinTest#aReceiptAnswersAtEveryLaterNamesake`, with two different heirs.
 
-**Still open** Only the last bearer's clock comes along, and without a clock nothing proves that the records are whole. So an update that left no trace, because it was lost with its host, is not called *lost* after the second join: its receipt is *invalid* there.
-The first heir calls it lost. The marked case is `RejoinTest#theSecondNamesakeKnowsThatAnUpdateWasLost`. Handing on each bearer's clock should mend it, and has not been tried.
+**The rest** At first only the last bearer's clock came along, and without a clock nothing proves that the records are whole. So an update that was lost with its host was *invalid* after the second join, and not *lost*.
+Now every issuer's clock comes with the last page, is kept under that issuer's id as an inherited one is, and is bequeathed again. That removed the special key for the last bearer's clock.
+`RejoinTest#theSecondNamesakeKnowsThatAnUpdateWasLost` was marked as failing, and passes. Three more cases cover two heirs by turns, and a key that one side calls lost or applies while the other is asked.
 
-**Cost** A region that joins for the third time or more may fetch more before it is ready. No format has changed.
+**Not changed** A receipt that has expired is still *invalid* (404), and now says that its update may have been applied. *In doubt* would be the truer word, but released programs ask again after a doubt, and would do so for ever. Both clients already report it as a doubt.
+
+**Cost** A region that joins for the third time or more may fetch more before it is ready. A clock that disk format 5 had fetched under the old key is not read, so for the 17 minutes that it would have vouched, such a receipt is *invalid* as before.
 
 **Attacked on real processes** A region left and joined three times, with two heirs by turns, and issued a receipt each time. In the one run, every earlier receipt was confirmed with its version after each join. No node failed meanwhile.

@@ -10,9 +10,7 @@
 
 **Test** `RejoinTest#aReceiptAnswersAtTheNamesakeOfItsHeir` fails without the fix.
 
-**Still open** As in [M121](M121-a-receipt-after-two-leaves.md), the issuer's clock does not come along. So an update that was lost with its host is not called *lost* there, and its receipt is *invalid*. The heir's heir calls it lost.
-The marked case is `RejoinTest#theNamesakeOfAnHeirKnowsThatAnUpdateWasLost`. Handing on each clock should mend both, and has not been tried.
+**The rest** At first the issuer's clock did not come along, so the receipt of an update that was lost with its host was *invalid* there. [M121](M121-a-receipt-after-two-leaves.md) has the fix.
+`RejoinTest#theNamesakeOfAnHeirKnowsThatAnUpdateWasLost` was marked as failing, and passes.
 
 **Cost** A region that was an heir, and joins again, may fetch more before it is ready. No format has changed.
-
-**Attacked, by reading** No wrong answer was found. No clock is fetched for an inherited issuer, and the last bearer's vouches for that bearer alone. So a fetch that is partial, skipped or served by an older release can make a receipt *invalid*, but not *lost*.

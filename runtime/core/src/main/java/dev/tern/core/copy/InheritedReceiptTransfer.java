@@ -11,12 +11,12 @@ import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.JoinedScan;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
-import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.state.ClientOutcomes;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Brings a shard the {@link InheritedReceipts} of the region that last bore its region's name, from
@@ -93,14 +93,8 @@ public final class InheritedReceiptTransfer {
     }
     ticket = 0;
     for (Store.Entry entry : page.memories()) {
-      if (StoreKeys.isMemoryOfRegion(entry.key()) && !ExpiredTaskDays.areIn(entry)) {
-        // As old as the first page, so that it stops vouching before that expires.
-        StoredOutcome clock =
-            new StoredOutcome(beganS, 0, StoredOutcome.read(entry.value()).answer());
-        shard.memories().keep(StoreKeys.memoryOfRegion(cluster.region()), clock);
-      } else {
-        shard.memories().inherit(List.of(entry));
-      }
+      boolean clock = StoreKeys.isMemoryOfRegion(entry.key()) && !ExpiredTaskDays.areIn(entry);
+      shard.memories().inherit(List.of(clock ? InheritedReceipts.keptSince(entry, beganS) : entry));
     }
     InheritedReceipts.adoptKeys(shard, previous, page.memories(), () -> stored(page.next()));
   }
@@ -114,32 +108,27 @@ public final class InheritedReceiptTransfer {
     }
   }
 
-  /** The clock goes last, and only if it still vouches for the pages that went before it. */
+  /** Each issuer's clock goes last, and only if it still vouches for the pages that went before. */
   private void reply(int asker, FetchEstate request, Store.Page page) {
+    IntPredicate issuers = it -> cluster.topology().passedThroughEarlierIncarnation(it, asker);
     List<Store.Entry> estate = new ArrayList<>(page.entries());
     estate.removeIf(
         it ->
             StoreKeys.isMemoryOfRegion(it.key())
-                || !cluster
-                    .topology()
-                    .passedThroughEarlierIncarnation(StoreKeys.regionOfMemory(it.key()), asker));
+                || !issuers.test(StoreKeys.regionOfMemory(it.key())));
     if (page.more()) {
       byte[] next = StoreKeys.after(page.entries().getLast().key());
       shard.send(asker, new EstatePage(request.ticket(), estate, next));
       return;
     }
     estate.addAll(shard.meta().forgottenDays().entries());
-    byte[] clockKey = StoreKeys.memoryOfRegion(request.region());
-    shard
-        .memories()
-        .recall(
-            clockKey,
-            clock -> {
-              if (clock != null && InheritedReceipts.whole(shard, clock)) {
-                estate.add(new Store.Entry(clockKey, clock.toBytes()));
-              }
-              shard.send(asker, new EstatePage(request.ticket(), estate, StoredState.NO_BYTES));
-            });
+    InheritedReceipts.recallClocks(
+        shard,
+        issuers,
+        clocks -> {
+          estate.addAll(clocks);
+          shard.send(asker, new EstatePage(request.ticket(), estate, StoredState.NO_BYTES));
+        });
   }
 
   private boolean pursue(long nowMs) {

@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +38,7 @@ public final class InheritedReceipts {
   static final Answer FORGOTTEN =
       new Answer.Invalid(
           Answer.Flaw.NOT_FOUND,
-          "this receipt has expired or was not issued here; ask the region that issued it, within 15 minutes of the verdict");
+          "this receipt has expired or was not issued here, and its update may have been applied; ask the region that issued it, within 15 minutes of the verdict");
 
   /** Less than outcomes are kept, by more than a crash can set a shard's clock back. */
   static final long RECENT_S = ClientOutcomes.KEPT_S - ShardClock.SLACK_S - 5;
@@ -133,15 +135,39 @@ public final class InheritedReceipts {
 
   /** The same, for the stored clock of an earlier leaver, if that still vouches for its estate. */
   public static Optional<Store.Entry> inheritedClock(Shard shard, Store.Entry stored, long beganS) {
-    Cluster cluster = shard.site().cluster();
-    int region = StoreKeys.regionOfMemory(stored.key());
-    StoredOutcome clock = StoredOutcome.read(stored.value());
-    boolean inherited =
-        region != cluster.region() && cluster.topology().successor(region) == cluster.region();
-    return inherited && whole(shard, clock)
-        ? Optional.of(
-            new Store.Entry(stored.key(), new StoredOutcome(beganS, 0, clock.answer()).toBytes()))
+    boolean own = StoreKeys.regionOfMemory(stored.key()) == shard.site().cluster().region();
+    return !own && whole(shard, StoredOutcome.read(stored.value()))
+        ? Optional.of(keptSince(stored, beganS))
         : Optional.empty();
+  }
+
+  /** A clock as old as the first piece that came with it, so that it stops vouching in time. */
+  static Store.Entry keptSince(Store.Entry clock, long beganS) {
+    Answer time = StoredOutcome.read(clock.value()).answer();
+    return new Store.Entry(clock.key(), new StoredOutcome(beganS, 0, time).toBytes());
+  }
+
+  /** Finds the clocks of those regions that still vouch for all that came with them. */
+  static void recallClocks(Shard shard, IntPredicate regions, Consumer<List<Store.Entry>> then) {
+    List<byte[]> keys =
+        shard.site().cluster().topology().regions().stream()
+            .filter(it -> regions.test(it.id()))
+            .map(it -> StoreKeys.memoryOfRegion(it.id()))
+            .toList();
+    List<@Nullable StoredOutcome> found = new ArrayList<>();
+    recallAll(
+        shard,
+        keys,
+        found,
+        () -> {
+          List<Store.Entry> clocks = new ArrayList<>();
+          for (int i = 0; i < keys.size(); i++) {
+            if (found.get(i) instanceof StoredOutcome clock && whole(shard, clock)) {
+              clocks.add(new Store.Entry(keys.get(i), clock.toBytes()));
+            }
+          }
+          then.accept(clocks);
+        });
   }
 
   /**
@@ -183,14 +209,9 @@ public final class InheritedReceipts {
   public static void inquire(
       Shard shard, CallAttempt attempt, UpdateReceipt receipt, LongConsumer untraced) {
     shard.site().stats().add(HostStats.Event.RECEIPT_INHERITED);
-    Cluster cluster = shard.site().cluster();
     ActorId actor = receipt.actor();
     int region = receipt.region();
-    // What was fetched from an heir has a clock of its own, under this region's id. It
-    // vouches only for the last bearer of the name.
-    boolean heir = cluster.topology().successor(region) == cluster.region();
-    boolean last = cluster.topology().previousIncarnation(cluster.region()) == region;
-    byte[] clockKey = StoreKeys.memoryOfRegion(last && !heir ? cluster.region() : region);
+    byte[] clockKey = StoreKeys.memoryOfRegion(region);
     List<byte[]> keys =
         receipt.id().named()
             ? List.of(StoreKeys.memory(actor, region, receipt.id()), clockKey)
@@ -204,7 +225,7 @@ public final class InheritedReceipts {
   }
 
   /** Whether all that came with a region's clock is still kept. */
-  static boolean whole(Shard shard, StoredOutcome clock) {
+  private static boolean whole(Shard shard, StoredOutcome clock) {
     return shard.clockS() - clock.keptAtS() < WHOLE_S;
   }
 

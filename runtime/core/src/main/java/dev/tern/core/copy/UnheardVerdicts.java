@@ -19,7 +19,8 @@ import java.util.function.Consumer;
 /**
  * The verdicts on idempotency keys that a shard has sent to callers who may have been cut off.
  * Nobody acknowledges them, so each is held until its connection has shown that it lives. If that
- * ends instead, the verdict is kept for a week, for its receipt alone: the key still expires.
+ * ends instead, the verdict is kept for a week, for its receipt alone: the key still expires. So is
+ * a verdict that has no known caller.
  */
 public final class UnheardVerdicts {
   /** A caller that is heard so long after a verdict left has it, or can ask for it. */
@@ -47,23 +48,22 @@ public final class UnheardVerdicts {
 
   void sent(Peer caller, ActorId actor, CallId id, Answer verdict) {
     ByteBudget tracking = shard.site().tracking();
-    if (!id.named()
-        || id.drawn()
-        || id.awaited()
-        || tracking.usedBytes() > tracking.limitBytes() / BUDGET_DIVISOR) {
+    if (!chosenByCaller(id) || tracking.usedBytes() > tracking.limitBytes() / BUDGET_DIVISOR) {
       return;
     }
     if (byCaller.isEmpty()) {
       shard.schedule(LOOK_EVERY_MS, this::look);
     }
-    Answer kept =
-        verdict instanceof Answer.Confirmed it
-                && AnswerCodec.payloadBytes(it) > UntakenVerdicts.MOST_PAYLOAD_BYTES
-            ? new Answer.Confirmed(it.version(), null)
-            : verdict;
-    Sent sent = new Sent(actor, id, kept, era(), shard.site().loop().millis());
+    Sent sent = new Sent(actor, id, trimmed(verdict), era(), shard.site().loop().millis());
     shard.tracking().take(sent.weightBytes());
     byCaller.computeIfAbsent(caller, _ -> new ArrayDeque<>(1)).add(sent);
+  }
+
+  /** Keeps a verdict for which nobody is known to wait, as after a change of host. */
+  void unsent(ActorId actor, CallId id, Answer verdict) {
+    if (chosenByCaller(id)) {
+      keep(actor, id, trimmed(verdict), era());
+    }
   }
 
   void heardFrom(Peer caller) {
@@ -92,7 +92,9 @@ public final class UnheardVerdicts {
     byCaller.forEach(
         (caller, held) -> {
           while (caller.disconnected() && !held.isEmpty() && !shard.batchFull()) {
-            keep(held.remove());
+            Sent sent = held.remove();
+            shard.tracking().take(-sent.weightBytes());
+            keep(sent.actor(), sent.id(), sent.verdict(), sent.era());
           }
           dropOlder(held, HELD_MS);
         });
@@ -102,14 +104,23 @@ public final class UnheardVerdicts {
     }
   }
 
-  private void keep(Sent sent) {
-    shard.tracking().take(-sent.weightBytes());
+  private void keep(ActorId actor, CallId id, Answer verdict, int era) {
     if (!shard.sealed() && UntakenVerdicts.haveRoom(shard)) {
-      StoredOutcome memory =
-          new StoredOutcome(
-              shard.clockS(), 0, sent.verdict(), sent.era(), StoredOutcome.Term.LASTING);
-      shard.memories().keep(key(sent.actor(), sent.id()), memory);
+      StoredOutcome outcome =
+          new StoredOutcome(shard.clockS(), 0, verdict, era, StoredOutcome.Term.LASTING);
+      shard.memories().keep(key(actor, id), outcome);
     }
+  }
+
+  private static boolean chosenByCaller(CallId id) {
+    return id.named() && !id.drawn() && !id.awaited();
+  }
+
+  private static Answer trimmed(Answer verdict) {
+    return verdict instanceof Answer.Confirmed it
+            && AnswerCodec.payloadBytes(it) > UntakenVerdicts.MOST_PAYLOAD_BYTES
+        ? new Answer.Confirmed(it.version(), null)
+        : verdict;
   }
 
   private void dropOlder(ArrayDeque<Sent> held, long ageMs) {

@@ -71,6 +71,9 @@ final class VerdictDelivery {
 
   /** Queues a run until the next {@link #release}. A named update has no account. */
   void add(VerdictRun run, @Nullable ClientVerdicts account) {
+    if (run.first().named() && !watchers.containsKey(run.first())) {
+      unheard.unsent(id, run.first(), run.verdictOn(run.start()));
+    }
     shard.tracking().take(RUN_BYTES + run.payloads().length);
     unsent.add(new Unsent(run, account));
   }

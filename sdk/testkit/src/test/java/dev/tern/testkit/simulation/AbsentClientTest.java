@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client's updates get their verdicts while it is cut off for longer than outcomes are kept. */
 final class AbsentClientTest {
@@ -72,7 +71,6 @@ final class AbsentClientTest {
 
   /** The successor does not know that anybody waits for the verdict. */
   @Test
-  @ExpectedToFail("M20")
   void andThatOfSuchAnUpdateWhoseHostRestartsBeforeTheVerdict() {
     List<Answer> answers = scenario.call(scenario.inEast, append(1).withIdempotencyKey("k"));
     stayAway(

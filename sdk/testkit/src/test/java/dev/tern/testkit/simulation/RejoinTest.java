@@ -28,7 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Receipts and idempotency keys of a region that leaves, and whose name is then used again. */
 final class RejoinTest {
@@ -136,7 +135,6 @@ final class RejoinTest {
   }
 
   @Test
-  @ExpectedToFail("M170")
   void theNamesakeOfAnHeirKnowsThatAnUpdateWasLost() {
     SimRegion north = join("north");
     List<Answer> lost = loseWithItsClient(append(2));
@@ -147,13 +145,48 @@ final class RejoinTest {
   }
 
   @Test
-  @ExpectedToFail("M121")
   void theSecondNamesakeKnowsThatAnUpdateWasLost() {
     List<Answer> lost = loseWithItsClient(append(2));
     leave(scenario.west, "east");
     leave(join("west"), "east");
 
     assertThat(verdict(connect(join("west")), lost)).isInstanceOf(Answer.Rejected.class);
+  }
+
+  @Test
+  void andSoDoesOneWhoseEarlierBearersHadDifferentHeirs() {
+    join("north");
+    List<Answer> lost = loseWithItsClient(append(2));
+    leave(scenario.west, "east");
+    leave(join("west"), "north");
+
+    assertThat(verdict(connect(join("west")), lost)).isInstanceOf(Answer.Rejected.class);
+  }
+
+  @Test
+  void aKeyThatTheSecondNamesakeCalledLostStaysRejectedEverywhere() {
+    Request keyed = append(2).withIdempotencyKey("k");
+    List<Answer> lost = loseWithItsClient(keyed);
+    leave(scenario.west, "east");
+    leave(join("west"), "east");
+    SimClient again = connect(join("west"));
+
+    assertThat(verdict(again, lost)).isInstanceOf(Answer.Rejected.class);
+    assertThat(scenario.settled(again, keyed)).isInstanceOf(Answer.Rejected.class);
+    assertThat(scenario.settled(scenario.inEast, keyed)).isInstanceOf(Answer.Rejected.class);
+    assertThat(scenario.latestLog("m")).containsExactly(1L);
+  }
+
+  @Test
+  void theSecondNamesakeDoesNotCallAKeyLostThatTheHeirHasSinceApplied() {
+    Request keyed = append(2).withIdempotencyKey("k");
+    List<Answer> lost = loseWithItsClient(keyed);
+    leave(scenario.west, "east");
+    leave(join("west"), "east");
+    SimClient again = connect(join("west"));
+
+    assertThat(version(scenario.settled(scenario.inEast, keyed))).isEqualTo(2);
+    assertThat(version(verdict(again, lost))).isEqualTo(2);
   }
 
   @Test
