@@ -10,4 +10,4 @@ A question that left at 12.3 s was answered at 22.1 s. Frankfurt heard no timely
 **Fix** `VisibleInTime` excuses a view only if it says that it is stale, and a message between regions was held back for over 3 s in those very seconds. The faults of the seeds are unchanged.
 Letting stalls overlap, and not add up, was the other choice. It would have made every seed milder.
 
-**Test** `InvariantTest#onlyALongStallBetweenRegionsExcusesALagAndOnlyOneThatIsAdmitted`. With this change alone, the seed keeps its digest and passes.
+**Test** `InvariantTest#onlyALongStallBetweenRegionsExcusesALagAndOnlyOneThatIsAdmitted`. With this change alone, the seed takes the same path, and passes.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.Formats;
 import dev.tern.core.Limits;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
@@ -234,7 +235,15 @@ public final class Backup {
     List<Integer> ids = regions.stream().map(Topology.Region::id).toList();
     BackupManifest manifest =
         new BackupManifest(
-            cluster, startedAt, topology, ids, actors, inTransit, List.of(digests), false);
+            Formats.BACKUP.newest(),
+            cluster,
+            startedAt,
+            topology,
+            ids,
+            actors,
+            inTransit,
+            List.of(digests),
+            false);
     folder.finish(manifest);
     return manifest;
   }

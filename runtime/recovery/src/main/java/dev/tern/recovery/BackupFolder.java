@@ -28,7 +28,6 @@ import java.util.zip.GZIPOutputStream;
 public record BackupFolder(Path path, BackupFiles files) {
   private static final String MANIFEST = "manifest";
   private static final int DIGEST_CHARS = 64;
-  private static final int FIRST_TO_HOLD_LETTERS = 3;
 
   public BackupFolder(Path path) {
     this(path, new DiskBackupFiles(path));
@@ -48,14 +47,9 @@ public record BackupFolder(Path path, BackupFiles files) {
           "%s is in backup format %d, and this release of Tern reads format %s. Use the release that wrote it."
               .formatted(path, format, Formats.BACKUP));
     }
-    BackupManifest manifest = BackupManifest.read(in);
+    BackupManifest manifest = BackupManifest.read(in, format);
     IntStream.range(0, Limits.SHARDS).forEach(shard -> loadShard(manifest, shard));
     return manifest;
-  }
-
-  /** Whether the release that took this backup held letters while it ran. */
-  boolean heldLetters() {
-    return manifest().readVarInt() >= FIRST_TO_HOLD_LETTERS;
   }
 
   private Input manifest() {
@@ -69,7 +63,11 @@ public record BackupFolder(Path path, BackupFiles files) {
   List<ShardBackup> read(BackupManifest manifest, int shard) {
     try (InputStream plain =
         new GZIPInputStream(new ByteArrayInputStream(loadShard(manifest, shard)))) {
-      return new Input(plain.readAllBytes()).readList(ShardBackup::read);
+      return new Input(plain.readAllBytes())
+          .readList(
+              manifest.format() == FirstBackupFormat.NUMBER
+                  ? in -> ShardBackup.read(in, FirstBackupFormat::upgrade)
+                  : ShardBackup::read);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -110,7 +108,7 @@ public record BackupFolder(Path path, BackupFiles files) {
   }
 
   void finish(BackupManifest manifest) {
-    Output out = new Output().writeVarLong(Formats.BACKUP.newest());
+    Output out = new Output().writeVarLong(manifest.format());
     manifest.write(out);
     byte[] body = out.toBytes();
     save(

@@ -22,6 +22,7 @@ import java.util.List;
  *     update, whenever it was started, and its topology is the last that the region had saved.
  */
 public record BackupManifest(
+    int format,
     String cluster,
     Instant startedAt,
     Topology topology,
@@ -30,6 +31,12 @@ public record BackupManifest(
     long inTransit,
     List<String> digests,
     boolean stopped) {
+  private static final int FIRST_TO_HOLD_LETTERS = 3;
+
+  /** Whether the release that took this backup held letters while it ran. */
+  boolean heldLetters() {
+    return format >= FIRST_TO_HOLD_LETTERS;
+  }
 
   public List<String> regionNames() {
     return regions.stream().map(id -> region(id).name()).toList();
@@ -71,11 +78,12 @@ public record BackupManifest(
     return requireNonNull(topology.region(id));
   }
 
-  static BackupManifest read(Input in) {
+  static BackupManifest read(Input in, int format) {
     return new BackupManifest(
+        format,
         in.readString(),
         Instant.ofEpochMilli(in.readLong()),
-        Topology.read(in),
+        format == FirstBackupFormat.NUMBER ? FirstBackupFormat.readTopology(in) : Topology.read(in),
         in.readList(Input::readVarInt),
         in.readVarLong(),
         in.readVarLong(),

@@ -138,7 +138,7 @@ public final class Restore {
     }
     SchemaHistory history = withBackedUpSchemas(topology);
     for (Source source : newestFirst) {
-      if (!source.folder().heldLetters() && source.anyHasAffairs()) {
+      if (!source.manifest().heldLetters() && source.anyHasAffairs()) {
         losses.add(
             source.folder().path()
                 + " was taken by a release that did not hold letters meanwhile, so some may be lost or repeated. Give a later backup in its place, if there is one.");

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** One shard of one region as of one instant: its actors, their outcomes, and its pointers. */
@@ -154,9 +155,13 @@ final class ShardBackup {
   }
 
   static ShardBackup read(Input in) {
+    return read(in, rows -> rows);
+  }
+
+  static ShardBackup read(Input in, UnaryOperator<List<Store.Entry>> upgrade) {
     ShardBackup snapshot = new ShardBackup();
     snapshot.clockS = in.readVarLong();
-    in.readList(Store.Entry::read).forEach(snapshot::put);
+    upgrade.apply(in.readList(Store.Entry::read)).forEach(snapshot::put);
     return snapshot;
   }
 

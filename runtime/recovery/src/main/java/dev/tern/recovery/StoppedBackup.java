@@ -1,5 +1,6 @@
 package dev.tern.recovery;
 
+import dev.tern.core.Formats;
 import dev.tern.core.Limits;
 import dev.tern.core.cluster.StoredRegion;
 import dev.tern.core.recovery.LocationReport;
@@ -44,7 +45,15 @@ public final class StoppedBackup {
     List<Integer> regions = List.of(stored.region().id());
     BackupManifest manifest =
         new BackupManifest(
-            cluster, startedAt, stored.topology(), regions, actors, 0, digests, true);
+            Formats.BACKUP.newest(),
+            cluster,
+            startedAt,
+            stored.topology(),
+            regions,
+            actors,
+            0,
+            digests,
+            true);
     folder.finish(manifest);
     return manifest;
   }

@@ -132,7 +132,7 @@ final class DataFolder implements AutoCloseable {
                   Formats.DISK,
                   found > Formats.DISK.newest()
                       ? "it cannot be downgraded, so run the release that wrote it"
-                      : "upgrade through the releases in between"));
+                      : "take a backup with the release that wrote it, and restore that into a new cluster"));
     }
     return found;
   }

@@ -103,6 +103,9 @@ final class TestCluster implements AutoCloseable {
         region,
         _ -> {
           TernClient.Builder client = TernClient.builder().seeds(local().seeds(region));
+          if (local().spec().settings().get("cluster") instanceof String name) {
+            client.cluster(name);
+          }
           return (local().credentials() instanceof Credentials it
                   ? it.authorize("test", client)
                   : client)

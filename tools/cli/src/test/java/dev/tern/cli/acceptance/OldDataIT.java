@@ -1,0 +1,183 @@
+package dev.tern.cli.acceptance;
+
+import static dev.tern.cli.acceptance.Patience.insist;
+import static dev.tern.cli.acceptance.Patience.until;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tern.api.Rejected;
+import dev.tern.api.View;
+import dev.tern.client.TernClient;
+import dev.tern.lanternfall.Guild;
+import dev.tern.lanternfall.GuildRef;
+import dev.tern.lanternfall.Player;
+import dev.tern.lanternfall.PlayerRef;
+import dev.tern.lanternfall.Treasury;
+import dev.tern.lanternfall.TreasuryRef;
+import dev.tern.local.ClusterSpec;
+import dev.tern.local.FileTrees;
+import dev.tern.local.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * What each earlier format stored opens whole. {@code tests/old-data/capture.sh} says what is in
+ * the disks and backups. Disks name their nodes' addresses, so those clusters have fixed ports.
+ */
+final class OldDataIT {
+  private static final int PLAYERS = 40;
+  private static final int DELETED = 4;
+  private static final int ACCEPTED_LOSS_PORT = 9600;
+  private static final String SIZE = " --heap-mib 320 --loops 1";
+
+  /** What a wick and a lantern had cost by the time of the backup. */
+  private static final Map<Integer, Integer> SPENT = Map.of(0, 10, 6, 20);
+
+  /** On the disks, a gift and a second lantern have followed. */
+  private static final Map<Integer, Integer> SPENT_LATER =
+      Map.of(0, 10, 6, 20, 7, 20, 8, 50, 9, -50);
+
+  private final TestCluster cluster = new TestCluster(OldDataIT.class);
+  @TempDir private Path old;
+
+  @AfterEach
+  void destroyTheCluster() throws IOException {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5})
+  void disksOpenWithAllThatWasConfirmedOrStillDue(int format) throws Exception {
+    putBackDisks("format-" + format, 2, 9000 + 100 * format);
+    cluster.run("up");
+    TernClient tern = cluster.client("oregon");
+
+    String receipt =
+        new ObjectMapper()
+            .readTree(old.resolve("tentative.json").toFile())
+            .path("receipt")
+            .asText();
+    until(
+        "the old verdict",
+        () -> cluster.http("oregon").getFirst().receipt(receipt),
+        it -> it.is(Reply.Status.CONFIRMED));
+    until("the old letter", () -> insist(PlayerRef.of(tern, "p9")::gold), it -> it != 109);
+    awaitLantern(tern, "p7");
+    assertWhole(tern, SPENT_LATER);
+    assertThat(insist(GuildRef.of(tern, "owls").withView(View.LATEST)::light)).isEqualTo(1);
+  }
+
+  @Test
+  void andSoDoThoseOfAStoreThatAcceptedALoss() throws Exception {
+    putBackDisks("accepted-loss", 1, ACCEPTED_LOSS_PORT);
+    cluster.run("up");
+    TernClient tern = cluster.client("virginia");
+
+    assertWhole(tern, SPENT);
+    assertThat(insist(PlayerRef.of(tern, "afterwards")::gold)).isEqualTo(101);
+  }
+
+  @Test
+  void disksOfTheFirstFormatAreRefusedAndLeftAsTheyAre() throws Exception {
+    putBackDisks("format-1", 2, 9100);
+
+    TestCluster.Outcome refusal = cluster.attempt("up");
+
+    assertThat(refusal.exitCode()).isNotZero();
+    assertThat(refusal.output()).contains("format 1", "backup");
+    assertThat(cluster.local().nodes())
+        .allSatisfy(it -> assertThat(it.dataDir().resolve("format@1")).exists());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"format-4", "format-5", "accepted-loss"})
+  void aBackupIsRestoredWhole(String name) throws Exception {
+    unpack(name);
+
+    cluster.run(restoreIntoANewCluster());
+
+    assertWhole(cluster.client("virginia"), SPENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"format-1", "format-2", "format-3"})
+  void andSoIsOneForWhichLettersWereNotHeldOnceThatIsAccepted(String name) throws Exception {
+    unpack(name);
+
+    assertThat(cluster.attempt(restoreIntoANewCluster()).output()).contains("did not hold letters");
+    cluster.run("restore --heir virginia --accept-data-loss --from " + old.resolve("backup"));
+
+    assertWhole(cluster.client("virginia"), SPENT);
+  }
+
+  private String restoreIntoANewCluster() {
+    return "up --regions 2 --nodes 1%s --base-port %d --restore %s"
+        .formatted(SIZE, ClusterSpec.freeBasePort(), old.resolve("backup"));
+  }
+
+  private static void assertWhole(TernClient tern, Map<Integer, Integer> spent) {
+    awaitLantern(tern, "p6");
+    IntStream.range(0, PLAYERS)
+        .filter(i -> i != DELETED)
+        .forEach(
+            i -> {
+              PlayerRef player = PlayerRef.of(tern, "p" + i);
+              assertThat(insist(() -> player.withIdempotencyKey("earn-" + i).earn(i)))
+                  .as("the first outcome of p%d's key", i)
+                  .isEqualTo(100 + i);
+              assertThat(insist(player::gold))
+                  .as("p%d's gold", i)
+                  .isEqualTo(100 + i - spent.getOrDefault(i, 0));
+            });
+    assertThat(insist(PlayerRef.of(tern, "p0")::profile).items())
+        .isEqualTo(Map.of(Player.Item.WICK, 1));
+    assertThatThrownBy(() -> insist(() -> PlayerRef.of(tern, "p" + DELETED).earn(1)))
+        .hasCauseInstanceOf(Rejected.class);
+    until(
+        "the deleted player's gold",
+        () -> insist(TreasuryRef.of(tern, Treasury.CROWN)::gold),
+        it -> it == 100 + DELETED);
+
+    GuildRef guild = GuildRef.of(tern, "owls").withView(View.LATEST);
+    assertThat(insist(guild::members)).containsExactly("ana", "bo");
+    assertThat(insist(guild::chat)).extracting(Guild.Message::text).containsExactly("ふくろう 🦉");
+    assertThat(insist(() -> PlayerRef.of(tern, "newcomer").withIdempotencyKey("k").earn(1)))
+        .isEqualTo(101);
+  }
+
+  private static void awaitLantern(TernClient tern, String player) {
+    until(
+        "the reminder of " + player,
+        () -> insist(PlayerRef.of(tern, player)::profile).items(),
+        Map.of(Player.Item.LANTERN, 1)::equals);
+  }
+
+  /** Makes a cluster of the same shape, and gives its stopped nodes the old disks. */
+  private void putBackDisks(String name, int regions, int basePort) throws Exception {
+    unpack(name);
+    cluster.run("up --regions %d --nodes 3%s --base-port %d".formatted(regions, SIZE, basePort));
+    cluster.run("down");
+    for (LocalNode node : cluster.local().nodes()) {
+      FileTrees.delete(node.dataDir());
+      Files.move(old.resolve("nodes").resolve(node.name()).resolve("data"), node.dataDir());
+    }
+  }
+
+  private void unpack(String name) throws Exception {
+    Path archive = Path.of(System.getProperty("tern.home"), "tests", "old-data", name + ".tar.gz");
+    Process tar =
+        new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", old.toString())
+            .inheritIO()
+            .start();
+    assertThat(tar.waitFor()).isZero();
+  }
+}
