@@ -9,7 +9,7 @@ public final class Formats {
   public static final Span WIRE = new Span(6, 6);
 
   /** A node's data folder: its logs and tables, and the records in them. */
-  public static final Span DISK = new Span(2, 6);
+  public static final Span DISK = new Span(3, 6);
 
   /** A backup's files, and the records in them. */
   public static final Span BACKUP = new Span(1, 5);

@@ -236,6 +236,7 @@ public final class Backup {
     BackupManifest manifest =
         new BackupManifest(
             Formats.BACKUP.newest(),
+            BackupLayout.CURRENT,
             cluster,
             startedAt,
             topology,

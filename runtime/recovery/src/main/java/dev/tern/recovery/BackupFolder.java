@@ -47,7 +47,7 @@ public record BackupFolder(Path path, BackupFiles files) {
           "%s is in backup format %d, and this release of Tern reads format %s. Use the release that wrote it."
               .formatted(path, format, Formats.BACKUP));
     }
-    BackupManifest manifest = BackupManifest.read(in, format);
+    BackupManifest manifest = BackupLayout.readManifest(format, in.readRaw(in.remaining()));
     IntStream.range(0, Limits.SHARDS).forEach(shard -> loadShard(manifest, shard));
     return manifest;
   }
@@ -64,10 +64,7 @@ public record BackupFolder(Path path, BackupFiles files) {
     try (InputStream plain =
         new GZIPInputStream(new ByteArrayInputStream(loadShard(manifest, shard)))) {
       return new Input(plain.readAllBytes())
-          .readList(
-              manifest.format() == FirstBackupFormat.NUMBER
-                  ? in -> ShardBackup.read(in, FirstBackupFormat::upgrade)
-                  : ShardBackup::read);
+          .readList(in -> ShardBackup.read(in, manifest.layout()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -3,7 +3,9 @@ package dev.tern.recovery;
 import static java.util.Objects.requireNonNull;
 
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.core.Limits;
 import dev.tern.core.directory.Topology;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -23,6 +25,7 @@ import java.util.List;
  */
 public record BackupManifest(
     int format,
+    BackupLayout layout,
     String cluster,
     Instant startedAt,
     Topology topology,
@@ -78,17 +81,24 @@ public record BackupManifest(
     return requireNonNull(topology.region(id));
   }
 
-  static BackupManifest read(Input in, int format) {
-    return new BackupManifest(
-        format,
-        in.readString(),
-        Instant.ofEpochMilli(in.readLong()),
-        format == FirstBackupFormat.NUMBER ? FirstBackupFormat.readTopology(in) : Topology.read(in),
-        in.readList(Input::readVarInt),
-        in.readVarLong(),
-        in.readVarLong(),
-        in.readList(Input::readString),
-        in.remaining() > 0 && in.readBoolean()); // Backup format 2 has no such field.
+  static BackupManifest read(Input in, int format, BackupLayout layout) {
+    BackupManifest manifest =
+        new BackupManifest(
+            format,
+            layout,
+            in.readString(),
+            Instant.ofEpochMilli(in.readLong()),
+            layout.readTopology(in),
+            in.readList(Input::readVarInt),
+            in.readVarLong(),
+            in.readVarLong(),
+            in.readList(Input::readString),
+            in.remaining() > 0 && in.readBoolean()); // Backup format 2 has no such field.
+    in.expectEnd();
+    if (manifest.digests.size() != Limits.SHARDS) {
+      throw new Malformed("a manifest lacks the digests of some shards");
+    }
+    return manifest;
   }
 
   void write(Output out) {

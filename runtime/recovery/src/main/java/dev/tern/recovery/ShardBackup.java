@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -194,14 +193,10 @@ final class ShardBackup {
     return rows.entrySet().stream().map(row -> new Store.Entry(row.getKey(), row.getValue()));
   }
 
-  static ShardBackup read(Input in) {
-    return read(in, rows -> rows);
-  }
-
-  static ShardBackup read(Input in, UnaryOperator<List<Store.Entry>> upgrade) {
+  static ShardBackup read(Input in, BackupLayout layout) {
     ShardBackup snapshot = new ShardBackup();
     snapshot.clockS = in.readVarLong();
-    upgrade.apply(in.readList(Store.Entry::read)).forEach(snapshot::put);
+    layout.upgrade(in.readList(Store.Entry::read)).forEach(snapshot::put);
     return snapshot;
   }
 

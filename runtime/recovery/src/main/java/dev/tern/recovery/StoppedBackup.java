@@ -46,6 +46,7 @@ public final class StoppedBackup {
     BackupManifest manifest =
         new BackupManifest(
             Formats.BACKUP.newest(),
+            BackupLayout.CURRENT,
             cluster,
             startedAt,
             stored.topology(),

@@ -36,7 +36,8 @@ final class ShardBackupTest {
             outcomeOf(3));
     ShardBackup snapshot =
         ShardBackup.read(
-            new Input(new Output().writeVarLong(0).writeList(rows, Store.Entry::write).toBytes()));
+            new Input(new Output().writeVarLong(0).writeList(rows, Store.Entry::write).toBytes()),
+            BackupLayout.CURRENT);
     LocationReport held = snapshot.sightings().findAny().orElseThrow();
 
     assertThat(snapshot.outcomes(held, 7).map(Store.Entry::key))

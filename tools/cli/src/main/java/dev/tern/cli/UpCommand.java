@@ -135,11 +135,19 @@ final class UpCommand extends ClusterCommand implements Runnable {
     }
     if (!apps.isEmpty()) {
       cluster.replaceApps(apps);
+    } else if (cluster.spec().apps().stream().allMatch(UpCommand::isBundledSample)) {
+      cluster.replaceApps(List.of(ClusterSpec.appOf(Player.class)));
     }
     if (command.commandLine().getParseResult().matchedOptions().size() > 1) {
       say(dir + " holds a cluster already. It keeps its data, regions, nodes and ports.");
     }
     return cluster;
+  }
+
+  /** The sample as some release of Tern brought it, which only that release is sure to run. */
+  private static boolean isBundledSample(Path app) {
+    return app.getFileName().toString().startsWith("tern-lanternfall-")
+        && !app.resolveSibling("classes").toFile().isDirectory();
   }
 
   private ClusterSpec spec(List<Restore.Source> sources) {

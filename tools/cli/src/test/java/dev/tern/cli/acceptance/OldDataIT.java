@@ -55,7 +55,7 @@ final class OldDataIT {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4, 5})
+  @ValueSource(ints = {3, 4, 5})
   void disksOpenWithAllThatWasConfirmedOrStillDue(int format) throws Exception {
     putBackDisks("format-" + format, 2, 9000 + 100 * format);
     cluster.run("up");
@@ -86,16 +86,17 @@ final class OldDataIT {
     assertThat(insist(PlayerRef.of(tern, "afterwards")::gold)).isEqualTo(101);
   }
 
-  @Test
-  void disksOfTheFirstFormatAreRefusedAndLeftAsTheyAre() throws Exception {
-    putBackDisks("format-1", 2, 9100);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void disksOfTheFirstFormatsAreRefusedAndLeftAsTheyAre(int format) throws Exception {
+    putBackDisks("format-" + format, 2, 9000 + 100 * format);
 
     TestCluster.Outcome refusal = cluster.attempt("up");
 
     assertThat(refusal.exitCode()).isNotZero();
-    assertThat(refusal.output()).contains("format 1", "backup");
+    assertThat(refusal.output()).contains("format " + format, "backup");
     assertThat(cluster.local().nodes())
-        .allSatisfy(it -> assertThat(it.dataDir().resolve("format@1")).exists());
+        .allSatisfy(it -> assertThat(it.dataDir().resolve("format@" + format)).exists());
   }
 
   @ParameterizedTest
@@ -172,10 +173,12 @@ final class OldDataIT {
     }
   }
 
+  /** Leaves out the note by which a replica would find that it is a copy, and count as empty. */
   private void unpack(String name) throws Exception {
     Path archive = Path.of(System.getProperty("tern.home"), "tests", "old-data", name + ".tar.gz");
     Process tar =
-        new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", old.toString())
+        new ProcessBuilder(
+                "tar", "--exclude=anchored", "-xzf", archive.toString(), "-C", old.toString())
             .inheritIO()
             .start();
     assertThat(tar.waitFor()).isZero();
