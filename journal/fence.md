@@ -38,6 +38,8 @@ The first build waited for the directory's client to give up, which takes longer
 
 With three regions on one busy machine, `tern lose` behind a cut took 14 s, of which 10 are the wait to see that the region does not answer.
 
+The test of the binding at first let its planted bug pass. It looked only after the restore, and by then the region's own replica of the directory had told it.
+
 ## The seeds
 
 The recovery seeds used to ignore all that a cut-off region answered. Now its fence fails one time in ten, its machines mostly come back within 20 s, and it must confirm no call that was sent

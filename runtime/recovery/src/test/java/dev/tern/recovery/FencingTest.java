@@ -94,6 +94,8 @@ final class FencingTest {
 
     drill.declareLost(
         "west", name -> fences.incrementAndGet() == 1 ? drill.powerOff(name) : comeBack());
+    // Later, its own replica of the directory would tell it.
+    assertWestConfirmsNothing();
     drill.restore("east", backup);
 
     assertWestConfirmsNothing();
