@@ -1,5 +1,8 @@
 package dev.tern.core.copy;
 
+import java.util.function.BiConsumer;
+import dev.tern.core.state.LiveState;
+import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.core.ActorId;
@@ -51,6 +54,9 @@ public final class Copy extends Activation {
   private final PushReceiver pushes;
   private final HeldCalls anteroom;
 
+  /** Takes the call of a task, and whether the actor's deletion has been confirmed. */
+  private final BiConsumer<CallAttempt, Boolean> tasks;
+
   private @Nullable StorelessCopy standIn;
   private long usedAtS;
   private long savedUsedAtS;
@@ -64,8 +70,10 @@ public final class Copy extends Activation {
       ActorId id,
       VerdictArchiveSweep sweep,
       RecentClients clients,
-      UnheardVerdicts unheard) {
+      UnheardVerdicts unheard,
+      BiConsumer<CallAttempt, Boolean> tasks) {
     super(among, type, id);
+    this.tasks = tasks;
     prefix = new ConfirmedPrefix(type, id, site);
     ConfirmedPrefix shown = new ConfirmedPrefix(type, id, site);
     subscription = new Subscription(shard, id);
@@ -98,7 +106,7 @@ public final class Copy extends Activation {
             footprint);
     pushed = new PushedState(shard, this, prefix, shown, journal, view, saves, receipts::decide);
     pushes = new PushReceiver(shard, id, prefix, pushed, journal, subscription, saves);
-    anteroom = new HeldCalls(shard, this, subscription, view, teller::serve, this::thaw);
+    anteroom = new HeldCalls(shard, this, subscription, view, this::serve, this::thaw);
   }
 
   /** Runs an update, or a query of the tentative or confirmed view. */
@@ -109,6 +117,19 @@ public final class Copy extends Activation {
     }
     if (standIn == null || !standIn.serves(attempt)) {
       submit(attempt.place(), () -> call(attempt));
+    }
+  }
+
+  /** Passes the call of a task on, once the copy knows as much as it would for a query. */
+  public void enterTask(CallAttempt attempt) {
+    submit(attempt.place(), () -> call(attempt));
+  }
+
+  private void serve(CallAttempt attempt) {
+    if (attempt.method().kind() != ActorMethod.Kind.TASK) {
+      teller.serve(attempt);
+    } else if (attempt.stillWanted()) {
+      tasks.accept(attempt, LiveState.isDeleted(prefix.state()));
     }
   }
 

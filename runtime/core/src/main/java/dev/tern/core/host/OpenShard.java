@@ -77,7 +77,7 @@ final class OpenShard {
         new Activations<>(
             shard,
             StoreKeys.Role.COPY,
-            (among, type, id) -> new Copy(among, type, id, archives, clients, unheard));
+            (among, type, id) -> new Copy(among, type, id, archives, clients, unheard, this::startInRegion));
     shard.meta().storedCopies().start();
     this.estate = new InheritedReceiptTransfer(shard);
     this.horizon = new KeyHorizon(shard, catalog, copies);
@@ -143,7 +143,7 @@ final class OpenShard {
       // It has been refused, or will come here again.
       return;
     } else if (task) {
-      tasks.call(attempt, () -> TaskStorage.inRegion(shard, call.actor()));
+      passTaskToCopy(attempt);
     } else if (CopyRefusals.ofAllCalls(shard.site().cluster()) instanceof Answer refusal) {
       attempt.answer(refusal);
     } else if (troubleWaking(call.actor()) instanceof Answer trouble
@@ -154,6 +154,21 @@ final class OpenShard {
           .activate(Objects.requireNonNull(catalog.type(call.actor().type())), call.actor())
           .enter(attempt);
     }
+  }
+
+  private void passTaskToCopy(CallAttempt attempt) {
+    ActorId actor = attempt.call().actor();
+    if (shard.storeTrouble() instanceof Answer trouble) {
+      attempt.answer(trouble);
+    } else if (troubleWaking(actor) instanceof Answer trouble) {
+      attempt.answer(trouble);
+    } else {
+      copies.activate(Objects.requireNonNull(catalog.type(actor.type())), actor).enterTask(attempt);
+    }
+  }
+
+  private void startInRegion(CallAttempt attempt, boolean deleted) {
+    tasks.call(attempt, deleted, () -> TaskStorage.inRegion(shard, attempt.call().actor()));
   }
 
   void inquire(CallAttempt attempt, UpdateReceipt receipt) {

@@ -1,5 +1,6 @@
 package dev.tern.core.ownership;
 
+import dev.tern.core.state.LiveState;
 import dev.tern.api.Tern;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
@@ -41,18 +42,17 @@ public final class Ownership {
   private final Shard shard;
   private final Catalog catalog;
   private final EffectsContext post;
-  private final BiConsumer<CallAttempt, Supplier<TaskStorage>> tasks;
+  private final ResidentTasks tasks;
   private final Activations<OwnershipRecord> homes;
   private final HandoverProtocol transfers;
   private final CallForwarder forwarding;
   private final Long2ObjectOpenHashMap<LongConsumer> bequests = new Long2ObjectOpenHashMap<>(2);
 
-  /** {@code tasks} takes the calls of tasks whose actors are here. */
   public Ownership(
       Shard shard,
       Catalog catalog,
       Tern caller,
-      BiConsumer<CallAttempt, Supplier<TaskStorage>> tasks) {
+      ResidentTasks tasks) {
     this.tasks = tasks;
     this.shard = shard;
     this.catalog = catalog;
@@ -200,7 +200,7 @@ public final class Ownership {
   }
 
   void startTask(CallAttempt attempt, OwnershipRecord home, OwnedActor resident) {
-    tasks.accept(attempt, () -> new OwnedTaskStorage(shard, home, resident));
+    tasks.call(attempt, LiveState.isDeleted(home.state()), () -> new OwnedTaskStorage(shard, home, resident));
   }
 
   EffectsContext post() {

@@ -65,7 +65,7 @@ public final class LiveState {
    */
   private static final byte[] DELETED = {0, 'g', 'o', 'n', 'e'};
 
-  private static final Answer WAS_DELETED = new Answer.Rejected("the actor was deleted", false);
+  public static final Answer WAS_DELETED = new Answer.Rejected("the actor was deleted", false);
   public static final Answer TOO_MANY_EFFECTS =
       new Answer.Refused(
           Answer.Cause.OVERLOADED,
@@ -187,6 +187,10 @@ public final class LiveState {
   public void recover() {
     stop = null;
     redo();
+  }
+
+  public static boolean isDeleted(byte[] savedState) {
+    return Arrays.equals(savedState, DELETED);
   }
 
   public boolean deleted() {

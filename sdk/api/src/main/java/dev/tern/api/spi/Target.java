@@ -1,5 +1,6 @@
 package dev.tern.api.spi;
 
+import dev.tern.api.TaskContext;
 import dev.tern.api.Confirmed;
 import dev.tern.api.InDoubt;
 import dev.tern.api.Invalid;
@@ -73,10 +74,10 @@ public record Target(
         request(method, arguments),
         answer -> {
           if (!(answer instanceof Answer.Tentative)) {
-            settle(verdict, answer, last -> confirmationOf(method, last));
+            settle(method, verdict, answer, last -> confirmationOf(method, last));
           }
           if (!first.isDone()) {
-            settle(first, answer, early -> expectationOf(method, early, verdict));
+            settle(method, first, answer, early -> expectationOf(method, early, verdict));
           }
         });
     return first;
@@ -97,7 +98,7 @@ public record Target(
           boolean verdictFollows =
               answer instanceof Answer.Tentative && method.kind() == ActorMethod.Kind.UPDATE;
           if (!verdictFollows) {
-            settle(future, answer, reader);
+            settle(method, future, answer, reader);
           }
         });
     return future;
@@ -109,12 +110,19 @@ public record Target(
 
   /**
    * Nothing may be thrown into the event loop that brought the answer, or the future would hang.
+   * But a task's must hang if the result of its update cannot be read, since its code might make up
+   * for an update that was applied. The throw ends that run.
    */
-  private static <T> void settle(
-      CompletableFuture<T> future, Answer answer, Function<Answer, T> reader) {
+  private <T> void settle(
+      ActorMethod method, CompletableFuture<T> future, Answer answer, Function<Answer, T> reader) {
     try {
       future.complete(reader.apply(answer));
     } catch (RuntimeException failure) {
+      if (tern instanceof TaskContext
+          && method.kind() != ActorMethod.Kind.QUERY
+          && (answer instanceof Answer.Confirmed || answer instanceof Answer.Tentative)) {
+        throw failure;
+      }
       future.completeExceptionally(failure);
     }
   }
