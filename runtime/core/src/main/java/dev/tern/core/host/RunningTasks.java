@@ -59,7 +59,7 @@ final class RunningTasks {
     this.catalog = catalog;
   }
 
-  void call(CallAttempt attempt, Supplier<TaskStorage> storage) {
+  void call(CallAttempt attempt, boolean actorDeleted, Supplier<TaskStorage> storage) {
     CallMessage.Call call = attempt.call();
     if (call.ifVersion() != Request.ANY_VERSION) {
       attempt.answer(
@@ -110,7 +110,7 @@ final class RunningTasks {
       sweeping = true;
       shard.schedule(SWEEP_EVERY_MS, this::sweep);
     }
-    run.start();
+    run.start(actorDeleted);
   }
 
   /**

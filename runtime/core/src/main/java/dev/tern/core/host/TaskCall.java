@@ -65,6 +65,12 @@ final class TaskCall {
   @Nullable TaskKeyStamp postmark;
   @Nullable BlockingCall<?> work;
 
+  /** For an update, the region that its key names, or 0. */
+  int birthRegion;
+
+  /** Whether the directory is being asked if that region has joined. */
+  boolean atDirectory;
+
   /** Whether it calls another task. */
   boolean callsTask;
 

@@ -166,6 +166,7 @@ final class TaskCalls implements TaskContext {
             },
             watched);
     update.callsTask = toTask;
+    update.birthRegion = callee.birthRegion();
     update.needsResult = request.method().result() != Shape.Primitive.VOID;
     update.floor = floorFor(id);
     if (id.awaited()) {

@@ -19,6 +19,10 @@ record TaskFailures(ActorFailures failures, CallAttempt first) {
               .formatted(Limits.RESULT_BYTES),
           false);
 
+  static final Answer NO_REGION =
+      new Answer.Rejected(
+          "the key names a region that has not joined; use a key as it was minted", false);
+
   Answer rejection(Throwable thrown, boolean counted) {
     return switch (thrown) {
       case Rejected it -> ActorFailures.rejection(it);

@@ -130,7 +130,7 @@ final class TaskRun {
     return shard.site().loop().millis() - beganMs;
   }
 
-  void start() {
+  void start(boolean actorDeleted) {
     count(HostStats.Event.TASK);
     join(first);
     log.load(
@@ -139,6 +139,8 @@ final class TaskRun {
           if (outcome != null) {
             count(HostStats.Event.CALL_REPEATED);
             end(CallAttempt::answerAfterCommit, outcome);
+          } else if (actorDeleted && log.earlier().isEmpty()) {
+            end(CallAttempt::answerAfterCommit, LiveState.WAS_DELETED);
           } else if (!ended) {
             shard.site().slowCalls().pace(first, mayRun -> shard.run(() -> begin(mayRun)));
           }
@@ -352,6 +354,10 @@ final class TaskRun {
       stopped(e);
     } catch (RuntimeException e) {
       failures.report(e, true);
+      if (call.updates()) {
+        // The answer stays out of the log, which would else say that it led to no call.
+        end(CallAttempt::answer, UnfinishedTaskAnswers.RESULT_UNREADABLE);
+      }
     }
   }
 
@@ -415,7 +421,7 @@ final class TaskRun {
 
   private void advance() {
     advancing = false;
-    if (ended || replaying) {
+    if (ended || replaying || awaitsDirectory()) {
       return;
     }
     if (!unlogged.isEmpty() && unloggedFailures > 1) {
@@ -433,6 +439,41 @@ final class TaskRun {
     } else if (!open.isEmpty() && open.values().stream().noneMatch(TaskCall::underWay)) {
       nothingUnderWay();
     }
+  }
+
+  /**
+   * An update for a region that has not joined would be refused for ever, and once it is logged an
+   * attempt may be under way. So the directory is asked first.
+   */
+  private boolean awaitsDirectory() {
+    boolean awaits = false;
+    for (TaskCall call : unlogged) {
+      if (shard.site().cluster().topology().lacks(call.birthRegion)) {
+        awaits = true;
+        askDirectory(call);
+      }
+    }
+    return awaits;
+  }
+
+  private void askDirectory(TaskCall call) {
+    if (!call.atDirectory) {
+      call.atDirectory = true;
+      shard
+          .site()
+          .regionCheck()
+          .neverJoined(call.birthRegion, sure -> answers.give(() -> directorySaid(call, sure)));
+    }
+  }
+
+  private void directorySaid(TaskCall call, boolean neverJoined) {
+    call.atDirectory = false;
+    if (neverJoined && !ended && unlogged.remove(call)) {
+      count(HostStats.Event.TASK_MISADDRESSED);
+      call.awaited = null;
+      hear(call, TaskFailures.NO_REGION);
+    }
+    advanceSoon();
   }
 
   /** Logs as much as one step holds, and lets go the calls that the code had made by then. */

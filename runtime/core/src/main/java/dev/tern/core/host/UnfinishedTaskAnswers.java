@@ -47,6 +47,11 @@ final class UnfinishedTaskAnswers {
           "the task is part done, and one of its updates was applied but its result is no longer"
               + " kept; look at the actors that it calls");
 
+  static final Answer RESULT_UNREADABLE =
+      new Answer.InDoubt(
+          "the task is part done, and this build cannot read the result of one of its updates; deploy"
+              + " a build that can");
+
   private UnfinishedTaskAnswers() {}
 
   /** Whether an answer shows that the task which gave it had no outcome yet. */
@@ -68,6 +73,7 @@ final class UnfinishedTaskAnswers {
     return failure.equals(DIVERGED)
             || failure.equals(STRANDED)
             || failure.equals(LOG_LOST)
+            || failure.equals(RESULT_UNREADABLE)
             || failure.equals(TURNED_AWAY)
         ? failure
         : INTERRUPTED;

@@ -1,5 +1,6 @@
 package dev.tern.testkit.simulation;
 
+import dev.tern.testkit.treasury.Teller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Services;
@@ -57,11 +58,26 @@ final class HalfDoneTaskTest {
   }
 
   @Test
-  @ExpectedToFail("E153")
   void aTaskIsToldThatAKeyNamesNoRegion() {
     retry(TreasuryRef.Requests.payOrUndo("crown", "~9~bob"));
 
     assertThat(balance()).isZero();
+  }
+
+  @Test
+  void aTaskDoesNotRefundAnUpdateWhoseResultItsBuildCannotRead() {
+    Request task = TellerRef.Requests.depositOrRefund("crown", "other");
+    Teller.STRICT.set(true);
+    try {
+      assertThat(retry(task))
+          .isInstanceOfSatisfying(
+              Answer.InDoubt.class, it -> assertThat(it.reason()).contains("cannot read"));
+    } finally {
+      Teller.STRICT.set(false);
+    }
+
+    assertThat(retry(task)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(balance()).isEqualTo(-1);
   }
 
   /** Sends a task three times under one key, and returns the last answer. */

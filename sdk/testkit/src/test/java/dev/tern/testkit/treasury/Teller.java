@@ -1,5 +1,9 @@
 package dev.tern.testkit.treasury;
 
+import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.tern.api.UpdateContext;
+import dev.tern.api.Update;
 import dev.tern.api.Actor;
 import dev.tern.api.Instances;
 import dev.tern.api.Task;
@@ -9,6 +13,53 @@ import java.util.concurrent.CompletableFuture;
 /** Tasks that take 1 out of the treasury of the same name, and then meet trouble. */
 @Actor(Instances.SINGLE)
 public class Teller {
+  /** While it is set, tasks stand for a build that objects to every {@link Slip}. */
+  public static final AtomicBoolean STRICT = new AtomicBoolean();
+
+  /** What a deposit returns. */
+  public record Slip(long sum) {
+    public Slip {
+      if (STRICT.get() && StackWalker.getInstance().walk(Slip::isDecoding)) {
+        throw new IllegalArgumentException("this build takes no such slip");
+      }
+    }
+
+    private static boolean isDecoding(Stream<StackWalker.StackFrame> frames) {
+      return frames.anyMatch(it -> it.getMethodName().equals("decode"));
+    }
+  }
+
+  private long deposits;
+
+  @Update
+  public Slip deposit(long sum) {
+    deposits += sum;
+    return new Slip(deposits);
+  }
+
+  @Update
+  public void close(UpdateContext context) {
+    context.delete();
+  }
+
+  @Task
+  public static CompletableFuture<Long> pay(TaskContext context, String to, int pieces) {
+    return Treasury.paySlowly(context, to, pieces);
+  }
+
+  /** Deposits the 1 with another teller, and pays it back if that fails. */
+  @Task
+  public static CompletableFuture<Long> depositOrRefund(TaskContext context, String with) {
+    TreasuryRef own = TreasuryRef.of(context, context.key());
+    return own.change(-1)
+        .thenCompose(
+            gold ->
+                TellerRef.of(context, with)
+                    .deposit(gold)
+                    .thenApply(Slip::sum)
+                    .exceptionallyCompose(_ -> own.change(1)));
+  }
+
   @Task
   public static CompletableFuture<byte[]> chargeForStatement(TaskContext context, int bytes) {
     return TreasuryRef.of(context, context.key()).change(-1).thenApply(_ -> new byte[bytes]);
