@@ -43,6 +43,7 @@ import dev.tern.core.state.ActorFailures;
 import dev.tern.core.store.Store;
 import dev.tern.core.witness.CommitMarkGossip;
 import dev.tern.core.witness.CommitMarkStorage;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -220,6 +221,35 @@ public final class Host implements ShardHost {
         .sorted(Map.Entry.comparingByKey())
         .limit(most)
         .toList();
+  }
+
+  public long stuckTaskCount() {
+    return slots.serving().mapToLong(it -> it.tasks().stuckCount()).sum();
+  }
+
+  /** The first of this host's stuck tasks whose ids sort after one. */
+  public List<StuckTask> stuckTasks(String after, int most) {
+    return slots
+        .serving()
+        .flatMap(it -> it.tasks().stuck().stream())
+        .filter(it -> it.id().compareTo(after) > 0)
+        .sorted(Comparator.comparing(StuckTask::id))
+        .limit(most)
+        .toList();
+  }
+
+  /**
+   * Stops trying a stuck task, and says whether this host had it. It says so once that is durable,
+   * and nothing if the shard is lost first.
+   */
+  public void dropStuckTask(String id, Consumer<Boolean> then) {
+    for (OpenShard tenancy : slots.serving().toList()) {
+      if (tenancy.tasks().drop(id)) {
+        tenancy.shard().afterCommit(() -> then.accept(true));
+        return;
+      }
+    }
+    then.accept(false);
   }
 
   /** Drops every actor that is at rest from memory, and returns how many there were. */

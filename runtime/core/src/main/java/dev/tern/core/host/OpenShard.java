@@ -50,7 +50,7 @@ final class OpenShard {
   private final Shard shard;
   private final Catalog catalog;
   private final TaskUpdateRelay relays;
-  private final RunningTasks tasks;
+  private final TaskFinisher tasks;
   private final Ownership ownership;
   private final Activations<Copy> copies;
   private final VerdictArchiveSweep archives;
@@ -68,8 +68,8 @@ final class OpenShard {
     this.shard = shard;
     this.catalog = catalog;
     this.relays = new TaskUpdateRelay(shard, caller, catalog);
-    this.tasks = new RunningTasks(shard, caller, relays, catalog);
-    this.ownership = new Ownership(shard, catalog, caller, tasks::call);
+    this.tasks = new TaskFinisher(shard, caller, relays, catalog, this::taskStorage);
+    this.ownership = new Ownership(shard, catalog, caller, tasks);
     this.archives = new VerdictArchiveSweep(shard, this::tidyCopy);
     RecentClients clients = new RecentClients(shard);
     UnheardVerdicts unheard = new UnheardVerdicts(shard);
@@ -77,7 +77,8 @@ final class OpenShard {
         new Activations<>(
             shard,
             StoreKeys.Role.COPY,
-            (among, type, id) -> new Copy(among, type, id, archives, clients, unheard, this::startInRegion));
+            (among, type, id) ->
+                new Copy(among, type, id, archives, clients, unheard, tasks::callAtCopy));
     shard.meta().storedCopies().start();
     this.estate = new InheritedReceiptTransfer(shard);
     this.horizon = new KeyHorizon(shard, catalog, copies);
@@ -87,6 +88,8 @@ final class OpenShard {
     for (Outbox.Sender sender : senders) {
       if (sender.role() == StoreKeys.Role.HOME) {
         ownership.resume(sender.actor());
+      } else if (sender.role() == StoreKeys.Role.TASKS) {
+        Outbox.read(shard, sender, tasks::restore, () -> {});
       } else if (catalog.type(sender.actor().type()) instanceof ActorType<?> type) {
         copies.resume(type, sender.actor());
       } else {
@@ -102,6 +105,10 @@ final class OpenShard {
 
   DeadLetterIndex deadLetters() {
     return ownership.deadLetters();
+  }
+
+  TaskFinisher tasks() {
+    return tasks;
   }
 
   Shard shard() {
@@ -167,8 +174,8 @@ final class OpenShard {
     }
   }
 
-  private void startInRegion(CallAttempt attempt, boolean deleted) {
-    tasks.call(attempt, deleted, () -> TaskStorage.inRegion(shard, attempt.call().actor()));
+  private void taskStorage(ActorId actor, Consumer<TaskStorage> then) {
+    ownership.taskStorage(actor, then);
   }
 
   void inquire(CallAttempt attempt, UpdateReceipt receipt) {

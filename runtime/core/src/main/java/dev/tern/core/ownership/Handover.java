@@ -69,16 +69,16 @@ final class Handover {
     if (!shard.reaches(region)) {
       retry.expedite();
     } else if (retry.fire(nowMs)) {
-      List<byte[]> verdicts =
-          resident.sequencer() instanceof Sequencer sequencer
-              ? sequencer.feed().untaken()
-              : List.of();
+      List<byte[]> outbox = new ArrayList<>(ownership.tasks().marksOf(id));
+      if (resident.sequencer() instanceof Sequencer sequencer) {
+        outbox.addAll(sequencer.feed().untaken());
+      }
       List<Store.Entry> memories = toSend(lastMemories);
       memories.addAll(shard.forgotten().entries());
       shard.send(
           region,
           new ShardMessage.Handover(
-              id, shard.clockS(), image.header(), image.state(), verdicts, memories));
+              id, shard.clockS(), image.header(), image.state(), outbox, memories));
     }
   }
 

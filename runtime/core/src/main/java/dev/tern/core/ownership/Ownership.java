@@ -1,6 +1,5 @@
 package dev.tern.core.ownership;
 
-import dev.tern.core.state.LiveState;
 import dev.tern.api.Tern;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
@@ -24,6 +23,7 @@ import dev.tern.core.shard.ShardClock;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.shard.TaskStorage;
+import dev.tern.core.state.LiveState;
 import dev.tern.core.store.Store;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -31,11 +31,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 
 /** The homes of one shard, and the way to them for calls and messages. */
 public final class Ownership {
@@ -48,11 +46,7 @@ public final class Ownership {
   private final CallForwarder forwarding;
   private final Long2ObjectOpenHashMap<LongConsumer> bequests = new Long2ObjectOpenHashMap<>(2);
 
-  public Ownership(
-      Shard shard,
-      Catalog catalog,
-      Tern caller,
-      ResidentTasks tasks) {
+  public Ownership(Shard shard, Catalog catalog, Tern caller, ResidentTasks tasks) {
     this.tasks = tasks;
     this.shard = shard;
     this.catalog = catalog;
@@ -200,7 +194,19 @@ public final class Ownership {
   }
 
   void startTask(CallAttempt attempt, OwnershipRecord home, OwnedActor resident) {
-    tasks.call(attempt, LiveState.isDeleted(home.state()), () -> new OwnedTaskStorage(shard, home, resident));
+    tasks.call(
+        attempt,
+        LiveState.isDeleted(home.state()),
+        () -> new OwnedTaskStorage(shard, home, resident));
+  }
+
+  /** Passes on the storage of an actor's tasks, unless the actor has gone, and their marks too. */
+  public void taskStorage(ActorId actor, Consumer<TaskStorage> then) {
+    visitAny(actor, home -> home.taskStorage(then));
+  }
+
+  ResidentTasks tasks() {
+    return tasks;
   }
 
   EffectsContext post() {
@@ -267,6 +273,7 @@ public final class Ownership {
     Map<ActorId, List<Store.Entry>> outcomes = new LinkedHashMap<>();
     List<Store.Entry> memories = new ArrayList<>(bequest.memories());
     memories.removeIf(shard.witnesses()::inherit);
+    memories.removeIf(it -> StoreKeys.isMarkOfTaskAtCopy(it.key()) && tasks.adopt(it.value()));
     for (Store.Entry entry : memories) {
       if (StoreKeys.isOutcome(entry.key())) {
         outcomes.computeIfAbsent(StoreKeys.actorOf(entry.key()), _ -> new ArrayList<>()).add(entry);

@@ -21,10 +21,14 @@ import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.TaskKeyStamp;
+import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.sight.ActorInspection;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,9 +97,11 @@ public final class OwnershipRecord extends Activation {
       affairs.arrived(shiftS);
     }
     write(arrival.state(), null);
+    List<byte[]> verdicts = new ArrayList<>(arrival.verdicts());
+    verdicts.removeIf(ownership.tasks()::adopt);
     Sequencer sequencer = resident().sequencer();
     if (sequencer != null) {
-      sequencer.feed().adopt(arrival.verdicts());
+      sequencer.feed().adopt(verdicts);
     }
     site.stats().add(HostStats.Event.HANDOVER_TAKEN);
     announce();
@@ -223,6 +229,12 @@ public final class OwnershipRecord extends Activation {
     }
   }
 
+  void taskStorage(Consumer<TaskStorage> then) {
+    if (resident != null) {
+      then.accept(new OwnedTaskStorage(shard, this, resident));
+    }
+  }
+
   MoveDelay moveDelay() {
     if (moveDelay == null) {
       moveDelay = new MoveDelay(shard, this);
@@ -321,7 +333,7 @@ public final class OwnershipRecord extends Activation {
   @Override
   protected void restoreEntry(byte[] entry) {
     // The mark of undelivered letters is empty, for they themselves are in the header.
-    if (entry.length > 0) {
+    if (entry.length > 0 && !ownership.tasks().restore(entry)) {
       Objects.requireNonNull(resident().sequencer()).feed().restore(entry);
     }
   }
@@ -390,6 +402,7 @@ public final class OwnershipRecord extends Activation {
     if (handover != null) {
       handover.end();
       handover = null;
+      ownership.tasks().deleteMarksOf(id);
       shard.delete(StoreKeys.outbox(StoreKeys.Role.HOME, id));
     }
   }

@@ -229,7 +229,10 @@ public final class ShardEvacuation {
           clocks.addAll(shard.forgotten().entries());
           ownership.bequeath(shard.heir(), clocks, List.of(), () -> emptied = true);
         };
-    Runnable memories = () -> bequeathAll(StoreKeys.memories(), exceptClocks, last);
+    // They follow their logs, so the heir can run them at once.
+    Legacy taskMarks = it -> Optional.of(it).filter(_ -> StoreKeys.isMarkOfTaskAtCopy(it.key()));
+    Runnable tasks = () -> bequeathAll(StoreKeys.outboxes(), taskMarks, last);
+    Runnable memories = () -> bequeathAll(StoreKeys.memories(), exceptClocks, tasks);
     Runnable archives =
         () ->
             bequeathAll(

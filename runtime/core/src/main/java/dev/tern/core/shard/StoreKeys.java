@@ -11,12 +11,14 @@ import java.util.Arrays;
  * {@link dev.tern.core.store.Commit#stagingKey}.
  */
 public final class StoreKeys {
-  /** The two things that a region may hold of an actor. */
+  /** The things that a region may hold of an actor. */
   public enum Role {
     /** The actor itself, or a pointer to where it went. */
     HOME('a'),
     /** The region's copy of a multi-instance actor. */
-    COPY('c');
+    COPY('c'),
+    /** The marks of the tasks that run beside that copy. They have no image. */
+    TASKS('t');
 
     private static final Role[] ALL = values();
     private final char letter;
@@ -223,6 +225,17 @@ public final class StoreKeys {
   /** The outbox entry, with no value, that marks an actor as having letters undelivered. */
   public static byte[] mail(ActorId actor) {
     return outbox(Role.HOME, actor, 0, 0);
+  }
+
+  /** The outbox entry of an unfinished task. Its region is 0 unless it began at a copy. */
+  public static byte[] taskMark(ActorId actor, int region, CallId id) {
+    Output key = new Output().writeRaw(outbox(region == 0 ? Role.HOME : Role.TASKS, actor));
+    id.write(key.writeVarLong(0).writeVarLong(region));
+    return key.toBytes();
+  }
+
+  public static boolean isMarkOfTaskAtCopy(byte[] key) {
+    return key[0] == OUTBOX && roleOf(key) == Role.TASKS;
   }
 
   /** The first key of the alarms that are set for a time on the wall clock, or later. */

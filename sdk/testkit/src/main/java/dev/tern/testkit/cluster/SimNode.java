@@ -12,6 +12,7 @@ import dev.tern.core.cluster.NodeBuild;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.host.Host;
 import dev.tern.core.host.HostSettings;
+import dev.tern.core.host.StuckTask;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.quarantine.Quarantine;
@@ -264,6 +265,18 @@ public final class SimNode {
         .flatMap(it -> it.host().deadLetterSenders("", Integer.MAX_VALUE).stream())
         .map(it -> it.getKey())
         .toList();
+  }
+
+  public List<StuckTask> stuckTasks() {
+    return loops.stream()
+        .filter(_ -> process.alive())
+        .flatMap(it -> it.host().stuckTasks("", Integer.MAX_VALUE).stream())
+        .toList();
+  }
+
+  /** As {@code tern tasks drop}. */
+  public void dropStuckTask(String id) {
+    loops.forEach(it -> it.host().dropStuckTask(id, _ -> {}));
   }
 
   /** What each of its loops has sent since last asked. */

@@ -198,7 +198,7 @@ public final class Simulation {
       market.runUntilMs(world.millis() + 1000 + shape.stormMs());
     }
     if (hasTasks(seed)) {
-      tasks = new TaskWorkload(world, workload::clients);
+      tasks = new TaskWorkload(cluster, workload::clients);
       tasks.runUntilMs(world.millis() + 1000 + shape.stormMs());
     }
     world.runForMs(1000);

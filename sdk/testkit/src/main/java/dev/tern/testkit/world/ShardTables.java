@@ -95,6 +95,10 @@ final class ShardTables {
     return Optional.ofNullable(tables[shard].entries.get(key));
   }
 
+  void remove(int shard, byte[] key) {
+    tables[shard].entries.remove(key);
+  }
+
   void poke(int shard, byte[] key, byte[] value) {
     tables[shard].entries.put(key, value);
   }

@@ -119,6 +119,11 @@ public final class SimStore {
     tables.poke(shard, key, value);
   }
 
+  /** Deletes a key, as {@link #poke} replaces one. */
+  public void remove(int shard, byte[] key) {
+    tables.remove(shard, key);
+  }
+
   /** A copy of all that is stored at this instant, such as a disk that lags from now on holds. */
   public StoppedStore asStopped() {
     return IntStream.rangeClosed(0, Store.SYSTEM_SHARD).mapToObj(tables::entries).toList()::get;
