@@ -1,7 +1,5 @@
 package dev.tern.core.copy;
 
-import java.util.function.BiConsumer;
-import dev.tern.core.state.LiveState;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
@@ -22,7 +20,9 @@ import dev.tern.core.port.Peer;
 import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.sight.ActorInspection;
+import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,7 +128,7 @@ public final class Copy extends Activation {
   private void serve(CallAttempt attempt) {
     if (attempt.method().kind() != ActorMethod.Kind.TASK) {
       teller.serve(attempt);
-    } else if (attempt.stillWanted()) {
+    } else if (!attempt.answered()) {
       tasks.accept(attempt, LiveState.isDeleted(prefix.state()));
     }
   }

@@ -59,6 +59,11 @@ final class InDoubtUpdates {
     return update.awaited == null || (update.postmark != null && !log.beganWithHolds());
   }
 
+  /** Whether the log holds no update, so that the task has changed no actor. */
+  boolean isEmpty() {
+    return byCall.isEmpty();
+  }
+
   /** The region that may have taken a logged update. */
   int regionOf(TaskCall update) {
     return Objects.requireNonNull(byCall.get(update.number)).region();

@@ -2,31 +2,26 @@ package dev.tern.core.host;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.ActorId;
-import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardClock;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.core.shard.TaskStorage;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks under way in one shard, at most one run of each. A retry waits for that run, or ends it
- * before starting another. With the shard's fence, this gives each task's log a single writer.
+ * The tasks under way in one shard, at most one run of each. A retry waits for that run. With the
+ * shard's fence, this gives each task's log a single writer.
  */
 final class RunningTasks {
-  /** A run that has taken longer may be stuck, and a retry starts another. */
-  static final long PATIENCE_MS = 60_000;
-
   private static final long SWEEP_EVERY_MS = 10_000;
 
   /** The log may yet show that the key is this attempt's, and its task half done. */
@@ -35,31 +30,47 @@ final class RunningTasks {
           Answer.Cause.OVERLOADED,
           "another method has just been called with this idempotency key; try again");
 
-  private record Name(ActorId actor, CallId id) {}
+  private static final Answer TOO_MANY =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "the actor has too many unfinished tasks; try again later, or see 'tern tasks list'");
 
-  private record Client(ActorId actor, long id) {}
+  /** Hears of each run that leaves its task with a mark. */
+  interface Listener {
+    void ended(MarkedTask task, RunEnding ending, boolean ofShard);
+  }
 
   private final Shard shard;
   private final Caller caller;
   private final TaskUpdateRelay relays;
   private final Catalog catalog;
+  private final TaskMarks marks;
+  private final Listener listener;
+  private final TaskSeries series;
 
   /** Oldest first. */
-  private final Map<Name, TaskRun> runs = new LinkedHashMap<>();
-
-  /** The numbers of the runs that have no key. */
-  private final Map<Client, TreeSet<Long>> numbers = new HashMap<>();
+  private final Map<TaskName, TaskRun> runs = new LinkedHashMap<>();
 
   private boolean sweeping;
 
-  RunningTasks(Shard shard, Caller caller, TaskUpdateRelay relays, Catalog catalog) {
+  RunningTasks(
+      Shard shard,
+      Caller caller,
+      TaskUpdateRelay relays,
+      Catalog catalog,
+      TaskMarks marks,
+      Listener listener) {
     this.shard = shard;
     this.caller = caller;
     this.relays = relays;
     this.catalog = catalog;
+    this.marks = marks;
+    this.listener = listener;
+    this.series = new TaskSeries(shard.site().loop().random());
   }
 
-  void call(CallAttempt attempt, boolean actorDeleted, Supplier<TaskStorage> storage) {
+  /** {@code region} is as in a {@link TaskName}. */
+  void call(CallAttempt attempt, int region, boolean actorDeleted, Supplier<TaskStorage> storage) {
     CallMessage.Call call = attempt.call();
     if (call.ifVersion() != Request.ANY_VERSION) {
       attempt.answer(
@@ -71,14 +82,18 @@ final class RunningTasks {
       attempt.answer(trouble);
       return;
     }
-    Name name = new Name(call.actor(), call.id());
-    TaskRun earlier = runs.get(name);
+    TaskName name = new TaskName(call.actor(), region, call.id());
+    TaskRun earlier = currentRun(name);
     if (earlier != null && earlier.method() != call.method()) {
       attempt.answer(earlier.hasReadLog() ? StoredOutcome.OTHER_METHOD : KEY_IN_QUESTION);
       return;
     }
-    if (earlier != null && earlier.ageMs() <= PATIENCE_MS) {
+    if (earlier != null) {
       earlier.join(attempt);
+      return;
+    }
+    if (!marks.haveRoomFor(name)) {
+      attempt.answer(TOO_MANY);
       return;
     }
     // An answer of doubt would make every later attempt a repeat, which could then never run.
@@ -100,55 +115,56 @@ final class RunningTasks {
           "the task's actor has been restored since this was sent; try again");
       return;
     }
-    if (earlier != null) {
-      earlier.abandon();
+    TaskLog log = new TaskLog(shard, records, marks, name, attempt, series.join(call));
+    add(name, attempt, log).start(actorDeleted);
+  }
+
+  /** Runs a marked task for no caller, unless a run is under way. */
+  void resume(TaskName name, CallAttempt unheard, TaskStorage storage) {
+    if (currentRun(name) != null) {
+      storage.release();
+      return;
     }
-    TaskLog log = new TaskLog(shard, records, call, floorOf(call));
-    TaskRun run = new TaskRun(shard, caller, relays, catalog, attempt, log, () -> remove(name));
-    add(name, run);
+    shard.site().stats().add(HostStats.Event.TASK_RUN_BY_SHARD);
+    add(name, unheard, TaskLog.ofMarked(shard, storage, marks, name, unheard)).start(false);
+  }
+
+  void abandon(TaskName name) {
+    if (runs.get(name) instanceof TaskRun run) {
+      run.abandon();
+    }
+  }
+
+  /** A run from before its actor left and came back can log nothing, so nobody waits for it. */
+  private @Nullable TaskRun currentRun(TaskName name) {
+    if (runs.get(name) instanceof TaskRun run && !run.canLog()) {
+      run.abandon();
+    }
+    return runs.get(name);
+  }
+
+  private TaskRun add(TaskName name, CallAttempt attempt, TaskLog log) {
+    TaskRun run =
+        new TaskRun(shard, caller, relays, catalog, attempt, log, end -> remove(name, log, end));
+    runs.put(name, run);
     if (!sweeping) {
       sweeping = true;
       shard.schedule(SWEEP_EVERY_MS, this::sweep);
     }
-    run.start(actorDeleted);
+    return run;
   }
 
-  /**
-   * A caller's floor passes a slow task when its deadline does. Passed on to a callee, it would
-   * make late repeats of that task's updates, so then the new task passes on none.
-   */
-  private long floorOf(CallMessage.Call call) {
-    TreeSet<Long> running = numbers.get(new Client(call.actor(), call.id().client()));
-    return running != null && running.first() < call.floor() ? 0 : call.floor();
-  }
-
-  private void add(Name name, TaskRun run) {
-    runs.put(name, run);
-    if (!name.id().named()) {
-      numbers
-          .computeIfAbsent(new Client(name.actor(), name.id().client()), _ -> new TreeSet<>())
-          .add(name.id().sequence());
-    }
-  }
-
-  private void remove(Name name) {
+  private void remove(TaskName name, TaskLog log, RunEnding ending) {
     runs.remove(name);
-    if (!name.id().named()) {
-      numbers.computeIfPresent(
-          new Client(name.actor(), name.id().client()),
-          (_, running) -> {
-            running.remove(name.id().sequence());
-            return running.isEmpty() ? null : running;
-          });
+    series.leave(name, log.mayBeUnfinished());
+    if (marks.get(name) instanceof MarkedTask task) {
+      listener.ended(task, ending, log.hasNoCaller());
     }
   }
 
   /** A run whose future never completes would otherwise keep its actor in memory for ever. */
   private void sweep() {
-    runs.values().stream()
-        .takeWhile(run -> run.ageMs() > TaskRun.LONGEST_RUN_MS)
-        .toList()
-        .forEach(TaskRun::abandon);
+    runs.values().stream().takeWhile(TaskRun::overdue).toList().forEach(TaskRun::expire);
     sweeping = !runs.isEmpty();
     if (sweeping) {
       shard.schedule(SWEEP_EVERY_MS, this::sweep);

@@ -18,9 +18,6 @@ final class TaskCall {
   /** A call that ended sooner was turned away, and did not wait out its deadline. */
   private static final long LEAST_WAIT_MS = 1000;
 
-  /** Any later, a repeat might make the other task start over. */
-  private static final long MOST_WAIT_MS = RunningTasks.PATIENCE_MS - 5000;
-
   enum Kind {
     /** A query, or an inquiry after a receipt. It alone may leave before it is in the log. */
     READ,
@@ -77,7 +74,6 @@ final class TaskCall {
   /** Whether it is an update whose future fails if the result is missing. */
   boolean needsResult;
 
-  private long firstSentMs;
   private long lastSentMs;
 
   /** The floor of an update that has no postmark. */
@@ -118,19 +114,13 @@ final class TaskCall {
   }
 
   void sentAt(long nowMs) {
-    if (state == State.UNSENT) {
-      firstSentMs = nowMs;
-    }
     lastSentMs = nowMs;
     state = State.SENT;
   }
 
   /** Whether this calls a task that may only be slow, and whose run a repeat would wait for. */
   boolean worthRepeating(Answer answer, long nowMs) {
-    return callsTask
-        && AnswerCodec.timedOut(answer)
-        && nowMs - lastSentMs >= LEAST_WAIT_MS
-        && nowMs - firstSentMs < MOST_WAIT_MS;
+    return callsTask && AnswerCodec.timedOut(answer) && nowMs - lastSentMs >= LEAST_WAIT_MS;
   }
 
   boolean updates() {

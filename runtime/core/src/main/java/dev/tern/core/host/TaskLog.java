@@ -22,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,11 @@ import org.jspecify.annotations.Nullable;
 final class TaskLog {
   /** Any later, a sweep may have begun on the steps, and the task is given up. */
   private static final long FINISHABLE_FOR_S = StoredOutcome.LASTING_S / 2;
+
+  /** These stand where a step's record has its index. */
+  private static final int OUTCOME = -1;
+
+  private static final int ARGUMENTS = -2;
 
   /** What the first run drew or read, and every later run takes over. */
   private record Origin(long seed, long wallMs, int birthRegion) {}
@@ -50,7 +56,10 @@ final class TaskLog {
 
   private final Shard shard;
   private final TaskStorage storage;
+  private final TaskMarks marks;
+  private final TaskName name;
   private final CallMessage.Call call;
+  private final String caller;
   private final TaskOutcomeLocation outcomePlace;
   private final List<TaskStep> earlier = new ArrayList<>(0);
 
@@ -64,19 +73,33 @@ final class TaskLog {
   private int length;
   private Vintage vintage = Vintage.HOLDS_AND_DAYS;
 
-  /** The first run's, since a later attempt's may have passed a task that is still running. */
-  private long floor;
+  /** The first run's, which all later ones take over. */
+  private TaskSeries.Place place;
+
+  /** Whether the shard has started this run by itself. */
+  private boolean noCaller;
+
+  private boolean hasOutcome;
 
   /** Whether the last entry is an amendment of this generation, which the next one replaces. */
   private boolean amending;
 
-  /** {@code floor} is what {@link #floor} says unless an earlier run has logged another. */
-  TaskLog(Shard shard, TaskStorage storage, CallMessage.Call call, long floor) {
-    this.floor = floor;
+  /** {@code place} holds unless an earlier run has logged another. */
+  TaskLog(
+      Shard shard,
+      TaskStorage storage,
+      TaskMarks marks,
+      TaskName name,
+      CallAttempt attempt,
+      TaskSeries.Place place) {
+    this.place = place;
+    this.marks = marks;
+    this.name = name;
+    this.caller = attempt.caller();
     this.shard = shard;
     this.storage = storage;
-    this.call = call;
-    this.outcomePlace = new TaskOutcomeLocation(storage, call, recordId(0, -1));
+    this.call = attempt.call();
+    this.outcomePlace = new TaskOutcomeLocation(storage, call, recordId(call.id(), 0, OUTCOME));
     this.beganInEra = era();
     this.runDateMs = shard.forgotten().dateMs();
     HostContext site = shard.site();
@@ -85,6 +108,30 @@ final class TaskLog {
             site.loop().random().nextLong(),
             site.regionClock().nowMs(),
             Caller.birthRegion(site.cluster().region(), site.cluster().topology()));
+  }
+
+  /** For a run that the shard starts by itself, which never begins a task anew. */
+  static TaskLog ofMarked(
+      Shard shard, TaskStorage storage, TaskMarks marks, TaskName name, CallAttempt unheard) {
+    TaskLog log = new TaskLog(shard, storage, marks, name, unheard, TaskSeries.Place.NONE);
+    log.noCaller = true;
+    return log;
+  }
+
+  /** Passes on a marked task's arguments, or null if they have expired with its log. */
+  static void recallArguments(
+      TaskStorage storage, TaskMark mark, Consumer<byte @Nullable []> then) {
+    if (mark.arguments() != null) {
+      then.accept(mark.arguments());
+      return;
+    }
+    storage.recall(
+        recordId(mark.name().id(), 0, ARGUMENTS),
+        found ->
+            then.accept(
+                found != null && found.answer() instanceof Answer.Confirmed it
+                    ? it.result()
+                    : null));
   }
 
   /** Reads what earlier runs left, and passes on the task's answer if that is settled. */
@@ -96,6 +143,9 @@ final class TaskLog {
           } else if (answerFrom(found).equals(UnfinishedTaskAnswers.STRANDED)) {
             then.accept(giveUp());
           } else {
+            if (!(found.answer() instanceof Answer.InDoubt)) {
+              unmark();
+            }
             then.accept(answerFrom(found));
           }
         });
@@ -126,12 +176,16 @@ final class TaskLog {
     step.write(out, shard.site().wallClocks().now());
     out.writeByte(vintage.ordinal());
     if (!call.id().named()) {
-      out.writeVarLong(floor);
+      out.writeVarLong(place.floor()).writeLong(place.series());
     }
     // A task that awaits this one may come back at any time, and must find that it has begun.
     Term term = index == 0 && call.id().awaited() ? Term.AWAITED : Term.LASTING;
-    if (!keep(stepId(index), new Answer.Confirmed(0, out.toBytes()), term)) {
+    if (!takesWrites()) {
       return false;
+    }
+    keep(stepId(index), new Answer.Confirmed(0, out.toBytes()), term);
+    if (index == 0) {
+      putMark();
     }
     length = index + 1;
     amending = step.isAmendment();
@@ -145,13 +199,53 @@ final class TaskLog {
   boolean finish(Answer outcome) {
     boolean moved =
         !earlier.isEmpty() && earlier.getFirst().sent().generation() != storage.generation();
-    if (!keepOutcome(outcome, moved ? Term.LASTING : Term.USUAL)) {
+    // The caller was told to retry, and may do so for days.
+    boolean unheard = noCaller && call.id().named();
+    if (!keepOutcome(outcome, moved || unheard ? Term.LASTING : Term.USUAL)) {
       return false;
+    }
+    hasOutcome = true;
+    unmark();
+    if (length > 0 && hasLargeArguments()) {
+      storage.delete(recordId(call.id(), 0, ARGUMENTS));
     }
     for (int index = 0; index < length; index++) {
       storage.delete(stepId(index));
     }
     return true;
+  }
+
+  /** Marks a task that a caller has resumed, if it began under an older format or was dropped. */
+  void mark() {
+    if (!noCaller && marks.get(name) == null && takesWrites()) {
+      putMark();
+    }
+  }
+
+  /** Leaves the task to its caller, if it has not ended. */
+  void unmark() {
+    if (storage.isCurrent()) {
+      marks.delete(name);
+    }
+  }
+
+  /** False for good once the records have been passed on to another region. */
+  boolean isCurrent() {
+    return storage.isCurrent();
+  }
+
+  boolean hasNoCaller() {
+    return noCaller;
+  }
+
+  /** Whether a later run may make updates that this one, or an earlier one, has logged. */
+  boolean mayBeUnfinished() {
+    return length > 0 && !hasOutcome;
+  }
+
+  /** See {@link MarkedTask#haveSettled}. */
+  boolean haveSettled(Set<Integer> failures) {
+    return marks.get(name) instanceof MarkedTask it && it.haveSettled(failures);
   }
 
   /** Runs an update of the task's own actor, whose writes then follow those of the last step. */
@@ -193,11 +287,11 @@ final class TaskLog {
   }
 
   /**
-   * The floor of the task's numbered updates. Those of one client's tasks share its numbers, and a
-   * callee's record, unless this is 0.
+   * The floor of the task's numbered updates. Those of one {@link TaskSeries} share their client's
+   * numbers, and a callee's record, unless this is 0.
    */
   long floor() {
-    return floor;
+    return place.floor();
   }
 
   /**
@@ -214,8 +308,8 @@ final class TaskLog {
    */
   CallId childId(int ordinal) {
     CallId id = call.id();
-    if (!id.named() && floor != 0) {
-      return id.child(call.actor(), ordinal);
+    if (!id.named() && floor() != 0) {
+      return id.withClient(id.client() ^ place.series()).child(call.actor(), ordinal);
     }
     CallId child = id.withClient(id.client() ^ origin.seed()).child(call.actor(), ordinal);
     // A task that began under disk format 3 goes on under the ids that it had there.
@@ -251,7 +345,8 @@ final class TaskLog {
             TaskStep step =
                 TaskStep.read(in, shard.clockS(), ageS, shard.site().wallClocks().now());
             vintage = in.remaining() > 0 ? in.readEnum(Vintage.ALL) : Vintage.NO_HOLDS;
-            floor = in.remaining() > 0 ? in.readVarLong() : call.floor();
+            long floor = in.remaining() > 0 ? in.readVarLong() : call.floor();
+            place = new TaskSeries.Place(in.remaining() > 0 ? in.readLong() : 0, floor);
             earlier.add(step);
             amending = step.isAmendment() && step.sent().generation() == storage.generation();
             loadStep(then);
@@ -263,6 +358,9 @@ final class TaskLog {
 
   /** Only a task that has not begun may be told that its key is another call's. */
   private @Nullable Answer objectionToFirstRun() {
+    if (noCaller) {
+      return UnfinishedTaskAnswers.LOG_GONE;
+    }
     return outcomePlace.ofAnotherMethod() instanceof StoredOutcome other
         ? answerFrom(other)
         : doubtOfFirstRun();
@@ -301,15 +399,39 @@ final class TaskLog {
   }
 
   private boolean keepOutcome(Answer outcome, Term term) {
-    return keep(outcomePlace.id(), outcome, outcomePlace.term(term));
+    if (!takesWrites()) {
+      return false;
+    }
+    keep(outcomePlace.id(), outcome, outcomePlace.term(term));
+    return true;
   }
 
-  private boolean keep(CallId id, Answer value, Term term) {
-    return !shard.batchFull()
-        && storage.keep(
-            id,
-            new StoredOutcome(shard.clockS(), call.method(), value, beganInEra, term)
-                .bornAt(Math.max(call.bornMs(), runDateMs)));
+  private void putMark() {
+    if (hasLargeArguments()) {
+      Answer arguments = new Answer.Confirmed(0, call.arguments());
+      keep(recordId(call.id(), 0, ARGUMENTS), arguments, Term.LASTING);
+    }
+    byte[] inMark = hasLargeArguments() ? null : call.arguments();
+    marks.put(
+        new TaskMark(name, call.method(), call.floor(), caller, bornMs(), origin.wallMs(), inMark));
+  }
+
+  private boolean hasLargeArguments() {
+    return call.arguments().length > TaskMark.MOST_ARGUMENT_BYTES;
+  }
+
+  private boolean takesWrites() {
+    return !shard.batchFull() && storage.isCurrent();
+  }
+
+  private void keep(CallId id, Answer value, Term term) {
+    storage.keep(
+        id,
+        new StoredOutcome(shard.clockS(), call.method(), value, beganInEra, term).bornAt(bornMs()));
+  }
+
+  private long bornMs() {
+    return Math.max(call.bornMs(), runDateMs);
   }
 
   /** The log tells of other actors, which a restore may have taken back without it. */
@@ -328,14 +450,14 @@ final class TaskLog {
 
   /** Later steps hang on the seed, so those of a forgotten task are never taken for this one's. */
   private CallId stepId(int index) {
-    CallId id = recordId(index == 0 ? 0 : origin.seed(), index);
+    CallId id = recordId(call.id(), index == 0 ? 0 : origin.seed(), index);
     // It is awaited as the outcome is, and so must be forgotten with the same day.
     return index == 0 && call.id().day() > 0 ? id.asAwaited(call.id().day()) : id;
   }
 
-  private CallId recordId(long seed, int index) {
+  private static CallId recordId(CallId task, long seed, int index) {
     Output out = new Output().writeLong(seed).writeInt(index);
-    call.id().write(out);
+    task.write(out);
     return CallId.digestOf(out.toBytes());
   }
 }

@@ -18,6 +18,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.MemoryErrors;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.host.RunEnding.Cause;
 import dev.tern.core.host.TaskCall.Kind;
 import dev.tern.core.host.TaskCall.State;
 import dev.tern.core.host.TaskStep.Told;
@@ -27,10 +28,12 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.SlowCalls;
 import dev.tern.core.state.LiveState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
@@ -51,7 +54,10 @@ final class TaskRun {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRun.class);
 
   /** Any later, an update that another run of the task made may have been forgotten. */
-  static final long LONGEST_RUN_MS = 3 * 60_000;
+  private static final long LONGEST_RUN_MS = 3 * 60_000;
+
+  private static final String WORK_FAILED =
+      "its blocking work keeps failing, and the task does not catch that; see the node's log";
 
   private final Shard shard;
   private final CallAttempt first;
@@ -63,7 +69,7 @@ final class TaskRun {
   private final OutcomeReleaser releases;
   private final TaskUpdateRelay relays;
   private final TaskCalls code;
-  private final Runnable onEnd;
+  private final Consumer<RunEnding> onEnd;
   private final long beganMs;
   private final List<CallAttempt> attempts = new ArrayList<>(1);
 
@@ -80,9 +86,15 @@ final class TaskRun {
   private boolean advancing;
   private boolean ended;
   private boolean wasStopped;
+  private boolean progressed;
 
-  /** How many failures the code was told that are not in the log, and that a retry may not meet. */
-  private int unloggedFailures;
+  /**
+   * By number, the failures that the code was told and the log was not. A retry may fare better.
+   */
+  private final Set<Integer> unloggedFailures = new HashSet<>(0);
+
+  /** Whether one of those is a query's. */
+  private boolean readFailed;
 
   /** What the code's future came to. */
   private @Nullable Answer result;
@@ -94,7 +106,7 @@ final class TaskRun {
       Catalog catalog,
       CallAttempt attempt,
       TaskLog log,
-      Runnable onEnd) {
+      Consumer<RunEnding> onEnd) {
     this.shard = shard;
     this.first = attempt;
     this.type = Objects.requireNonNull(catalog.type(attempt.call().actor().type()));
@@ -126,7 +138,11 @@ final class TaskRun {
     return hasReadLog;
   }
 
-  long ageMs() {
+  boolean canLog() {
+    return log.isCurrent();
+  }
+
+  private long ageMs() {
     return shard.site().loop().millis() - beganMs;
   }
 
@@ -174,6 +190,19 @@ final class TaskRun {
   /** Ends the run. From here on it logs nothing, and its code is told nothing. */
   void abandon() {
     interrupt(CUT_SHORT);
+  }
+
+  boolean overdue() {
+    return ageMs() > LONGEST_RUN_MS;
+  }
+
+  /** Ends an {@link #overdue} run. If it has only waited for itself, so will the next. */
+  void expire() {
+    if (progressed || open.values().stream().anyMatch(TaskCall::updates)) {
+      abandon();
+    } else {
+      fault(CUT_SHORT, "a run got no further in three minutes; see its blocking work and futures");
+    }
   }
 
   private void run() {
@@ -254,7 +283,7 @@ final class TaskRun {
             shard.run(
                 () -> {
                   if (work.undecidedBy(answer) && !threwBefore) {
-                    end(CallAttempt::answer, INTERRUPTED);
+                    fault(INTERRUPTED, WORK_FAILED);
                   } else if (!ended) {
                     tell(work, answer);
                     replay(step, nextAnswer);
@@ -273,6 +302,7 @@ final class TaskRun {
       unsent.stream().filter(it -> it.kind == Kind.READ).forEach(this::send);
     } else {
       count(HostStats.Event.TASK_RESUMED);
+      log.mark();
       // Retries may write nothing for long, and a crash would then make their updates look young.
       shard.meta().saveClockIfAheadS(0);
       // The last step may have been read before it was confirmed.
@@ -295,7 +325,7 @@ final class TaskRun {
   }
 
   private void send(TaskCall call) {
-    if (ageMs() > LONGEST_RUN_MS) {
+    if (overdue()) {
       abandon();
       return;
     }
@@ -375,7 +405,7 @@ final class TaskRun {
       return;
     }
     if (replaying && !log.earlier().isEmpty()) {
-      end(CallAttempt::answer, INTERRUPTED);
+      fault(INTERRUPTED, String.valueOf(stop.getMessage()));
       return;
     }
     result = new Answer.Rejected(String.valueOf(stop.getMessage()), false);
@@ -395,13 +425,13 @@ final class TaskRun {
     if (failure != null && MemoryErrors.within(failure) != null) {
       // Another run may have the memory, so this one decides nothing.
       failures.report(failure, false);
-      end(CallAttempt::answer, CUT_SHORT);
+      fault(CUT_SHORT, "the task's code ran out of memory");
       return;
     }
     if (failure != null) {
       boolean wrapped = failure instanceof CompletionException && failure.getCause() != null;
       // Blocking work that failed has been counted, and a run that has ended decides nothing.
-      boolean counted = unloggedFailures == 0 && !ended;
+      boolean counted = unloggedFailures.isEmpty() && !ended;
       result = failures.rejection(wrapped ? failure.getCause() : failure, counted);
     } else if (value != null && value.length > Limits.RESULT_BYTES) {
       result = TaskFailures.RESULT_TOO_LARGE;
@@ -424,9 +454,12 @@ final class TaskRun {
     if (ended || replaying || awaitsDirectory()) {
       return;
     }
-    if (!unlogged.isEmpty() && unloggedFailures > 1) {
+    if (!unlogged.isEmpty()
+        && unloggedFailures.size() > 1
+        && (readFailed || !log.haveSettled(unloggedFailures))) {
       // Only the last is known to be caught. Logging one that is not would doom every retry.
-      end(CallAttempt::answer, INTERRUPTED);
+      Cause cause = readFailed ? Cause.WAITING : Cause.SEVERAL_FAILURES;
+      end(CallAttempt::answer, INTERRUPTED, cause, WORK_FAILED);
     } else if (!unlogged.isEmpty() && shard.batchFull()) {
       shard.afterCommit(this::advanceSoon);
     } else if (!unlogged.isEmpty() && !logStep()) {
@@ -483,10 +516,12 @@ final class TaskRun {
     if (!log.append(step)) {
       return false;
     }
+    progressed = true;
     if (heard.fitOneStep()) {
       releases.logged();
       heardOfUpdates = false;
-      unloggedFailures = 0;
+      unloggedFailures.clear();
+      readFailed = false;
     }
     heard.removeFirst();
     List<TaskCall> logged = new ArrayList<>(unlogged);
@@ -506,7 +541,7 @@ final class TaskRun {
     if (heardOfUpdates
         && !wasStopped
         && unlogged.isEmpty()
-        && unloggedFailures == 0
+        && unloggedFailures.isEmpty()
         && heard.fitOneStep()) {
       logStep();
     }
@@ -517,7 +552,7 @@ final class TaskRun {
    * wait for that step, nor the code for its commit: all that the code does next waits at the gate.
    */
   private boolean runsInSameBatch(TaskCall call) {
-    if (call.ownUpdate == null || ageMs() > LONGEST_RUN_MS) {
+    if (call.ownUpdate == null || overdue()) {
       return false;
     }
     CallAttempt attempt =
@@ -555,7 +590,8 @@ final class TaskRun {
     for (TaskCall call : open.values()) {
       if (call.state == State.FAILED) {
         logAnswers();
-        unloggedFailures++;
+        unloggedFailures.add(call.number);
+        readFailed |= call.kind == Kind.READ;
         hear(call, Objects.requireNonNull(call.failure));
         advanceSoon();
         return;
@@ -566,8 +602,10 @@ final class TaskRun {
 
   private void finish(Answer outcome) {
     Check.that(unlogged.isEmpty(), "a task ends with calls that are not in its log");
-    if (unloggedFailures > 0 && outcome instanceof Answer.Rejected) {
+    if (readFailed && outcome instanceof Answer.Rejected) {
       end(CallAttempt::answer, INTERRUPTED);
+    } else if (!unloggedFailures.isEmpty() && outcome instanceof Answer.Rejected) {
+      fault(INTERRUPTED, WORK_FAILED);
     } else if (log.finish(outcome)) {
       releases.finished();
       end(CallAttempt::answerAfterCommit, log.unlessOutdated(outcome));
@@ -591,10 +629,23 @@ final class TaskRun {
     end(CallAttempt::answer, why);
   }
 
+  /** Ends the run for a fault of the task's own. If no actor has changed, nothing is half done. */
+  private void fault(Answer answer, String reason) {
+    if (!ended && !replaying && exposures.isEmpty()) {
+      log.unmark();
+    }
+    end(CallAttempt::answer, answer, Cause.FAULT, reason);
+  }
+
   private void end(BiConsumer<CallAttempt, Answer> how, Answer answer) {
+    Cause cause = UnfinishedTaskAnswers.willPass(answer) ? Cause.WAITING : Cause.FAULT;
+    end(how, answer, cause, answer instanceof Answer.InDoubt it ? it.reason() : "");
+  }
+
+  private void end(BiConsumer<CallAttempt, Answer> how, Answer answer, Cause cause, String reason) {
     if (!ended) {
       ended = true;
-      onEnd.run();
+      onEnd.accept(new RunEnding(cause, reason, progressed, Set.copyOf(unloggedFailures)));
       attempts.forEach(attempt -> how.accept(attempt, answer));
       log.release();
     }

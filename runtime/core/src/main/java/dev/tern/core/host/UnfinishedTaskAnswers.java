@@ -47,6 +47,10 @@ final class UnfinishedTaskAnswers {
           "the task is part done, and one of its updates was applied but its result is no longer"
               + " kept; look at the actors that it calls");
 
+  static final Answer.InDoubt LOG_GONE =
+      new Answer.InDoubt(
+          "the task is part done, and its log has expired; look at the actors that it calls");
+
   static final Answer RESULT_UNREADABLE =
       new Answer.InDoubt(
           "the task is part done, and this build cannot read the result of one of its updates; deploy"
@@ -57,6 +61,13 @@ final class UnfinishedTaskAnswers {
   /** Whether an answer shows that the task which gave it had no outcome yet. */
   static boolean saysUnfinished(Answer answer) {
     return answer.equals(INTERRUPTED) || answer.equals(TURNED_AWAY) || answer.equals(QUARANTINED);
+  }
+
+  /** Whether a run that ended so was only kept waiting, by something that passes by itself. */
+  static boolean willPass(Answer answer) {
+    return answer.equals(INTERRUPTED)
+        || answer.equals(CUT_SHORT)
+        || answer instanceof Answer.Refused;
   }
 
   /** What a task is in doubt for, if one of its updates ended in this way. */

@@ -74,13 +74,16 @@ final class OwnedTaskStorage implements TaskStorage {
   }
 
   @Override
-  public boolean keep(CallId id, StoredOutcome record) {
-    if (!home.houses(resident)) {
-      return false;
+  public boolean isCurrent() {
+    return home.houses(resident);
+  }
+
+  @Override
+  public void keep(CallId id, StoredOutcome record) {
+    if (isCurrent()) {
+      shard.memories().keep(resident.outcomeKey(id), record);
+      resident.noteMemory(record);
     }
-    shard.memories().keep(resident.outcomeKey(id), record);
-    resident.noteMemory(record);
-    return true;
   }
 
   @Override

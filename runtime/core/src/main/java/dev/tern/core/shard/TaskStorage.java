@@ -22,8 +22,11 @@ public interface TaskStorage {
    */
   boolean mayLackRecords(int knownEra);
 
-  /** Adds a record to the open batch, or returns false if the actor has moved away. */
-  boolean keep(CallId id, StoredOutcome record);
+  /** False for good once the records have begun to be passed on to another region. */
+  boolean isCurrent();
+
+  /** Adds a record to the open batch, unless the actor has moved away. */
+  void keep(CallId id, StoredOutcome record);
 
   /** Deletes a record that will not be recalled again. Call it only after a {@link #keep}. */
   void delete(CallId id);
@@ -42,7 +45,11 @@ public interface TaskStorage {
 
   /** Records that stay in this region, for a task that cannot be retried through another. */
   static TaskStorage inRegion(Shard shard, ActorId actor) {
-    int region = shard.site().cluster().region();
+    return inRegion(shard, actor, shard.site().cluster().region());
+  }
+
+  /** The same, for the records of a region that may have left them to this one. */
+  static TaskStorage inRegion(Shard shard, ActorId actor, int region) {
     return new TaskStorage() {
       @Override
       public void recall(CallId id, Consumer<@Nullable StoredOutcome> then) {
@@ -65,9 +72,13 @@ public interface TaskStorage {
       }
 
       @Override
-      public boolean keep(CallId id, StoredOutcome record) {
+      public boolean isCurrent() {
+        return !shard.meta().bequeathing();
+      }
+
+      @Override
+      public void keep(CallId id, StoredOutcome record) {
         shard.memories().keep(StoreKeys.memory(actor, region, id), record);
-        return true;
       }
 
       @Override
@@ -77,7 +88,7 @@ public interface TaskStorage {
 
       @Override
       public long generation() {
-        return region;
+        return shard.site().cluster().region();
       }
 
       @Override

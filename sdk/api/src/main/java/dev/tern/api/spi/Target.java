@@ -1,6 +1,5 @@
 package dev.tern.api.spi;
 
-import dev.tern.api.TaskContext;
 import dev.tern.api.Confirmed;
 import dev.tern.api.InDoubt;
 import dev.tern.api.Invalid;
@@ -8,6 +7,7 @@ import dev.tern.api.Lost;
 import dev.tern.api.Reading;
 import dev.tern.api.Refused;
 import dev.tern.api.Rejected;
+import dev.tern.api.TaskContext;
 import dev.tern.api.Tentative;
 import dev.tern.api.Tern;
 import dev.tern.api.View;

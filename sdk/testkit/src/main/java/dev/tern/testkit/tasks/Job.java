@@ -1,5 +1,6 @@
 package dev.tern.testkit.tasks;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -30,12 +31,36 @@ public record Job(long id, String path, List<Branch> branches) {
     POOL,
     /** Calls a task of a multi-instance actor. */
     NEST_IN_POOL,
+    /** Posts once it has caught two failures of blocking work, side by side. */
+    RECOVER,
+    /** Posts to a key of a region that never joins, and then posts that this failed. */
+    STRAY,
     /** Breaks the rules: chooses its calls by chance from outside the context. */
     GAMBLE
   }
 
   /** One chain of calls, and the two wallets that it may use. */
   public record Branch(Kind kind, String wallet, String other) {}
+
+  /** The steps that the job has posted once it has ended, less those that it may leave out. */
+  List<String> certainSteps() {
+    List<String> steps = new ArrayList<>();
+    for (int i = 0; i < branches.size(); i++) {
+      String step = path + i;
+      List<String> endings =
+          switch (branches.get(i).kind()) {
+            case COLLECT, CHOOSE, DRAW, LOOK_UP -> List.of("", "a");
+            case TWINS -> List.of("=", "a", "b");
+            case MINT -> List.of("", "a", "b");
+            case LOOK_UP_OBJECT, RECOVER -> List.of("");
+            case NEST, NEST_IN_POOL -> List.of(".0", ".0a", ".1", ".1a", ".1b");
+            case POOL, STRAY -> List.of("a");
+            case GAMBLE -> List.of();
+          };
+      endings.forEach(ending -> steps.add(step + ending));
+    }
+    return steps;
+  }
 
   /** Whether Tern may rightly find that a retry cannot go on. */
   boolean mayStayPartDone() {

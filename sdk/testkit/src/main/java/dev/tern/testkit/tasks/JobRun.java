@@ -17,6 +17,7 @@ import java.util.random.RandomGenerator;
 /** The code of the tasks. It notes postings in the order that their answers come. */
 final class JobRun {
   static final String POOL = "pool";
+  private static final String NOWHERE = "~99~nobody";
   static final String MINTED = "minted ";
 
   private final TaskContext context;
@@ -70,11 +71,24 @@ final class JobRun {
       case POOL -> pool(step).thenCompose(count -> own(step + "a", count));
       case NEST_IN_POOL ->
           SharedWalletRef.of(context, POOL).work(nested(step, it)).thenAccept(made::addAll);
+      case RECOVER ->
+          CompletableFuture.allOf(failInVain(), failInVain())
+              .thenCompose(_ -> post(step, it.wallet(), ""));
+      case STRAY -> post(step, NOWHERE, "").exceptionallyCompose(_ -> own(step + "a", "astray"));
       case GAMBLE ->
           outside.nextInt(4) == 0
               ? completedFuture(0)
               : post(step, outside.nextBoolean() ? it.wallet() : it.other(), "");
     };
+  }
+
+  private CompletableFuture<Boolean> failInVain() {
+    return context
+        .<Boolean>blocking(
+            () -> {
+              throw new IOException("declined");
+            })
+        .exceptionally(_ -> false);
   }
 
   private static long lookUp(RandomGenerator outside) throws IOException {

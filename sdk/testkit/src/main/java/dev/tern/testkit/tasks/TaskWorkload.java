@@ -6,12 +6,15 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
+import dev.tern.core.host.StuckTask;
 import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.tasks.Job.Branch;
 import dev.tern.testkit.tasks.Job.Kind;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 /** Clients that start jobs, repeat them and move their actors, and the audit that follows. */
 public final class TaskWorkload {
   private static final long PATIENCE_MS = 60_000;
+
+  /** A nested task and its caller may each pause for 30 s, more than once. */
+  private static final long UNATTENDED_PATIENCE_MS = 150_000;
+
   private static final int RETRIES_IN_STORM = 4;
 
   private static final Comparator<Posting> BY_STEP = Comparator.comparing(Posting::toString);
@@ -48,6 +55,7 @@ public final class TaskWorkload {
   }
 
   private final World world;
+  private final SimCluster cluster;
   private final Supplier<List<SimClient>> clients;
   private final List<String> wallets;
   private final List<Kind> kinds;
@@ -55,12 +63,16 @@ public final class TaskWorkload {
   private final double gapMs;
   private final double moveShare;
 
-  public TaskWorkload(World world, Supplier<List<SimClient>> clients) {
-    this.world = world;
+  public TaskWorkload(SimCluster cluster, Supplier<List<SimClient>> clients) {
+    this.cluster = cluster;
+    this.world = cluster.world();
     this.clients = clients;
     this.wallets = IntStream.range(0, world.random().nextInt(2, 9)).mapToObj(i -> "w" + i).toList();
-    this.kinds =
+    List<Kind> drawn =
         Stream.of(Kind.values()).filter(it -> it == Kind.COLLECT || world.chance(0.5)).toList();
+    // A failure that is not caught rejects its task, if it comes thrice beside those that are.
+    this.kinds =
+        drawn.stream().filter(it -> it != Kind.RECOVER || !drawn.contains(Kind.LOOK_UP)).toList();
     this.gapMs = 60L << world.random().nextInt(3);
     this.moveShare = world.random().nextBoolean() ? 0 : world.random().nextDouble(0.4);
   }
@@ -87,10 +99,12 @@ public final class TaskWorkload {
   }
 
   /**
-   * Repeats each job that has a key until it is confirmed, or said to be unable to go on. Then
-   * checks that no step was posted twice, and that a confirmed job left just what it reported.
+   * Waits for each job that has begun to end by itself. Then repeats each that has a key until it
+   * is confirmed, or said to be unable to go on. Then checks that no step was posted twice, and
+   * that a confirmed job left just what it reported.
    */
   public void audit() {
+    awaitEndsWithoutCallers();
     List<Submitted> open = new ArrayList<>(jobs.stream().filter(Submitted::keyed).toList());
     for (Submitted it : List.copyOf(open)) {
       insist(it.request, answer -> settles(it, answer) && open.remove(it));
@@ -99,11 +113,47 @@ public final class TaskWorkload {
       throw new Violation(
           "TasksFinish", open.getFirst().job + " is still answered " + open.getFirst().last);
     }
+    Map<Long, List<Posting>> byJob = postingsByJob();
+    jobs.forEach(it -> check(it, byJob.getOrDefault(it.job.id(), List.of())));
+  }
+
+  private void awaitEndsWithoutCallers() {
+    long untilMs = world.millis() + UNATTENDED_PATIENCE_MS;
+    for (long waitMs = 1000; ; waitMs = Math.min(2 * waitMs, 16_000)) {
+      Map<Long, List<Posting>> byJob = postingsByJob();
+      List<Submitted> halfDone =
+          jobs.stream().filter(it -> isHalfDone(it, byJob.get(it.job.id()))).toList();
+      if (halfDone.isEmpty()) {
+        return;
+      }
+      if (world.millis() > untilMs) {
+        Job job = halfDone.getFirst().job;
+        throw new Violation("TasksEndByThemselves", job + " left only " + byJob.get(job.id()));
+      }
+      world.runForMs(waitMs);
+    }
+  }
+
+  /** One that breaks the rules may be listed for the operator instead. */
+  private boolean isHalfDone(Submitted it, @Nullable List<Posting> found) {
+    return found != null
+        && !found.stream().map(Posting::step).toList().containsAll(it.job.certainSteps())
+        && !(it.job.mayStayPartDone() && isListed(it));
+  }
+
+  private boolean isListed(Submitted it) {
+    return cluster.nodes().stream()
+        .flatMap(node -> node.stuckTasks().stream())
+        .map(StuckTask::arguments)
+        .anyMatch(arguments -> Arrays.equals(arguments, it.request.arguments()));
+  }
+
+  private Map<Long, List<Posting>> postingsByJob() {
     Map<Long, List<Posting>> byJob = new LinkedHashMap<>();
     List<Posting> postings = read(Stream.concat(wallets.stream(), Stream.of(JobRun.POOL)).toList());
     postings.addAll(read(mintedIn(postings)));
     postings.forEach(it -> byJob.computeIfAbsent(it.job(), _ -> new ArrayList<>()).add(it));
-    jobs.forEach(it -> check(it, byJob.getOrDefault(it.job.id(), List.of())));
+    return byJob;
   }
 
   private void check(Submitted it, List<Posting> found) {

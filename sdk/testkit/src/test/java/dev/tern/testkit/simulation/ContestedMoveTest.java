@@ -15,7 +15,6 @@ import dev.tern.testkit.treasury.TreasuryType;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two regions take turns at asking for one actor, each for a task. No fault is in force. */
 final class ContestedMoveTest {
@@ -32,7 +31,6 @@ final class ContestedMoveTest {
   }
 
   @Test
-  @ExpectedToFail("P-11")
   void andIfTheyOverlap() {
     assertServed(100);
   }

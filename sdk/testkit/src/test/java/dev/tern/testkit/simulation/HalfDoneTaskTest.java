@@ -1,6 +1,5 @@
 package dev.tern.testkit.simulation;
 
-import dev.tern.testkit.treasury.Teller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Services;
@@ -11,6 +10,7 @@ import dev.tern.core.Limits;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.treasury.Bank;
+import dev.tern.testkit.treasury.Teller;
 import dev.tern.testkit.treasury.TellerRef;
 import dev.tern.testkit.treasury.TellerType;
 import dev.tern.testkit.treasury.TreasuryRef;
@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With no fault, a task that has made an update comes to an end, and does not deny that update. */
 final class HalfDoneTaskTest {
@@ -50,7 +49,6 @@ final class HalfDoneTaskTest {
   }
 
   @Test
-  @ExpectedToFail("E152")
   void aTaskGoesOnFromTwoFailuresThatItCaughtSideBySide() {
     retry(TellerRef.Requests.askTwiceAndRefund("crown"));
 

@@ -60,7 +60,7 @@ final class LateAttemptTest {
     scenario.cluster.links().add(noAnswers);
     assertThat(scenario.call(scenario.inWest, PAY_OUT).getFirst())
         .isInstanceOf(Answer.InDoubt.class);
-    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.crashWestAndUnmarkTasks();
     scenario.west.nodes().forEach(SimNode::start);
     scenario.cluster.links().remove(noAnswers);
   }

@@ -46,7 +46,7 @@ final class OldTaskTest {
     scenario.partition();
     scenario.inWest.caller().call(payOut, _ -> {});
     scenario.world.runForMs(300);
-    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.crashWestAndUnmarkTasks();
 
     long seed = new Input(makeOld(0, 0, lessBytes)).readLong();
     makeOld(seed, 1, lessBytes);
@@ -78,7 +78,7 @@ final class OldTaskTest {
     scenario.partition();
     scenario.inWest.caller().call(payOut, _ -> {});
     scenario.world.runForMs(300);
-    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.crashWestAndUnmarkTasks();
 
     makeOld(new Input(makeOld(0, 0, 1)).readLong(), 1, 1);
     scenario.call(
@@ -93,10 +93,46 @@ final class OldTaskTest {
     assertThat(balance("far")).isEqualTo(90);
   }
 
-  /** Rewrites a step as an older format had it, and returns that. */
+  /** Its log names no series, and the shard takes it over from its first retry. */
+  @Test
+  void oneWithNoKeyIsFinishedAfterOneRetryThatFails() {
+    scenario.deploy(new Catalog(List.of(TreasuryType.INSTANCE, MultiProbeType.INSTANCE)));
+    scenario.settled(scenario.inEast, TreasuryRef.Requests.change("far", 0));
+    scenario.settled(scenario.inWest, TreasuryRef.Requests.change("crown", 90));
+    assertThat(balance("far")).isZero();
+    Request payOut = TreasuryRef.Requests.payOutAll("crown", "far");
+    CallId task = CallId.numbered(7, 5);
+    scenario.partition();
+    scenario.inWest.caller().call(payOut, task, 5, _ -> {});
+    scenario.world.runForMs(300);
+    scenario.crashWestAndUnmarkTasks();
+
+    makeOld(task, new Input(makeOld(task, 0, 0, Long.BYTES)).readLong(), 1, Long.BYTES);
+    Request payment = TreasuryRef.Requests.change("far", 90);
+    scenario.inEast.caller().call(payment, task.child(CROWN, 1), 5, _ -> {});
+    scenario.world.runForMs(5000);
+    scenario.west.nodes().forEach(SimNode::start);
+    scenario.heal();
+    scenario.world.runForMs(15_000);
+    scenario.partition();
+    scenario.inWest.caller().call(payOut, task, 5, _ -> {});
+    scenario.world.runForMs(5000);
+    assertThat(scenario.taskMarks()).isOne();
+    scenario.heal();
+    scenario.world.runForMs(45_000);
+
+    assertThat(scenario.taskMarks()).isZero();
+    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(0L, 90L);
+  }
+
   private byte[] makeOld(long seed, int index, int lessBytes) {
+    return makeOld(TASK, seed, index, lessBytes);
+  }
+
+  /** Rewrites a step as an older format had it, and returns that. */
+  private byte[] makeOld(CallId task, long seed, int index, int lessBytes) {
     Output name = new Output().writeLong(seed).writeInt(index);
-    TASK.write(name);
+    task.write(name);
     byte[] key = StoreKeys.outcome(CROWN, 0, CallId.digestOf(name.toBytes()));
     StoredOutcome stored =
         StoredOutcome.read(scenario.west.store().peek(CROWN.shard(), key).orElseThrow());

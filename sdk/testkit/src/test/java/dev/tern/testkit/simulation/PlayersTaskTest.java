@@ -17,6 +17,7 @@ import dev.tern.core.access.SubjectQuotas;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.tasks.Job;
@@ -103,6 +104,8 @@ final class PlayersTaskTest {
     Request task = SharedWalletRef.Requests.work("till", job(1, "a"));
     scenario.partition();
     send(connect(scenario.west), task, 5, 5);
+    scenario.crashWestAndUnmarkTasks();
+    scenario.west.nodes().forEach(SimNode::start);
     scenario.heal();
     scenario.world.runForMs(70_000);
     VerifiedToken promoted = VerifiedToken.until(Long.MAX_VALUE, Identity.of("mallory", "service"));

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.TypedMethod;
 import dev.tern.core.Catalog;
+import dev.tern.core.Limits;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -20,6 +23,7 @@ import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 
 /**
  * Two regions of one node each, a client in each, and only the faults that a test deals by hand.
@@ -96,6 +100,36 @@ final class Scenario {
     cluster.nodes().forEach(SimNode::start);
     assertThat(cluster.awaitReady(10_000)).isTrue();
     world.runForMs(3000);
+  }
+
+  /**
+   * Crashes the west, and takes the marks off its tasks. They then stay as they are until they are
+   * retried, as do those that began under disk format 5.
+   */
+  void crashWestAndUnmarkTasks() {
+    west.nodes().forEach(SimNode::crash);
+    world.runForMs(100);
+    forEachTaskMark(west, west.store()::remove);
+  }
+
+  /** How many tasks are marked as unfinished, in all stores. */
+  int taskMarks() {
+    int[] count = {0};
+    cluster.regions().forEach(region -> forEachTaskMark(region, (_, _) -> count[0]++));
+    return count[0];
+  }
+
+  private static void forEachTaskMark(SimRegion region, BiConsumer<Integer, byte[]> action) {
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      for (byte[] key : region.store().keys(shard, StoreKeys.outboxes())) {
+        byte[] entry = region.store().peek(shard, key).orElseThrow();
+        boolean ofHome =
+            StoreKeys.ofHome(key) && entry.length > 0 && new Input(entry).readInt() == 0;
+        if (ofHome || StoreKeys.isMarkOfTaskAtCopy(key)) {
+          action.accept(shard, key);
+        }
+      }
+    }
   }
 
   void partition() {

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task with no key outlasts its caller's deadline, and that caller goes on to other tasks. */
 final class SlowTaskTest {
@@ -67,7 +66,6 @@ final class SlowTaskTest {
   }
 
   @Test
-  @ExpectedToFail("E131")
   void andForOneThatTakesOverAMinute() {
     assertThat(balancesAfterTaskOf(4 * SLOW)).containsExactly(-1L, 1L);
   }

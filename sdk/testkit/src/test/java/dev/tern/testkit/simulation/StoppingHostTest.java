@@ -18,7 +18,9 @@ import dev.tern.testkit.treasury.TreasuryType;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -88,6 +90,44 @@ final class StoppingHostTest {
   @ExpectedToFail("P-13")
   void andAsOneDoes() {
     assertServedAsANodeStops(hurriedClient(), StoppingHostTest::payWest);
+  }
+
+  @Test
+  void andEachEndsAllTheSameThoughNobodyRetriesIt() {
+    SimClient client = hurriedClient();
+    List<Long> before = balancesInWest();
+    for (int i = 0; i < CALLS; i++) {
+      client.caller().call(payWest(i), _ -> {});
+      if (i == CALLS / 2) {
+        east.nodes().getFirst().stop();
+      }
+      world.runForMs(20);
+    }
+    world.runForMs(10_000);
+    east.nodes().getFirst().start();
+    world.runForMs(30_000);
+
+    List<Long> after = balancesInWest();
+    assertThat(IntStream.range(0, CALLS).mapToObj(i -> after.get(i) - before.get(i)))
+        .contains(2L)
+        .isSubsetOf(0L, 2L);
+  }
+
+  private List<Long> balancesInWest() {
+    Long[] found = new Long[CALLS];
+    for (int i = 0; i < CALLS; i++) {
+      int at = i;
+      inWest
+          .caller()
+          .call(
+              TreasuryRef.Requests.balance("western" + i),
+              it ->
+                  found[at] =
+                      TreasuryType.BALANCE.decode(
+                          Objects.requireNonNull(((Answer.Confirmed) it).result())));
+    }
+    world.runForMs(2000);
+    return List.of(found);
   }
 
   private SimClient hurriedClient() {

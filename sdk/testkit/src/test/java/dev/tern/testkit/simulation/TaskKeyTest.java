@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.treasury.TreasuryRef;
@@ -106,6 +107,8 @@ final class TaskKeyTest {
     assertThat(scenario.call(scenario.inWest, request).getFirst())
         .isInstanceOf(Answer.InDoubt.class);
     scenario.world.runForMs(5000);
+    scenario.crashWestAndUnmarkTasks();
+    scenario.west.nodes().forEach(SimNode::start);
     scenario.heal();
     scenario.world.runForMs(15_000);
   }

@@ -376,7 +376,7 @@ final class UnheardUpdateTest {
   }
 
   private void restartWest() {
-    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.crashWestAndUnmarkTasks();
     scenario.west.nodes().forEach(SimNode::start);
   }
 
@@ -414,7 +414,7 @@ final class UnheardUpdateTest {
     scenario.cluster.links().add(noAnswers);
     assertThat(scenario.call(scenario.inWest, payOut).getFirst())
         .isInstanceOf(Answer.InDoubt.class);
-    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.crashWestAndUnmarkTasks();
     scenario.west.nodes().forEach(SimNode::start);
     scenario.cluster.links().remove(noAnswers);
     scenario.world.runForMs(15_000);

@@ -20,4 +20,9 @@ public class Kiosk {
   public static CompletableFuture<Long> pay(TaskContext context, String to, int pieces) {
     return Treasury.paySlowly(context, to, pieces);
   }
+
+  @Task
+  public static CompletableFuture<Long> payByBank(TaskContext context, String to) {
+    return Teller.payByBank(context, to);
+  }
 }

@@ -1,14 +1,14 @@
 package dev.tern.testkit.treasury;
 
-import java.util.stream.Stream;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.tern.api.UpdateContext;
-import dev.tern.api.Update;
 import dev.tern.api.Actor;
 import dev.tern.api.Instances;
 import dev.tern.api.Task;
 import dev.tern.api.TaskContext;
+import dev.tern.api.Update;
+import dev.tern.api.UpdateContext;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
 /** Tasks that take 1 out of the treasury of the same name, and then meet trouble. */
 @Actor(Instances.SINGLE)
@@ -47,6 +47,25 @@ public class Teller {
     return Treasury.paySlowly(context, to, pieces);
   }
 
+  /** Pays the 1 once the bank has answered, and catches nothing. */
+  @Task
+  public static CompletableFuture<Long> payByBank(TaskContext context, String to) {
+    return TreasuryRef.of(context, context.key())
+        .change(-1)
+        .thenCompose(gold -> ask(context).thenApply(_ -> gold))
+        .thenCompose(TreasuryRef.of(context, to)::change);
+  }
+
+  @Task
+  public static CompletableFuture<String> ask(TaskContext context) {
+    return context.blocking(context.service(Bank.class)::ask);
+  }
+
+  @Task
+  public static CompletableFuture<Long> peek(TaskContext context, String treasury) {
+    return TreasuryRef.of(context, treasury).balance();
+  }
+
   /** Deposits the 1 with another teller, and pays it back if that fails. */
   @Task
   public static CompletableFuture<Long> depositOrRefund(TaskContext context, String with) {
@@ -70,11 +89,11 @@ public class Teller {
   public static CompletableFuture<Long> askTwiceAndRefund(TaskContext context) {
     TreasuryRef own = TreasuryRef.of(context, context.key());
     return own.change(-1)
-        .thenCompose(_ -> ask(context).thenCombine(ask(context), String::concat))
+        .thenCompose(_ -> askInVain(context).thenCombine(askInVain(context), String::concat))
         .thenCompose(_ -> own.change(1));
   }
 
-  private static CompletableFuture<String> ask(TaskContext context) {
-    return context.blocking(context.service(Bank.class)::ask).exceptionally(_ -> "no");
+  private static CompletableFuture<String> askInVain(TaskContext context) {
+    return ask(context).exceptionally(_ -> "no");
   }
 }

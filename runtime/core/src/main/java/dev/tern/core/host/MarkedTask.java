@@ -1,0 +1,72 @@
+package dev.tern.core.host;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A task that has a mark, and how its runs have fared in this epoch. */
+final class MarkedTask {
+  private static final long FIRST_PAUSE_MS = 1000;
+  private static final long LONGEST_PAUSE_MS = 30_000;
+  private static final long LONGEST_PAUSE_OF_STUCK_MS = 5 * 60_000;
+
+  /** One fault may be chance, such as a pause of the process or a host of the last build. */
+  private static final int FAULTS_OF_STUCK = 3;
+
+  private static final int RUNS_THAT_SETTLE_FAILURES = 2;
+
+  final TaskMark mark;
+
+  /** Whether a timer or a queue holds it for its next run. */
+  boolean scheduled;
+
+  private long pauseMs = FIRST_PAUSE_MS;
+  private int faults;
+  private Set<Integer> lastFailures = Set.of();
+  private int runsWithThoseFailures;
+  private String lastFault = "";
+
+  MarkedTask(TaskMark mark) {
+    this.mark = mark;
+  }
+
+  /**
+   * Takes note of a run that ended with no outcome. A caller's counts only if it got further, since
+   * a caller may retry at any rate and with other arguments.
+   */
+  void ended(RunEnding ending, boolean ofShard) {
+    if (ending.progressed()) {
+      pauseMs = FIRST_PAUSE_MS;
+      faults = 0;
+      runsWithThoseFailures = 0;
+    } else if (ofShard) {
+      switch (ending.cause()) {
+        case WAITING -> faults = trouble() == null ? 0 : faults;
+        case SEVERAL_FAILURES -> {
+          runsWithThoseFailures =
+              ending.failedCalls().equals(lastFailures) ? runsWithThoseFailures + 1 : 1;
+          lastFailures = ending.failedCalls();
+        }
+        case FAULT -> {
+          faults++;
+          lastFault = ending.reason();
+        }
+      }
+      pauseMs =
+          Math.min(2 * pauseMs, trouble() == null ? LONGEST_PAUSE_MS : LONGEST_PAUSE_OF_STUCK_MS);
+    }
+  }
+
+  long pauseMs() {
+    return pauseMs;
+  }
+
+  /** Why the task is stuck, or null if it only waits. */
+  @Nullable String trouble() {
+    return faults >= FAULTS_OF_STUCK ? lastFault : null;
+  }
+
+  /** Whether just these pieces of work have failed in so many runs that a step may hold them. */
+  boolean haveSettled(Set<Integer> failures) {
+    return failures.equals(lastFailures) && runsWithThoseFailures >= RUNS_THAT_SETTLE_FAILURES;
+  }
+}

@@ -1,0 +1,220 @@
+package dev.tern.core.host;
+
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.Catalog;
+import dev.tern.core.caller.Caller;
+import dev.tern.core.ownership.ResidentTasks;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.TaskStorage;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sees each task of one shard to its end, with or without its caller. A task that has a {@link
+ * TaskMark} is at all times either running or scheduled to run again.
+ */
+final class TaskFinisher implements ResidentTasks {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskFinisher.class);
+
+  /** A long cut leaves many tasks waiting, and their runs must not crowd out new calls. */
+  private static final int RUNS_A_TURN = 8;
+
+  private static final long TURN_EVERY_MS = 100;
+
+  private static final String METHOD_MISSING =
+      "this build lacks the task's type or method; deploy one that has it";
+
+  private final Shard shard;
+  private final Catalog catalog;
+  private final TaskMarks marks;
+  private final RunningTasks running;
+  private final BiConsumer<ActorId, Consumer<TaskStorage>> storageOfResident;
+  private final Queue<MarkedTask> due = new ArrayDeque<>(0);
+  private boolean turnScheduled;
+
+  /** {@code storageOfResident} gives the storage of an actor that has marks here. */
+  TaskFinisher(
+      Shard shard,
+      Caller caller,
+      TaskUpdateRelay relays,
+      Catalog catalog,
+      BiConsumer<ActorId, Consumer<TaskStorage>> storageOfResident) {
+    this.shard = shard;
+    this.catalog = catalog;
+    this.storageOfResident = storageOfResident;
+    this.marks = new TaskMarks(shard);
+    this.running = new RunningTasks(shard, caller, relays, catalog, marks, this::ended);
+  }
+
+  @Override
+  public void call(CallAttempt attempt, boolean actorDeleted, Supplier<TaskStorage> storage) {
+    running.call(attempt, 0, actorDeleted, storage);
+  }
+
+  /** Takes the call of a task that runs beside this region's copy of its actor. */
+  void callAtCopy(CallAttempt attempt, boolean actorDeleted) {
+    if (shard.meta().bequeathing()) {
+      attempt.refuse(Answer.Cause.REGION_LEAVING, "this region is leaving; call its heir");
+      return;
+    }
+    ActorId actor = attempt.call().actor();
+    int region = shard.site().cluster().region();
+    running.call(attempt, region, actorDeleted, () -> TaskStorage.inRegion(shard, actor));
+  }
+
+  @Override
+  public boolean restore(byte[] entry) {
+    if (TaskMark.isOne(entry)) {
+      schedule(marks.restore(TaskMark.of(entry)), 0);
+    }
+    return TaskMark.isOne(entry);
+  }
+
+  @Override
+  public boolean adopt(byte[] entry) {
+    if (TaskMark.isOne(entry)) {
+      TaskMark mark = TaskMark.of(entry);
+      count(
+          mark.name().region() == 0
+              ? HostStats.Event.TASK_HANDED_OVER
+              : HostStats.Event.TASK_INHERITED);
+      schedule(marks.put(mark), 0);
+    }
+    return TaskMark.isOne(entry);
+  }
+
+  @Override
+  public List<byte[]> marksOf(ActorId actor) {
+    return marks.following(actor).stream().map(TaskMark::toBytes).toList();
+  }
+
+  @Override
+  public void deleteMarksOf(ActorId actor) {
+    marks.following(actor).forEach(it -> marks.delete(it.name()));
+  }
+
+  int stuckCount() {
+    return marks.stuck().size();
+  }
+
+  List<StuckTask> stuck() {
+    return marks.stuck().stream().map(StuckTask::of).toList();
+  }
+
+  /** Stops trying a stuck task, as of the open batch. Returns false if there is none of this id. */
+  boolean drop(String id) {
+    for (MarkedTask task : marks.stuck()) {
+      if (StuckTask.of(task).id().equals(id)) {
+        marks.delete(task.mark.name());
+        running.abandon(task.mark.name());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void ended(MarkedTask task, RunEnding ending, boolean ofShard) {
+    task.ended(ending, ofShard);
+    if (task.trouble() == null) {
+      marks.stuck().remove(task);
+    } else if (marks.stuck().add(task)) {
+      count(HostStats.Event.TASK_STUCK);
+      LOG.warn(
+          "a task of {} is stuck: {}. See 'tern tasks list'",
+          task.mark.name().actor(),
+          task.trouble());
+    }
+    postpone(task);
+  }
+
+  /** Tasks that one fault has stopped come back at different times. */
+  private void postpone(MarkedTask task) {
+    schedule(task, shard.site().loop().random().nextLong(task.pauseMs() / 2, task.pauseMs()));
+  }
+
+  private void schedule(MarkedTask task, long delayMs) {
+    if (!task.scheduled) {
+      task.scheduled = true;
+      shard.schedule(
+          delayMs,
+          () -> {
+            due.add(task);
+            if (!turnScheduled) {
+              runSome();
+            }
+          });
+    }
+  }
+
+  private void runSome() {
+    turnScheduled = !due.isEmpty();
+    if (turnScheduled) {
+      shard.schedule(TURN_EVERY_MS, this::runSome);
+    }
+    for (int i = 0; i < RUNS_A_TURN && !due.isEmpty() && shardIsFit(); i++) {
+      MarkedTask task = due.remove();
+      task.scheduled = false;
+      if (isMarked(task)) {
+        findStorage(task);
+      }
+    }
+  }
+
+  private boolean shardIsFit() {
+    return shard.loadTrouble() == null
+        && shard.witnesses().trusted()
+        && !shard.site().cluster().storeTrust().stopped();
+  }
+
+  private void findStorage(MarkedTask task) {
+    TaskName name = task.mark.name();
+    if (name.region() == 0) {
+      storageOfResident.accept(name.actor(), storage -> findArguments(task, storage));
+    } else {
+      findArguments(task, TaskStorage.inRegion(shard, name.actor(), name.region()));
+    }
+  }
+
+  private void findArguments(MarkedTask task, TaskStorage storage) {
+    TaskLog.recallArguments(storage, task.mark, arguments -> resume(task, storage, arguments));
+  }
+
+  private void resume(MarkedTask task, TaskStorage storage, byte @Nullable [] arguments) {
+    ActorMethod method = catalog.method(task.mark.name().actor(), task.mark.method());
+    if (!isMarked(task)) {
+      storage.release();
+    } else if (!storage.isCurrent()) {
+      // The mark is on its way to another region, and may yet come back.
+      storage.release();
+      postpone(task);
+    } else if (method == null || method.kind() != ActorMethod.Kind.TASK || arguments == null) {
+      storage.release();
+      String reason = arguments == null ? UnfinishedTaskAnswers.LOG_GONE.reason() : METHOD_MISSING;
+      ended(task, new RunEnding(RunEnding.Cause.FAULT, reason, false, Set.of()), true);
+    } else {
+      CallAttempt unheard = new CallAttempt(task.mark.toCall(arguments), method, _ -> false, null);
+      unheard.enter(shard);
+      running.resume(task.mark.name(), unheard, storage);
+    }
+  }
+
+  private boolean isMarked(MarkedTask task) {
+    return marks.get(task.mark.name()) == task;
+  }
+
+  private void count(HostStats.Event event) {
+    shard.site().stats().add(event);
+  }
+}

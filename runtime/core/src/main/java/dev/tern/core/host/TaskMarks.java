@@ -1,0 +1,93 @@
+package dev.tern.core.host;
+
+import dev.tern.core.ActorId;
+import dev.tern.core.shard.Shard;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link TaskMark}s of one shard, as of its open batch. A mark is written in the batch of its
+ * task's first step, and deleted in that of the outcome. Only one region ever acts on it.
+ */
+final class TaskMarks {
+  /** From here on an actor begins no more tasks. That is about 16,000 small ones. */
+  private static final long ROOM_BYTES = 4 << 20;
+
+  private static final class OfActor {
+    final Map<TaskName, MarkedTask> tasks = new LinkedHashMap<>(2);
+    long weightBytes;
+  }
+
+  private final Shard shard;
+  private final Map<ActorId, OfActor> byActor = new HashMap<>(0);
+  private final Set<MarkedTask> stuck = new LinkedHashSet<>(0);
+
+  TaskMarks(Shard shard) {
+    this.shard = shard;
+  }
+
+  @Nullable MarkedTask get(TaskName name) {
+    return byActor.get(name.actor()) instanceof OfActor it ? it.tasks.get(name) : null;
+  }
+
+  boolean haveRoomFor(TaskName name) {
+    return !(byActor.get(name.actor()) instanceof OfActor it)
+        || it.weightBytes < ROOM_BYTES
+        || it.tasks.containsKey(name);
+  }
+
+  /** Those that go wherever the actor goes. */
+  List<TaskMark> following(ActorId actor) {
+    return byActor.get(actor) instanceof OfActor it
+        ? it.tasks.values().stream()
+            .map(task -> task.mark)
+            .filter(mark -> mark.name().region() == 0)
+            .toList()
+        : List.of();
+  }
+
+  /** Adds a mark to the open batch. */
+  MarkedTask put(TaskMark mark) {
+    shard.put(mark.name().markKey(), mark.toBytes());
+    return restore(mark);
+  }
+
+  /** Takes up a mark that the store has. */
+  MarkedTask restore(TaskMark mark) {
+    forget(mark.name());
+    MarkedTask task = new MarkedTask(mark);
+    OfActor all = byActor.computeIfAbsent(mark.name().actor(), _ -> new OfActor());
+    all.tasks.put(mark.name(), task);
+    all.weightBytes += mark.weightBytes();
+    return task;
+  }
+
+  /** A mark that is still being read stays, and the run that it causes finds the outcome. */
+  void delete(TaskName name) {
+    if (forget(name)) {
+      shard.delete(name.markKey());
+    }
+  }
+
+  Set<MarkedTask> stuck() {
+    return stuck;
+  }
+
+  private boolean forget(TaskName name) {
+    if (!(byActor.get(name.actor()) instanceof OfActor all
+        && all.tasks.remove(name) instanceof MarkedTask task)) {
+      return false;
+    }
+    all.weightBytes -= task.mark.weightBytes();
+    stuck.remove(task);
+    if (all.tasks.isEmpty()) {
+      byActor.remove(name.actor());
+    }
+    return true;
+  }
+}
