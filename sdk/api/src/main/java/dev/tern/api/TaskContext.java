@@ -28,9 +28,9 @@ public interface TaskContext extends Tern {
    * completes on the task's thread, so calls may be chained to it. A task that is retried may do
    * the work again, so make that harmless. Once an update rests on its result, a retry is given
    * that result if it is null, a Boolean, an Integer, a Long, a String or a byte array, and is
-   * stored in 8 MiB. If the work throws, the future fails with that exception, and a retry is given
-   * a copy that has no stack trace. If the work did not make it, as with a constant, or if it holds
-   * more than plain values, a retry does the work again.
+   * stored in 8 MiB. If the work throws, the future fails in every run with a copy of that
+   * exception, which has its class, message, fields and causes but no stack trace. One that holds
+   * more than plain values is replaced by a {@link WorkFailed}.
    */
   <T> CompletableFuture<T> blocking(Callable<T> work);
 }

@@ -1,12 +1,13 @@
 package dev.tern.core.host;
 
+import dev.tern.core.MemoryErrors;
+import dev.tern.api.spi.RunStopped;
 import dev.tern.api.Refused;
 import dev.tern.api.Rejected;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Utf8;
-import dev.tern.api.spi.WorkOrigin;
 import dev.tern.core.Limits;
 import dev.tern.core.port.Loop;
 import dev.tern.core.state.ActorFailures;
@@ -15,13 +16,12 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A task's blocking work, seen as a call. The log holds its ending exactly or not at all, and then
- * a retry does the work again. Such an ending is logged as in doubt if it was a failure, and
- * otherwise as confirmed with no result.
+ * A task's blocking work, seen as a call. The log holds a result exactly or not at all, and then a
+ * retry does the work again. It holds every failure, since even the first run is told only that
+ * much of one. Disk format 5 logged some failures as in doubt, and their work is done again too.
  */
 final class BlockingCall<T> {
   private static final int THROWN = 6;
@@ -52,30 +52,26 @@ final class BlockingCall<T> {
     Runnable errand =
         () -> {
           try {
-            T result = WorkOrigin.call(work);
+            T result = work.call();
             loop.execute(
                 () -> {
                   ending = new Ending(result, null, encodeResult(result));
                   then.accept(new Answer.Confirmed(0, null));
                 });
           } catch (Throwable e) {
-            failed(e, this::isNew, then);
+            failed(e, then);
           }
         };
     if (!loop.offload(errand)) {
       failed(
           new Refused(Answer.Cause.OVERLOADED, "too much blocking work is under way"),
-          _ -> true,
           then);
     }
   }
 
-  /** What the log is to hold of the ending that was given this answer. */
-  Answer inLog(Answer answer) {
-    byte[] bytes = Objects.requireNonNull(ending).bytes();
-    return bytes == null && answer instanceof Answer.InDoubt
-        ? answer
-        : new Answer.Confirmed(0, bytes);
+  /** What the log is to hold of the ending. */
+  Answer inLog() {
+    return new Answer.Confirmed(0, Objects.requireNonNull(ending).bytes());
   }
 
   /** Takes over an earlier run's ending, or returns false if the work must be done again. */
@@ -104,25 +100,23 @@ final class BlockingCall<T> {
     }
   }
 
-  private boolean isNew(Throwable thrown) {
-    return WorkOrigin.madeInWork(thrown) && !WorkOrigin.mayBeRefilled(thrown, application);
-  }
-
-  private void failed(Throwable cause, Predicate<Throwable> isNew, Consumer<Answer> then) {
-    Ending failure = new Ending(null, cause, encodeThrown(cause, isNew));
+  private void failed(Throwable cause, Consumer<Answer> then) {
+    byte[] copy = ExceptionBytes.write(cause, application);
+    // The node's guards must see these as they are.
+    Throwable told =
+        cause instanceof RunStopped || MemoryErrors.within(cause) != null
+            ? cause
+            : ExceptionBytes.read(copy, application);
+    Ending failure =
+        new Ending(
+            null,
+            Objects.requireNonNull(told),
+            new Output().writeByte(THROWN).writeBytes(copy).toBytes());
     loop.execute(
         () -> {
           ending = failure;
           then.accept(answerTo(cause));
         });
-  }
-
-  /** Null unless a retry can be told a copy in its place. */
-  private byte @Nullable [] encodeThrown(Throwable cause, Predicate<Throwable> isNew) {
-    return ExceptionBytes.write(cause, isNew) instanceof byte[] bytes
-            && ExceptionBytes.read(bytes, application) != null
-        ? new Output().writeByte(THROWN).writeBytes(bytes).toBytes()
-        : null;
   }
 
   /** Only a {@link Rejected} is the work's last word. A retry may fare better with the rest. */

@@ -1,9 +1,16 @@
 package dev.tern.core.host;
 
+import java.util.function.UnaryOperator;
+import java.util.Objects;
+import java.util.List;
+import java.io.InvalidObjectException;
+import java.lang.reflect.Field;
+import java.io.Serializable;
+import dev.tern.api.WorkFailed;
+import dev.tern.api.Rejected;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.NotSerializableException;
 import java.io.ObjectInputFilter;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
@@ -13,21 +20,25 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An exception as a task's log holds it: its class, message, fields and causes, but no stack trace.
- * Only exceptions and plain values are read back, so the bytes can bring no other class to life.
+ * A constant is held by its name. Only exceptions and plain values are read back, so the bytes can bring no other class to life.
  */
 final class ExceptionBytes {
   private static final int MOST_BYTES = 64 << 10;
   private static final int MOST_DEPTH = 32;
+  private static final int MOST_MESSAGE_CHARS = 4096;
+
+  /** Names the static field that holds an exception, which code may know by its identity. */
+  private record Constant(String owner, String field) implements Serializable {}
 
   /** What every exception is made of. */
   private static final Set<Class<?>> PARTS =
       Set.of(
           Object.class,
+          Constant.class,
           StackTraceElement.class,
           ArrayList.class,
           Collections.emptyList().getClass());
@@ -47,13 +58,80 @@ final class ExceptionBytes {
 
   private ExceptionBytes() {}
 
-  /**
-   * Null if the exception is too large, or holds what cannot be written. Null too unless it and all
-   * exceptions within it are new: code may know an older one by its identity.
-   */
-  static byte @Nullable [] write(Throwable thrown, Predicate<Throwable> isNew) {
+  /** As much of an exception as this loader can read back. */
+  static byte[] write(Throwable thrown, ClassLoader loader) {
+    List<UnaryOperator<Throwable>> ways =
+        List.of(it -> it, it -> hasOnlyPlainFields(it) ? it : standIn(it, it.getCause()));
+    for (UnaryOperator<Throwable> way : ways) {
+      if (write(thrown, loader, way) instanceof byte[] bytes && read(bytes, loader) != null) {
+        return bytes;
+      }
+    }
+    return Objects.requireNonNull(write(standIn(thrown, null), loader, it -> it));
+  }
+
+  private static Throwable standIn(Throwable thrown, @Nullable Throwable cause) {
+    String message = messageOf(thrown);
+    return thrown instanceof Rejected
+        ? new Rejected(String.valueOf(message))
+        : new WorkFailed(thrown.getClass().getName(), message, cause);
+  }
+
+  private static @Nullable String messageOf(Throwable thrown) {
+    try {
+      return thrown.getMessage() instanceof String it
+          ? it.substring(0, Math.min(it.length(), MOST_MESSAGE_CHARS))
+          : null;
+    } catch (RuntimeException | StackOverflowError _) {
+      return null;
+    }
+  }
+
+  private static boolean hasOnlyPlainFields(Throwable thrown) {
+    for (Class<?> type = thrown.getClass(); type != Throwable.class; type = type.getSuperclass()) {
+      for (Field field : type.getDeclaredFields()) {
+        if (!Modifier.isStatic(field.getModifiers())
+            && (Modifier.isTransient(field.getModifiers()) || !isPlain(field.getType()))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** A constant's stack trace shows the class whose initializer made it. */
+  private static @Nullable Constant nameOf(Throwable thrown, ClassLoader loader) {
+    for (StackTraceElement frame : thrown.getStackTrace()) {
+      if (frame.getMethodName().equals("<clinit>")) {
+        try {
+          for (Field field : Class.forName(frame.getClassName(), false, loader).getDeclaredFields()) {
+            if (thrown.equals(constantIn(field))) {
+              return new Constant(frame.getClassName(), field.getName());
+            }
+          }
+        } catch (ReflectiveOperationException | LinkageError _) {
+          // Its class is not the application's, or has failed to initialize.
+          return null;
+        }
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Throwable constantIn(Field field) throws IllegalAccessException {
+    return Modifier.isStatic(field.getModifiers())
+            && Modifier.isFinal(field.getModifiers())
+            && Throwable.class.isAssignableFrom(field.getType())
+            && field.trySetAccessible()
+        ? (Throwable) field.get(null)
+        : null;
+  }
+
+  /** Null if the exception is too large, or holds what cannot be written. */
+  private static byte @Nullable [] write(
+      Throwable thrown, ClassLoader loader, UnaryOperator<Throwable> replacer) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (ObjectOutputStream out = new Writer(bytes, isNew)) {
+    try (ObjectOutputStream out = new Writer(bytes, loader, replacer)) {
       out.writeObject(thrown);
     } catch (IOException | RuntimeException | LinkageError | StackOverflowError _) {
       return null;
@@ -96,18 +174,21 @@ final class ExceptionBytes {
   }
 
   private static final class Writer extends ObjectOutputStream {
-    private final Predicate<Throwable> isNew;
+    private final ClassLoader loader;
+    private final UnaryOperator<Throwable> replacer;
 
-    Writer(ByteArrayOutputStream bytes, Predicate<Throwable> isNew) throws IOException {
+    Writer(ByteArrayOutputStream bytes, ClassLoader loader, UnaryOperator<Throwable> replacer)
+        throws IOException {
       super(bytes);
-      this.isNew = isNew;
+      this.loader = loader;
+      this.replacer = replacer;
       enableReplaceObject(true);
     }
 
     @Override
-    protected Object replaceObject(Object part) throws NotSerializableException {
-      if (part instanceof Throwable it && !isNew.test(it)) {
-        throw new NotSerializableException(it.getClass().getName());
+    protected Object replaceObject(Object part) {
+      if (part instanceof Throwable it) {
+        return nameOf(it, loader) instanceof Constant name ? name : replacer.apply(it);
       }
       return part instanceof StackTraceElement[] ? new StackTraceElement[0] : part;
     }
@@ -120,6 +201,19 @@ final class ExceptionBytes {
       super(new ByteArrayInputStream(bytes));
       this.loader = loader;
       setObjectInputFilter(ExceptionBytes::judge);
+      enableResolveObject(true);
+    }
+
+    @Override
+    protected Object resolveObject(Object part) throws IOException {
+      try {
+        return part instanceof Constant(String owner, String field)
+            ? Objects.requireNonNull(
+                constantIn(Class.forName(owner, false, loader).getDeclaredField(field)))
+            : part;
+      } catch (ReflectiveOperationException e) {
+        throw new InvalidObjectException("this build lacks " + part, e);
+      }
     }
 
     @Override

@@ -367,7 +367,7 @@ final class TaskRun {
   }
 
   private void hear(TaskCall call, Answer answer) {
-    heard.add(new Told(call.number, call.work == null ? answer : call.work.inLog(answer)));
+    heard.add(new Told(call.number, call.work == null ? answer : call.work.inLog()));
     heardOfUpdates |= call.updates();
     tell(call, answer);
   }

@@ -1,5 +1,8 @@
 package dev.tern.testkit.simulation;
 
+import java.util.concurrent.ExecutionException;
+import org.junit.jupiter.params.provider.Arguments;
+import dev.tern.api.WorkFailed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Rejected;
@@ -27,9 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A retry is told the very ending that its first run's blocking work had, or does it again. */
+/** A retry is told the very ending that its first run was told, or does the work again. */
 final class BlockingReplayTest {
   /** Holds more than plain values, so that no log can. */
   private static final class Unreachable extends IOException {
@@ -133,7 +135,6 @@ final class BlockingReplayTest {
   }
 
   @Test
-  @ExpectedToFail("E151")
   void andOneWhoseCauseAThreadOfALibraryMade() {
     bank = onAnotherThread(() -> "paid".substring(5));
 
@@ -165,53 +166,44 @@ final class BlockingReplayTest {
     assertThat(heardByRetry(() -> "paid")).isEqualTo("ends in 61");
   }
 
-  static Stream<Supplier<Exception>> failuresThatNoLogCanHold() {
+  static Stream<Arguments> failuresThatNoLogHoldsAsTheyAre() {
+    String standIn = WorkFailed.class.getName() + ": ";
     return Stream.of(
-        Unreachable::new,
-        () -> new BadResponse(402),
-        () -> Bank.CLOSED,
-        () -> Bank.FROZEN,
-        () -> new UncheckedIOException(Bank.CLOSED));
+        throwing(Unreachable::new, standIn + "https://bank.example (for "),
+        throwing(() -> new BadResponse(402), standIn + "status 402 (for "),
+        throwing(() -> new IOException("x".repeat(100_000)), standIn + "xxx"),
+        throwing(
+            () -> new ExecutionException("async", new BadResponse(402)),
+            "ExecutionException: async, caused by " + standIn + "status 402"),
+        throwing(() -> Bank.CLOSED, "closed, caused by null, a constant"),
+        throwing(() -> new UncheckedIOException(Bank.CLOSED), "closed, a constant"),
+        throwing(() -> Bank.FROZEN, "Rejected: frozen"),
+        throwing(() -> LoadedLate.CLOSED, "IOException: closed"),
+        Arguments.of(new Refilling(), "IOException: declined"),
+        Arguments.of(new RefillingByReference(), "IOException: declined"),
+        Arguments.of(new Retracing(), "IOException: declined"));
   }
 
-  @ParameterizedTest
-  @MethodSource("failuresThatNoLogCanHold")
-  void workWhoseExceptionNoLogCanHoldIsDoneAgain(Supplier<Exception> failure) {
-    bank =
+  private static Arguments throwing(Supplier<Exception> failure, String heard) {
+    Bank failing =
         () -> {
           throw failure.get();
         };
-
-    assertThat(heardByRetry(bank)).isEqualTo(Bank.describe(failure.get()));
-    assertThat(scenario.cluster.count(HostStats.Event.TASK_WORK_REDONE)).isPositive();
-  }
-
-  @Test
-  void soIsWorkThatThrowsAConstantOfAClassThatItLoaded() {
-    bank =
-        () -> {
-          throw LoadedLate.CLOSED;
-        };
-
-    assertThat(heardByRetry(bank)).contains("closed");
-    assertThat(scenario.cluster.count(HostStats.Event.TASK_WORK_REDONE)).isPositive();
-  }
-
-  static Stream<Bank> banksThatRefill() {
-    return Stream.of(new Refilling(), new RefillingByReference(), new Retracing());
+    return Arguments.of(failing, heard);
   }
 
   @ParameterizedTest
-  @MethodSource("banksThatRefill")
-  void andWorkThatGivesAConstantANewStackTrace(Bank refilling) {
-    bank = refilling;
+  @MethodSource("failuresThatNoLogHoldsAsTheyAre")
+  void aRetryIsToldWhatACalmRunIsThoughTheWorkWouldNowSucceed(Bank failing, String heard) {
+    bank = failing;
+    Object calm = scenario.confirmed(scenario.inWest, TreasuryRef.Requests.askBank("crown", "far"));
 
-    assertThat(heardByRetry(bank)).contains("declined");
-    assertThat(scenario.cluster.count(HostStats.Event.TASK_WORK_REDONE)).isPositive();
+    assertThat(heardByRetry(() -> "paid")).isEqualTo(calm).contains(heard);
+    assertThat(scenario.cluster.count(HostStats.Event.TASK_WORK_REDONE)).isZero();
   }
 
   @Test
-  void aFirstRunIsToldTheVeryExceptionThatItsWorkThrew() {
+  void aFirstRunIsToldTheVeryConstantThatItsWorkThrew() {
     bank =
         () -> {
           throw Bank.CLOSED;

@@ -1,0 +1,28 @@
+package dev.tern.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands for an exception of {@linkplain TaskContext#blocking blocking work} that holds more than a
+ * task's log can. Every run of the task is told this in its place, the first too.
+ */
+public final class WorkFailed extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final String type;
+
+  public WorkFailed(String type, @Nullable String message, @Nullable Throwable cause) {
+    super(message, cause, false, false);
+    this.type = type;
+  }
+
+  /** The name of the exception's class, as {@link Class#getName} gives it. */
+  public String type() {
+    return type;
+  }
+
+  @Override
+  public String toString() {
+    return super.toString() + " (for " + type + ")";
+  }
+}
