@@ -35,6 +35,7 @@ tests:
       - { series: 'tern_store_kept_folders', values: 1x70 }
       - { series: 'tern_quarantine_bans', values: 1x70 }
       - { series: 'tern_dead_letters{region="a"}', values: 1x70 }
+      - { series: 'tern_stuck_tasks{region="a"}', values: 1x70 }
       - { series: 'disk_free_bytes{job="tern"}', values: 10x70 }
       - { series: 'disk_total_bytes{job="tern"}', values: 100x70 }
       - { series: 'tern_region_standing{name="b",standing="lost"}', values: 1x70 }
@@ -65,5 +66,6 @@ tests:
           - { labels: '{alertname="TernDataKept"}', value: 1 }
           - { labels: '{alertname="TernCallsQuarantined"}', value: 1 }
           - { labels: '{alertname="TernDeadLetters"}', value: 1 }
+          - { labels: '{alertname="TernStuckTasks"}', value: 1 }
           - { labels: '{alertname="TernRegionLost"}', value: 1 }
           - { labels: '{alertname="TernRegionLeavingSlowly"}', value: 1 }

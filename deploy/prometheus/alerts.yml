@@ -139,6 +139,11 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $value }} letters in {{ $labels.region }} have failed, and wait for an operator" }
 
+      - alert: TernStuckTasks
+        expr: sum by (region) (tern_stuck_tasks) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} tasks in {{ $labels.region }} are part done, and cannot go on" }
+
       - alert: TernRegionLost
         expr: max by (name, standing) (tern_region_standing{standing=~"fencing|lost|recovering"}) == 1
         for: 15m

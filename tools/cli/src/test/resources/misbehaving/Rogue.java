@@ -1,6 +1,8 @@
 package misbehaving;
 
 import dev.tern.api.*;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +66,15 @@ public class Rogue {
   public static CompletableFuture<Long> work(TaskContext context, String how) {
     Mischief.make(how, 2, new ArrayList<>());
     return CompletableFuture.completedFuture(0L);
+  }
+
+  /** Counts here and then at another, with work in between that fails until a file exists. */
+  @Task
+  public static CompletableFuture<Long> relay(TaskContext context, String to, String file) {
+    return RogueRef.of(context, context.key())
+        .add()
+        .thenCompose(_ -> context.blocking(() -> Files.readString(Path.of(file))))
+        .thenCompose(_ -> RogueRef.of(context, to).add());
   }
 
   /** Makes the mischief in a later step of the task. */

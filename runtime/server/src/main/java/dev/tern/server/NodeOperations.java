@@ -208,6 +208,11 @@ final class NodeOperations implements OperatorApi {
   }
 
   @Override
+  public CompletableFuture<byte[]> stuckTasks(String id, boolean drop) {
+    return lookout.stuckTasks(id, drop);
+  }
+
+  @Override
   public CompletableFuture<byte[]> deadLetters(String type, String key, DeadLetterOrder order) {
     return new DeadLetterOrders(catalog, parts.gateways().getFirst()).give(type, key, order);
   }

@@ -34,7 +34,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false)
 final class LettersCommand implements Callable<Integer> {
   private static final String PATH = "/v1/admin/letters";
-  private static final int INCOMPLETE = 3;
+  static final int INCOMPLETE = 3;
 
   @Parameters(index = "0", paramLabel = "ACTION", description = "list, retry or drop.")
   String action = "";
@@ -73,7 +73,7 @@ final class LettersCommand implements Callable<Integer> {
       throw new ParameterException(
           command.commandLine(), "Name one sender as TYPE/KEY, or say --all without --number.");
     }
-    NodeHttp http = node();
+    NodeHttp http = adminOf(where, authority);
     if (sender != null) {
       visit(http, sender);
     } else {
@@ -143,7 +143,7 @@ final class LettersCommand implements Callable<Integer> {
                     letter.path("reason").asText())));
   }
 
-  private NodeHttp node() {
+  static NodeHttp adminOf(CallCommand.Where where, AuthorityOption authority) {
     if (where.dir == null) {
       return authority.reach(Objects.requireNonNull(where.url));
     }
@@ -157,7 +157,7 @@ final class LettersCommand implements Callable<Integer> {
     return NodeHttp.in(cluster, node, Role.ADMIN);
   }
 
-  private static byte[] ask(NodeHttp http, String method, String path) throws InterruptedException {
+  static byte[] ask(NodeHttp http, String method, String path) throws InterruptedException {
     try {
       HttpResponse<byte[]> response = http.send(method, path);
       if (response.statusCode() != 200) {
@@ -178,7 +178,7 @@ final class LettersCommand implements Callable<Integer> {
   }
 
   /** Players choose keys, and must not steer an operator's terminal. */
-  private static String printable(String text) {
+  static String printable(String text) {
     return text.replaceAll("\\p{Cc}", "?");
   }
 

@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       CallCommand.class,
       StatusCommand.class,
       LettersCommand.class,
+      TasksCommand.class,
       DownCommand.class,
       FaultCommand.class,
       RegionCommand.class,

@@ -1,14 +1,14 @@
 package dev.tern.core.host;
 
-import dev.tern.core.MemoryErrors;
-import dev.tern.api.spi.RunStopped;
 import dev.tern.api.Refused;
 import dev.tern.api.Rejected;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.RunStopped;
 import dev.tern.api.spi.Utf8;
 import dev.tern.core.Limits;
+import dev.tern.core.MemoryErrors;
 import dev.tern.core.port.Loop;
 import dev.tern.core.state.ActorFailures;
 import java.util.Objects;
@@ -63,9 +63,7 @@ final class BlockingCall<T> {
           }
         };
     if (!loop.offload(errand)) {
-      failed(
-          new Refused(Answer.Cause.OVERLOADED, "too much blocking work is under way"),
-          then);
+      failed(new Refused(Answer.Cause.OVERLOADED, "too much blocking work is under way"), then);
     }
   }
 

@@ -1,30 +1,31 @@
 package dev.tern.core.host;
 
-import java.util.function.UnaryOperator;
-import java.util.Objects;
-import java.util.List;
-import java.io.InvalidObjectException;
-import java.lang.reflect.Field;
-import java.io.Serializable;
-import dev.tern.api.WorkFailed;
 import dev.tern.api.Rejected;
+import dev.tern.api.WorkFailed;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InvalidObjectException;
 import java.io.ObjectInputFilter;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.ObjectStreamClass;
+import java.io.Serializable;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An exception as a task's log holds it: its class, message, fields and causes, but no stack trace.
- * A constant is held by its name. Only exceptions and plain values are read back, so the bytes can bring no other class to life.
+ * A constant is held by its name. Only exceptions and plain values are read back, so the bytes can
+ * bring no other class to life.
  */
 final class ExceptionBytes {
   private static final int MOST_BYTES = 64 << 10;
@@ -104,7 +105,8 @@ final class ExceptionBytes {
     for (StackTraceElement frame : thrown.getStackTrace()) {
       if (frame.getMethodName().equals("<clinit>")) {
         try {
-          for (Field field : Class.forName(frame.getClassName(), false, loader).getDeclaredFields()) {
+          for (Field field :
+              Class.forName(frame.getClassName(), false, loader).getDeclaredFields()) {
             if (thrown.equals(constantIn(field))) {
               return new Constant(frame.getClassName(), field.getName());
             }

@@ -239,17 +239,17 @@ public final class Host implements ShardHost {
   }
 
   /**
-   * Stops trying a stuck task, and says whether this host had it. It says so once that is durable,
-   * and nothing if the shard is lost first.
+   * Stops trying a stuck task, and passes it on if this host had it. It does so once that is
+   * durable, and never if the shard is lost first.
    */
-  public void dropStuckTask(String id, Consumer<Boolean> then) {
+  public void dropStuckTask(String id, Consumer<List<StuckTask>> then) {
     for (OpenShard tenancy : slots.serving().toList()) {
-      if (tenancy.tasks().drop(id)) {
-        tenancy.shard().afterCommit(() -> then.accept(true));
+      if (tenancy.tasks().drop(id) instanceof StuckTask dropped) {
+        tenancy.shard().afterCommit(() -> then.accept(List.of(dropped)));
         return;
       }
     }
-    then.accept(false);
+    then.accept(List.of());
   }
 
   /** Drops every actor that is at rest from memory, and returns how many there were. */

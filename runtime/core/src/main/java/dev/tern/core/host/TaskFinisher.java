@@ -113,16 +113,17 @@ final class TaskFinisher implements ResidentTasks {
     return marks.stuck().stream().map(StuckTask::of).toList();
   }
 
-  /** Stops trying a stuck task, as of the open batch. Returns false if there is none of this id. */
-  boolean drop(String id) {
+  /** Stops trying a stuck task, as of the open batch. Returns null if there is none of this id. */
+  @Nullable StuckTask drop(String id) {
     for (MarkedTask task : marks.stuck()) {
-      if (StuckTask.of(task).id().equals(id)) {
+      StuckTask listed = StuckTask.of(task);
+      if (listed.id().equals(id)) {
         marks.delete(task.mark.name());
         running.abandon(task.mark.name());
-        return true;
+        return listed;
       }
     }
-    return false;
+    return null;
   }
 
   private void ended(MarkedTask task, RunEnding ending, boolean ofShard) {

@@ -38,6 +38,9 @@ public interface OperatorApi {
   /** The first actors after a name that hold dead letters, as a JSON object. It may take 4 s. */
   CompletableFuture<byte[]> deadLetterSenders(String after);
 
+  /** Lists the first stuck tasks after an id, or drops the one that has it. It may take 4 s. */
+  CompletableFuture<byte[]> stuckTasks(String id, boolean drop);
+
   /** Has an actor obey an order about its dead letters, and gives its report as a JSON object. */
   CompletableFuture<byte[]> deadLetters(String type, String key, DeadLetterOrder order);
 

@@ -90,6 +90,20 @@ final class OperatorRoutes {
     return survey(operations.deadLetterSenders(target.parameters().getOrDefault("after", "")));
   }
 
+  CompletableFuture<Response> stuckTasks(RequestTarget target) {
+    target.allowOnly(List.of("after"));
+    return survey(operations.stuckTasks(target.parameters().getOrDefault("after", ""), false));
+  }
+
+  CompletableFuture<Response> dropStuckTask(RequestTarget target) {
+    target.allowOnly(List.of("id"));
+    String id = target.parameters().getOrDefault("id", "");
+    if (!id.matches("[0-9a-f]{16}")) {
+      throw BadRequest.malformed("give a task's id, as it is listed, as the parameter id");
+    }
+    return survey(operations.stuckTasks(id, true));
+  }
+
   /** An order that changes anything must name its last number, so that it can be repeated. */
   CompletableFuture<Response> deadLetters(RequestTarget target, DeadLetterOrder.Action action) {
     target.allowOnly(List.of("first", "last"));

@@ -145,6 +145,7 @@ final class Router {
       case "/v1/cluster" -> operator.overview(target);
       case "/v1/admin/letters" -> operator.deadLetterSenders(target);
       case "/v1/time" -> CompletableFuture.completedFuture(actors.time());
+      case "/v1/admin/tasks" -> operator.stuckTasks(target);
       case "/v1/openapi.json" -> CompletableFuture.completedFuture(actors.describe());
       case WebSocketUpgrader.PATH ->
           throw BadRequest.malformed("this path takes a WebSocket, version 13");
@@ -170,6 +171,7 @@ final class Router {
       case "/v1/admin/node/drain" -> operator.drainNode(target);
       case "/v1/admin/node/evict" -> operator.evictIdle(target);
       case "/v1/admin/quarantine/release" -> operator.releaseBan(target);
+      case "/v1/admin/tasks/drop" -> operator.dropStuckTask(target);
       case "/v1/admin/init" -> operator.init(target);
       case "/v1/admin/replicas/gone" -> operator.declareGone(target);
       default -> throw unknown("POST " + path);

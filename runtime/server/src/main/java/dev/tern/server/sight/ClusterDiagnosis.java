@@ -158,6 +158,13 @@ final class ClusterDiagnosis {
           "Dead letters in %s: %d; see 'tern letters list'".formatted(region, deadLetters),
           "TernDeadLetters");
     }
+    long stuckTasks = report.nodes().stream().mapToLong(Node::stuckTasks).sum();
+    if (stuckTasks > 0) {
+      add(
+          WARNING,
+          "Stuck tasks in %s: %d; see 'tern tasks list'".formatted(region, stuckTasks),
+          "TernStuckTasks");
+    }
     Map<String, Boolean> led =
         replicas(report)
             .filter(it -> !it.group().equals(DIRECTORY))

@@ -77,6 +77,7 @@ public record ClusterOverview(
       int shards,
       long actors,
       long deadLetters,
+      long stuckTasks,
       @Nullable Point latest,
       List<Replica> replicas,
       DiskStatus disk,
@@ -91,7 +92,18 @@ public record ClusterOverview(
 
     static Node silent(String name) {
       return new Node(
-          name, "", State.SILENT, List.of(), 0, 0, 0, null, List.of(), DiskStatus.WELL, List.of());
+          name,
+          "",
+          State.SILENT,
+          List.of(),
+          0,
+          0,
+          0,
+          0,
+          null,
+          List.of(),
+          DiskStatus.WELL,
+          List.of());
     }
   }
 

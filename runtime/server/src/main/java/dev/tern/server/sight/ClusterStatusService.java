@@ -37,6 +37,7 @@ public final class ClusterStatusService {
   private final StatusRpc intercom;
   private final RemoteRegionPoller envoys;
   private final DeadLetterScan letters;
+  private final StuckTaskScan tasks;
   private final Semaphore seats = new Semaphore(MOST_LOOKING);
 
   public static ClusterStatusService start(Transport transport, ObservedNode subject) {
@@ -50,6 +51,7 @@ public final class ClusterStatusService {
     this.intercom = new StatusRpc(loop);
     this.envoys = new RemoteRegionPoller(loop, intercom, subject);
     this.letters = new DeadLetterScan(loop, intercom, envoys, subject);
+    this.tasks = new StuckTaskScan(loop, intercom, envoys, subject);
     intercom.serve(REGION, new RegionPoller(loop, intercom, subject)::take);
     intercom.serve(ACTOR, this::askHost);
     intercom.serve(ACTOR_HERE, this::inspectHere);
@@ -64,6 +66,11 @@ public final class ClusterStatusService {
   /** A {@link DeadLetterScan.Page} as JSON. Any thread may ask. */
   public CompletableFuture<byte[]> deadLetterSenders(String after) {
     return render(() -> letters.ofCluster(after));
+  }
+
+  /** A {@link StuckTaskScan.Page} as JSON. Any thread may ask. */
+  public CompletableFuture<byte[]> stuckTasks(String id, boolean drop) {
+    return render(() -> tasks.ofCluster(new StuckTaskScan.Order(id, drop)));
   }
 
   /** An {@link InspectionResponse} as JSON. Any thread may ask. */

@@ -23,6 +23,7 @@ public final class MetricsHistory {
       MembershipStatus view,
       long actors,
       long deadLetters,
+      long stuckTasks,
       List<HotActors.Spot> hottest,
       List<MetricsInterval> history) {}
 
@@ -87,6 +88,7 @@ public final class MetricsHistory {
         view(),
         host.actorsInMemory(),
         host.deadLetters(),
+        host.stuckTaskCount(),
         hottest,
         history.stream().skip(Math.max(0, history.size() - periods)).toList());
   }

@@ -78,6 +78,7 @@ public final class NodeMetrics implements AutoCloseable {
       long queuedBytes,
       long backlog,
       long deadLetters,
+      long stuckTasks,
       DurationMetrics.Sample durations) {
     static Glance of(MetricsHistory recorder) {
       Host host = recorder.host();
@@ -91,6 +92,7 @@ public final class NodeMetrics implements AutoCloseable {
           host.queuedBytes(),
           host.stats().backlog(),
           host.deadLetters(),
+          host.stuckTaskCount(),
           DurationMetrics.Sample.of(host, view.topology()));
     }
   }
@@ -254,6 +256,7 @@ public final class NodeMetrics implements AutoCloseable {
     show("host.resting_bytes", loops, loop, Glance::restingBytes);
     show("host.queued_bytes", loops, loop, Glance::queuedBytes);
     show("dead_letters", loops, loop.andThen(region::and), Glance::deadLetters);
+    show("stuck_tasks", loops, loop.andThen(region::and), Glance::stuckTasks);
     show("tentative_backlog", loops, loop.andThen(region::and), Glance::backlog);
     List<ClusterOverview.Link> links =
         NodeReport.linksOf(loops.stream().map(Glance::view).toList());

@@ -64,6 +64,7 @@ record NodeReport(
                 .sum(),
             loops.stream().mapToLong(MetricsHistory.Reading::actors).sum(),
             loops.stream().mapToLong(MetricsHistory.Reading::deadLetters).sum(),
+            loops.stream().mapToLong(MetricsHistory.Reading::stuckTasks).sum(),
             history.isEmpty() ? null : history.getLast().toPoint(),
             replicasOf(subject),
             subject.disk().get(),

@@ -170,6 +170,11 @@ final class ScriptedNode implements Routes, OperatorApi, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<byte[]> stuckTasks(String id, boolean drop) {
+    return status();
+  }
+
+  @Override
   public CompletableFuture<byte[]> deadLetters(String type, String key, DeadLetterOrder order) {
     return status();
   }

@@ -67,6 +67,7 @@ class ClusterDiagnosisTest {
             0,
             0,
             0,
+            0,
             null,
             List.of(follower),
             DiskStatus.WELL,
@@ -105,6 +106,7 @@ class ClusterDiagnosisTest {
             0,
             0,
             0,
+            0,
             null,
             List.of(replica),
             DiskStatus.WELL,
@@ -117,7 +119,8 @@ class ClusterDiagnosisTest {
   void aFailingDiskAndKeptDataAreNamedThoughTheNodeIsReady() {
     var disk = new DiskStatus(true, List.of("shards-0: no space"), List.of("/data/shards-1.kept"));
     var node =
-        new Node("a-1", "", Node.State.READY, List.of(), 0, 0, 0, null, List.of(), disk, List.of());
+        new Node(
+            "a-1", "", Node.State.READY, List.of(), 0, 0, 0, 0, null, List.of(), disk, List.of());
     var report = new Report(List.of(node), List.of(), List.of(), List.of());
 
     assertThat(problems(new Region("a", Topology.Standing.ACTIVE, report)))

@@ -101,6 +101,7 @@ class RegionPollerTest {
                 5,
                 0,
                 0,
+                0,
                 null,
                 List.of(),
                 DiskStatus.WELL,

@@ -1,0 +1,59 @@
+package dev.tern.cli.acceptance;
+
+import static dev.tern.cli.acceptance.Patience.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's dealings with tasks that cannot go on, on real processes. */
+@EnabledOnOs(OS.LINUX)
+class StuckTasksIT {
+  @Test
+  void theyAreListedAndOutliveTheirHostUnlessDropped(@TempDir Path folder) throws IOException {
+    Path service = folder.resolve("service");
+    try (var rogues = new RogueCluster(StuckTasksIT.class, "--regions 2 --nodes 1")) {
+      TestCluster cluster = rogues.cluster();
+      HttpEntrance abroad = cluster.http(cluster.local().regions().getLast()).getFirst();
+      until("ana", () -> rogues.http().call("Rogue/ana/add"), Reply::served);
+      until("cy", () -> abroad.call("Rogue/cy/add"), Reply::served);
+      assertThat(rogues.http().call("Rogue/ana/relay", "bo", service.toString()).inDoubt())
+          .isTrue();
+      assertThat(abroad.call("Rogue/cy/relay", "di", service.toString()).inDoubt()).isTrue();
+
+      String listed = awaitStuck(cluster, 2);
+      assertThat(listed).contains("Rogue/ana/relay [\"bo\",", "blocking work keeps failing");
+      assertThat(cluster.attempt("status").output()).contains("Stuck tasks in virginia: 1");
+      String id =
+          listed
+              .lines()
+              .filter(it -> it.contains("Rogue/cy"))
+              .findFirst()
+              .orElseThrow()
+              .split(" ")[0];
+      assertThat(cluster.run("tasks drop " + id)).contains("dropped: 1");
+      assertThat(cluster.attempt("tasks drop " + id).output()).contains("No stuck task");
+
+      cluster.local().nodes().forEach(node -> cluster.local().faults().kill(node.name()));
+      Files.writeString(service, "up");
+      cluster.mend();
+
+      until("the task's end", () -> rogues.count("Rogue/bo"), count -> count == 1);
+      awaitStuck(cluster, 0);
+      assertThat(rogues.count("Rogue/di")).isZero();
+    }
+  }
+
+  private static String awaitStuck(TestCluster cluster, int tasks) {
+    return until(
+            tasks + " stuck tasks",
+            () -> cluster.attempt("tasks list"),
+            it -> it.exitCode() == 0 && it.output().contains("Stuck tasks: " + tasks))
+        .output();
+  }
+}
