@@ -91,8 +91,10 @@ than its actor's restore is refused. It is not put in doubt, because its caller 
 
 ## What is left
 
+The shard now [finishes a task by itself](unfinished-tasks.md), and logs every failure of blocking work.
+
 - An update of a multi-instance actor has an id in one region. If the task's actor moves while such an update is unanswered, the retry
   [repeats it through that region](bugs/O2-a-leave-strands-tasks.md), and so needs it within reach. A move waits up to half a second for such a task to end.
-- A result of blocking work that is not a number, text or bytes has no encoding, and nor has [an exception](bugs/E110-a-retry-heard-another-failure.md) that holds more than plain values, or [that the work did not make](bugs/E130-a-constant-exception-was-copied.md). The work is done again, and the fingerprint judges what follows.
+- A result of blocking work that is not a number, text or bytes has no encoding. The work is done again, and the fingerprint judges what follows.
 - An update with a key of its own has its key [held at the receiver](bugs/E30-an-unheard-update-strands-its-task.md) until the task has heard, for every caller, and for up to a week.
 - The outcome stays for 20 minutes, even when a Java client has taken the answer.

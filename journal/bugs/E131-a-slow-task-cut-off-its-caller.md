@@ -8,12 +8,10 @@
 
 **Fix** A call of a task that has only timed out is sent again. It has the same id, so it waits for the inner run. A task that says that its run has ended is not called again.
 
-**What is left** The repeats end after 55 s. A repeat that finds a run over a minute old takes it to be stuck, and starts another. Repeats with no limit were tried. They finished a task of many short pieces of work,
-but made it start over. One piece of over a minute would then be done again and again, and a task that now ends by itself never would.
-To wait longer takes a call that only waits, which the protocol lacks. That has not been built.
+**Second fix** Those repeats ended after 55 s, since a repeat replaced a run that was over a minute old. Now it always waits for that run, and the shard starts the next run of either task by itself. See [unfinished-tasks.md](../unfinished-tasks.md).
 
-**Test** `SlowTaskTest.itWaitsForASlowTaskThatItCalls` fails without the fix. `andForOneThatTakesOverAMinute` is expected to fail.
+**Test** `SlowTaskTest.itWaitsForASlowTaskThatItCalls` fails without the first fix, and `andForOneThatTakesOverAMinute` failed before the second. `UnattendedTaskTest` and the seeds' `TasksEndByThemselves` hold that a task ends with no caller.
 
-**Cost** While the inner task is slow or out of reach, the outer run stays in memory for up to 55 s, and makes a call about every 1.5 s.
+**Cost** While the inner task is slow or out of reach, the outer run stays in memory, and makes a call about every 1.5 s. A run that hangs is replaced after three minutes, where a retry did so after one.
 
-**Attacked on real processes** With no fault, 61 chains of two to four tasks with no key all finished, and did their work once. They mixed both kinds of actor and two regions, and their work took 1.4 to 50 s. Through a cut, a kill, a stop and a pause, all 120 chains with a key finished on a retry, 34 of 120 with none stopped part-way, and no update was applied twice.
+**Attacked on real processes,** after the first fix. With no fault, 61 chains of two to four tasks with no key all finished, and did their work once. They mixed both kinds of actor and two regions, and their work took 1.4 to 50 s. Through a cut, a kill, a stop and a pause, all 120 chains with a key finished on a retry, 34 of 120 with none stopped part-way, and no update was applied twice.

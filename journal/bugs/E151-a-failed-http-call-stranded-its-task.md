@@ -8,11 +8,10 @@
 
 **Fix** An exception whose stack trace has only the JDK's code is logged too. No code of the game made it, so none knows it by its identity.
 
-**What is left** A cause that a library's client made on its own thread looks just like one that a service keeps in a field. Such work is still done again, and the task stays in doubt if it then ends otherwise.
-To tell the code a copy after the work has succeeded would confirm a refund of what the bank has just taken, so that was not done. Catch the failure within the work, and throw a new exception with no cause.
+**Second fix** A cause that a library's client made on its own thread still had the work done again. Now every failure is logged, and the first run too is told only what the log holds. See [unfinished-tasks.md](../unfinished-tasks.md).
 
-**Test** `BlockingReplayTest#andOneWhoseCauseAThreadOfTheJdkMade` fails without the fix, and the tester's script passed afterwards. `#andOneWhoseCauseAThreadOfALibraryMade` is expected to fail.
+**Test** `BlockingReplayTest#andOneWhoseCauseAThreadOfALibraryMade` failed before the second fix. `#aRetryIsToldWhatACalmRunIsThoughTheWorkWouldNowSucceed` covers constants, and exceptions that no log can hold.
 
-**Cost** None.
+**Cost** An exception that holds more than plain values reaches the task as `WorkFailed`. One that is kept in an instance field, or has no stack trace, reaches it as a copy.
 
-**Attacked on real processes** Work failed in `java.net.http` by a reset, a refusal, a timeout, `sendAsync` and `orTimeout`, and a cut delayed the task's next update. Once the service was well again, all five retries ended as a run with no cut does, and none called the service again.
+**Attacked on real processes,** after the first fix. Work failed in `java.net.http` by a reset, a refusal, a timeout, `sendAsync` and `orTimeout`, and a cut delayed the task's next update. Once the service was well again, all five retries ended as a run with no cut does, and none called the service again.

@@ -6,6 +6,8 @@
 
 **Cause** When the code makes its next update, only the last failure that it was told is known to be caught. To log one that is not would doom every retry, so `Task.advance` ends the run.
 
-**Fix** Not tried. The answer, *in doubt*, is true. A lead: count a failure as final once two runs have met it. Until then, catch the exception within the work, and return a value.
+**Fix** The shard runs the task again. Once three runs in a row have met the same failures of blocking work, they share a step.
 
-**Test** `HalfDoneTaskTest#aTaskGoesOnFromTwoFailuresThatItCaughtSideBySide` is expected to fail.
+**Test** `HalfDoneTaskTest#aTaskGoesOnFromTwoFailuresThatItCaughtSideBySide` failed before. The seeds' tasks do the same.
+
+**Cost** The refund comes a few seconds late. A failure that is not caught, and comes three times beside one that is, rejects the task though it might have passed later.

@@ -6,7 +6,8 @@
 
 **Cause** The update is refused for ever, and a task's code is never told of a refusal.
 
-**Fix** Not tried. The answer, *in doubt*, is true. The directory can say that the region has not joined, as it does for letters. But it may join next, and an attempt of an earlier run that is still under way would then be applied beside the refund. A fix must fence that attempt first.
-Until then, query a key that a player has named before the first update, or send a letter.
+**Fix** The task asks the directory before it logs such an update, and is told that it was rejected if the region has not joined. No attempt has left by then, so none needs fencing.
 
-**Test** `HalfDoneTaskTest#aTaskIsToldThatAKeyNamesNoRegion` is expected to fail.
+**Test** `HalfDoneTaskTest#aTaskIsToldThatAKeyNamesNoRegion` failed before. The seeds' tasks do the same.
+
+**Cost** The task's other updates wait for that answer, and so for the directory. A task that logged such an update under an older format stays half done.

@@ -6,6 +6,8 @@
 
 **Cause** `OwnershipRecord.take` starts a task without looking at the actor.
 
-**Fix** Not tried. A task that began before the deletion must still be able to finish.
+**Fix** A task that has neither a log nor an outcome is rejected if its actor is deleted. One that runs at a copy goes by the copy's confirmed state, and waits for a cold copy as a query does.
 
-**Test** None shows it yet.
+**Test** `DeletedActorTaskTest#itsNewTaskIsRejectedThroughEveryRegion` failed before, for both kinds of actor, with and without a key.
+
+**Cost** A task with no key of a multi-instance actor now loads that actor's copy. A copy that is cut off from its sequencer may not know of a deletion.

@@ -10,6 +10,7 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.cluster.Routes;
+import dev.tern.core.host.StuckTask;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Network;
@@ -185,6 +186,33 @@ final class ForgottenTaskTest {
     assertConfirmed(drill.call("south", relay("ana", 10)));
     drill.world.runForMs(15 * MINUTE_MS);
     assertConfirmed(drill.call("south", relay("ana", 20).withIdempotencyKey("new")));
+  }
+
+  /** The restore may have taken its log back, so the shard must not go on from there. */
+  @Test
+  void oneThatABackupCaughtHalfWayIsListedAndMakesNoCall() {
+    drill.confirm("west", SingleProbeRef.Requests.look("ana"));
+    drill
+        .cluster
+        .links()
+        .add(
+            (from, to) ->
+                from.region().equals("west")
+                    && to.region().equals("east")
+                    && to.role() == SimProcess.Role.NODE);
+    assertThat(drill.call("west", relay("ana", 10))).first().isInstanceOf(Answer.InDoubt.class);
+    BackupFolder backup = drill.backUp(folder, "west");
+    loseTheWest();
+    drill.restore("south", backup);
+    drill.world.runForMs(MINUTE_MS);
+
+    assertThat(drill.region("south").nodes().stream().flatMap(it -> it.stuckTasks().stream()))
+        .extracting(StuckTask::reason)
+        .singleElement()
+        .asString()
+        .contains("has been restored");
+    assertThat(drill.confirm("south", SingleProbeRef.Requests.look("ana"))).containsExactly(10L);
+    assertThat(drill.confirm("east", SingleProbeRef.Requests.look("bo"))).isEmpty();
   }
 
   private void loseTheWest() {

@@ -1,12 +1,10 @@
 package dev.tern.testkit.simulation;
 
-import java.util.concurrent.ExecutionException;
-import org.junit.jupiter.params.provider.Arguments;
-import dev.tern.api.WorkFailed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Rejected;
 import dev.tern.api.Services;
+import dev.tern.api.WorkFailed;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
@@ -23,11 +21,13 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 

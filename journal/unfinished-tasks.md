@@ -1,0 +1,70 @@
+# Unfinished tasks: the shard sees them to their end
+
+**The problem.** [A task's log](tasks.md) made a retry the same run, but only a caller retried. A task with no key had nobody to do so after 1.7 s. In one trial,
+34 of 120 such chains stopped part-way through a cut, a kill, a stop and a pause ([E131](bugs/E131-a-slow-task-cut-off-its-caller.md)). Each had taken gold.
+
+The options below were reasoned through, and only those in bold were built. Nothing was benchmarked.
+
+## Where the call is kept
+
+| option | why not |
+| --- | --- |
+| In the first step, with a mark made wherever that record arrives | A region keeps the records of an actor that has left, and sends them on if it comes back. A nested task's outcome is released after 20 minutes, and its stale steps last a week. The shard would have run an ended task again. Before, no retry could come so late. |
+| A list in the actor's header | A sequencer's header is saved only with its state, and a hot actor would write the whole list for each task. |
+| **An entry of the actor's outbox** | Chosen. A handover and a backup already take such entries along in the message that holds the actor, and the old region deletes them. So one region has the mark. |
+
+The mark holds the call, unless its arguments pass 512 bytes. Those go to the log, since marks stay in memory and travel together. It costs a task one write and one deletion,
+in batches that it had anyway. A task that only queries has no step, and so no mark.
+
+The first plan marked only tasks that make an update. But the usual payment charges a card in blocking work and then credits, and a crash between the two is the worst case.
+So blocking work marks a task too. One that fails by its own fault before any update is unmarked, or each bad voucher would be retried for days.
+
+A task that runs at a copy has its log in that region. A leave could have waited for such tasks, but it closes the copies that they need, so both would wait for ever.
+Its logs are frozen when the shard begins to bequeath, and the marks follow them to the heir.
+
+## Floors
+
+The updates of a task with no key are numbered, and pass on the client's floor. That floor passes a task when its caller gives up, and the callee then takes its updates for late repeats.
+[E111](bugs/E111-a-later-task-cut-off-a-slow-one.md) looked only at the runs in memory.
+
+| option | why not |
+| --- | --- |
+| Look at the marks too | It misses a first attempt that a later task has overtaken, and a mark that is on its way to an heir. |
+| Give every task ids of its own | Each update would leave a record at its callee for 20 minutes. |
+| Store each client's highest floor | One more read and write for each task. |
+| **Series** | Chosen. Tasks share ids only within a series, which has a random number, lives in one epoch's memory, and takes no task that its floor has passed or that would pass another. To forget one is always safe. |
+
+## Giving up
+
+A run ends as *waiting* or by a *fault*. After three faults in a row the task is listed, and tried every few minutes for as long as its mark stands. The list is only in memory, and the next host finds it again.
+
+To make a stuck task a dead letter would have needed no new command. But a dead letter says that nothing was applied, a retry could still finish the task behind the operator's back, and
+a task at a copy is not in its actor's region. To reject a task whose work keeps failing would end it, and lose the gold whenever a bank was down for long enough.
+
+Callers were told that they may retry an unfinished task for days. If the shard had finished it and forgotten the outcome after 20 minutes, that retry would pay twice. So such an outcome lasts a week.
+
+A retry used to replace a run that was over a minute old. Now it always waits, the run ends after three minutes, and the shard starts the next. That let a task wait for another without limit.
+
+## Failures of blocking work
+
+The first run was told the exception itself, and a later one a copy if that was exact. Otherwise the work was done again, and a task whose service had recovered took another way and was stranded ([E151](bugs/E151-a-failed-http-call-stranded-its-task.md)).
+Three fixes had each refined the guess at which exceptions can be copied.
+
+| option | why not |
+| --- | --- |
+| Copy causes from other threads too, and change nothing else | It mends the marked case. An exception with a response in a field, as most clients throw, still strands its task. |
+| Tell only later runs an inexact copy | They may take another way with no check to show it, as in [E130](bugs/E130-a-constant-exception-was-copied.md). |
+| Tell every run `WorkFailed(type, message)` | It is right, and the simplest. But each `instanceof` in a handler would silently stop matching, and a refund would be skipped with no fault. |
+| **Tell every run what the log holds** | Chosen. That is a copy of the same class where the fields are plain, a static constant by its name, and `WorkFailed` only for the rest. |
+
+It still breaks `instanceof` for the rest, and `==` for an exception that is kept in an instance field or has no stack trace. No run could be told those and still be the same as the next.
+
+Several failures may share a step once three runs in a row have met the same ones ([E152](bugs/E152-two-caught-failures-stop-a-task.md)). The first version only counted the runs. Beside two failures that are always caught, one that comes
+once in twenty and is not caught would then have rejected one task in twenty. Now it must come three times running.
+
+## What is left
+
+- A task with no key whose update stays in doubt for 16 minutes is stuck. Awaited ids for those too would cost each of their updates a record and a release.
+- Every task that is unfinished at a restore is stuck, in all regions, since Tern does not know which actors it called went back.
+- Marks are bounded for each actor, and not for a shard. A long cut keeps one in memory for each task that waits.
+- A task of an older disk format has no mark until a caller retries it.
