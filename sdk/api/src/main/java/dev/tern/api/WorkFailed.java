@@ -20,9 +20,4 @@ public final class WorkFailed extends RuntimeException {
   public String type() {
     return type;
   }
-
-  @Override
-  public String toString() {
-    return super.toString() + " (for " + type + ")";
-  }
 }

@@ -169,8 +169,10 @@ final class BlockingReplayTest {
   static Stream<Arguments> failuresThatNoLogHoldsAsTheyAre() {
     String standIn = WorkFailed.class.getName() + ": ";
     return Stream.of(
-        throwing(Unreachable::new, standIn + "https://bank.example (for "),
-        throwing(() -> new BadResponse(402), standIn + "status 402 (for "),
+        throwing(Unreachable::new, standIn + "https://bank.example"),
+        throwing(
+            () -> new BadResponse(402),
+            standIn + "status 402, caused by null, for " + BadResponse.class.getName()),
         throwing(() -> new IOException("x".repeat(100_000)), standIn + "xxx"),
         throwing(
             () -> new ExecutionException("async", new BadResponse(402)),

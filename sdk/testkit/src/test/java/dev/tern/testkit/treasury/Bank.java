@@ -1,6 +1,7 @@
 package dev.tern.testkit.treasury;
 
 import dev.tern.api.Rejected;
+import dev.tern.api.WorkFailed;
 import java.io.IOException;
 import java.util.stream.Stream;
 
@@ -33,6 +34,7 @@ public interface Bank {
     boolean constant =
         Stream.of(failure, failure.getCause())
             .anyMatch(it -> CLOSED.equals(it) || FROZEN.equals(it));
-    return failure + ", caused by " + failure.getCause() + (constant ? ", a constant" : "");
+    String type = failure instanceof WorkFailed it ? ", for " + it.type() : "";
+    return failure + ", caused by " + failure.getCause() + type + (constant ? ", a constant" : "");
   }
 }
