@@ -72,7 +72,8 @@ final class JobRun {
       case NEST_IN_POOL ->
           SharedWalletRef.of(context, POOL).work(nested(step, it)).thenAccept(made::addAll);
       case RECOVER ->
-          failInVain().thenCombine(failInVain(), Boolean::logicalOr)
+          failInVain()
+              .thenCombine(failInVain(), Boolean::logicalOr)
               .thenCompose(_ -> post(step, it.wallet(), ""));
       case STRAY -> post(step, NOWHERE, "").exceptionallyCompose(_ -> own(step + "a", "astray"));
       case GAMBLE ->

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.Services;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.host.StuckTask;
 import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
@@ -21,6 +23,7 @@ import dev.tern.testkit.treasury.TellerRef;
 import dev.tern.testkit.treasury.TellerType;
 import dev.tern.testkit.treasury.TreasuryRef;
 import dev.tern.testkit.treasury.TreasuryType;
+import dev.tern.testkit.world.SimStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -221,6 +224,23 @@ final class UnattendedTaskTest {
     assertThat(stuck()).hasSize(1);
     assertThat(balance(scenario.inWest, "crown")).isEqualTo(-1);
     assertThat(balance(scenario.inEast, "far")).isEqualTo(1);
+  }
+
+  /** As if no host had had its method for a week. */
+  @Test
+  void norDoesOneWhoseLogHasExpired() {
+    stopHalfWay(TreasuryRef.Requests.paySlowly("crown", "far", 0));
+    scenario.west.nodes().forEach(SimNode::crash);
+    ActorId crown = ActorId.of(TreasuryType.INSTANCE.id(), "crown");
+    SimStore store = scenario.west.store();
+    store
+        .keys(crown.shard(), StoreKeys.memories(crown))
+        .forEach(it -> store.remove(crown.shard(), it));
+    scenario.heal();
+    restartWest();
+
+    assertThat(stuck()).singleElement().matches(it -> it.reason().contains("log has expired"));
+    assertThat(balance(scenario.inWest, "crown")).isEqualTo(-1);
   }
 
   @Test
