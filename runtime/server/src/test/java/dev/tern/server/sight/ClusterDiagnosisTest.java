@@ -185,6 +185,7 @@ class ClusterDiagnosisTest {
         0,
         0,
         0,
+        0,
         null,
         replicas,
         DiskStatus.WELL,
