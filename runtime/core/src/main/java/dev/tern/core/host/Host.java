@@ -41,6 +41,7 @@ import dev.tern.core.sight.ActorInspection;
 import dev.tern.core.sight.CallMeters;
 import dev.tern.core.state.ActorFailures;
 import dev.tern.core.store.Store;
+import dev.tern.core.task.StuckTask;
 import dev.tern.core.witness.CommitMarkGossip;
 import dev.tern.core.witness.CommitMarkStorage;
 import java.util.Comparator;

@@ -35,6 +35,8 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.sight.ActorInspection;
+import dev.tern.core.task.TaskFinisher;
+import dev.tern.core.task.TaskUpdateRelay;
 import dev.tern.core.watch.StandingQueries;
 import dev.tern.core.witness.RollbackDetector;
 import java.util.List;

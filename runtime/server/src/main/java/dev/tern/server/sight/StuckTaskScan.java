@@ -3,7 +3,7 @@ package dev.tern.server.sight;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.ActorId;
-import dev.tern.core.host.StuckTask;
+import dev.tern.core.task.StuckTask;
 import dev.tern.server.json.JsonCalls;
 import dev.tern.transport.Endpoint;
 import java.time.Instant;

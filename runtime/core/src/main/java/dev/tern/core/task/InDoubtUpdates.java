@@ -1,9 +1,9 @@
-package dev.tern.core.host;
+package dev.tern.core.task;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.host.TaskCall.Kind;
-import dev.tern.core.host.TaskCall.State;
+import dev.tern.core.task.TaskCall.Kind;
+import dev.tern.core.task.TaskCall.State;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package dev.tern.core.host;
+package dev.tern.core.task;
 
 import dev.tern.api.Rejected;
 import dev.tern.api.WorkFailed;

@@ -1,10 +1,10 @@
-package dev.tern.core.host;
+package dev.tern.core.task;
 
-import static dev.tern.core.host.UnfinishedTaskAnswers.CUT_SHORT;
-import static dev.tern.core.host.UnfinishedTaskAnswers.DIVERGED;
-import static dev.tern.core.host.UnfinishedTaskAnswers.INTERRUPTED;
-import static dev.tern.core.host.UnfinishedTaskAnswers.QUARANTINED;
-import static dev.tern.core.host.UnfinishedTaskAnswers.STRANDED;
+import static dev.tern.core.task.UnfinishedTaskAnswers.CUT_SHORT;
+import static dev.tern.core.task.UnfinishedTaskAnswers.DIVERGED;
+import static dev.tern.core.task.UnfinishedTaskAnswers.INTERRUPTED;
+import static dev.tern.core.task.UnfinishedTaskAnswers.QUARANTINED;
+import static dev.tern.core.task.UnfinishedTaskAnswers.STRANDED;
 
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
@@ -18,15 +18,15 @@ import dev.tern.core.Limits;
 import dev.tern.core.MemoryErrors;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.host.RunEnding.Cause;
-import dev.tern.core.host.TaskCall.Kind;
-import dev.tern.core.host.TaskCall.State;
-import dev.tern.core.host.TaskStep.Told;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.SlowCalls;
 import dev.tern.core.state.LiveState;
+import dev.tern.core.task.RunEnding.Cause;
+import dev.tern.core.task.TaskCall.Kind;
+import dev.tern.core.task.TaskCall.State;
+import dev.tern.core.task.TaskStep.Told;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -1,8 +1,8 @@
-package dev.tern.core.host;
+package dev.tern.core.task;
 
 import dev.tern.core.Limits;
 import dev.tern.core.call.AnswerCodec;
-import dev.tern.core.host.TaskStep.Told;
+import dev.tern.core.task.TaskStep.Told;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

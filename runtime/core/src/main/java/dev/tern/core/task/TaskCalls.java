@@ -1,4 +1,4 @@
-package dev.tern.core.host;
+package dev.tern.core.task;
 
 import dev.tern.api.Instances;
 import dev.tern.api.Services;
@@ -15,10 +15,10 @@ import dev.tern.core.CallId;
 import dev.tern.core.Limits;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
-import dev.tern.core.host.TaskCall.Kind;
 import dev.tern.core.port.Loop;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.TaskKeyStamp;
+import dev.tern.core.task.TaskCall.Kind;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;

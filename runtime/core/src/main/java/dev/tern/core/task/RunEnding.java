@@ -1,4 +1,4 @@
-package dev.tern.core.host;
+package dev.tern.core.task;
 
 import java.util.Set;
 

@@ -1,4 +1,4 @@
-package dev.tern.core.host;
+package dev.tern.core.task;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.call.AnswerCodec;

@@ -1,4 +1,4 @@
-package dev.tern.core.host;
+package dev.tern.core.task;
 
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * Repeats a task's update through the region that its actor has moved from, since only that region
  * knows the update's id. The same shard there makes the call, and sends back its answers.
  */
-final class TaskUpdateRelay {
+public final class TaskUpdateRelay {
   private static final long PATIENCE_MS = 3000;
 
   private static final Answer UNANSWERED =
@@ -30,7 +30,7 @@ final class TaskUpdateRelay {
   private final Catalog catalog;
   private final Map<Long, Consumer<Answer>> listeners = new HashMap<>(0);
 
-  TaskUpdateRelay(Shard shard, Caller caller, Catalog catalog) {
+  public TaskUpdateRelay(Shard shard, Caller caller, Catalog catalog) {
     this.shard = shard;
     this.caller = caller;
     this.catalog = catalog;
@@ -44,7 +44,7 @@ final class TaskUpdateRelay {
     shard.schedule(sent ? PATIENCE_MS : 0, () -> receive(new Relayed(ticket, UNANSWERED, null)));
   }
 
-  void receive(int from, Relay relay) {
+  public void receive(int from, Relay relay) {
     CallMessage.Call call = relay.call();
     if (!(catalog.type(call.actor().type()) instanceof ActorType<?> type
         && type.method(call.method()) instanceof ActorMethod method)) {
@@ -59,7 +59,7 @@ final class TaskUpdateRelay {
     caller.call(request, call.id(), call.floor(), answer -> answer(from, relay, answer));
   }
 
-  void receive(Relayed reply) {
+  public void receive(Relayed reply) {
     Consumer<Answer> listener = listeners.get(reply.ticket());
     if (listener == null) {
       return;

@@ -1,4 +1,4 @@
-package dev.tern.core.host;
+package dev.tern.core.task;
 
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * Sees each task of one shard to its end, with or without its caller. A task that has a {@link
  * TaskMark} is at all times either running or scheduled to run again.
  */
-final class TaskFinisher implements ResidentTasks {
+public final class TaskFinisher implements ResidentTasks {
   private static final Logger LOG = LoggerFactory.getLogger(TaskFinisher.class);
 
   /** A long cut leaves many tasks waiting, and their runs must not crowd out new calls. */
@@ -45,7 +45,7 @@ final class TaskFinisher implements ResidentTasks {
   private boolean turnScheduled;
 
   /** {@code storageOfResident} gives the storage of an actor that has marks here. */
-  TaskFinisher(
+  public TaskFinisher(
       Shard shard,
       Caller caller,
       TaskUpdateRelay relays,
@@ -64,7 +64,7 @@ final class TaskFinisher implements ResidentTasks {
   }
 
   /** Takes the call of a task that runs beside this region's copy of its actor. */
-  void callAtCopy(CallAttempt attempt, boolean actorDeleted) {
+  public void callAtCopy(CallAttempt attempt, boolean actorDeleted) {
     if (shard.meta().bequeathing()) {
       attempt.refuse(Answer.Cause.REGION_LEAVING, "this region is leaving; call its heir");
       return;
@@ -105,16 +105,16 @@ final class TaskFinisher implements ResidentTasks {
     marks.following(actor).forEach(it -> marks.delete(it.name()));
   }
 
-  int stuckCount() {
+  public int stuckCount() {
     return marks.stuck().size();
   }
 
-  List<StuckTask> stuck() {
+  public List<StuckTask> stuck() {
     return marks.stuck().stream().map(StuckTask::of).toList();
   }
 
   /** Stops trying a stuck task, as of the open batch. Returns null if there is none of this id. */
-  @Nullable StuckTask drop(String id) {
+  public @Nullable StuckTask drop(String id) {
     for (MarkedTask task : marks.stuck()) {
       StuckTask listed = StuckTask.of(task);
       if (listed.id().equals(id)) {
