@@ -1,6 +1,6 @@
 # P-11. A task that asks for a move runs out of time if its actor is running other tasks
 
-Fixed, but for a limit: a task that a move cuts short may be answered *in doubt*. It ends all the same.
+Fixed in part. A task that a move cuts short can still be answered *in doubt*. It then ends by itself.
 
 **Showed** In [the second run of the check of the promises](../../tests/promises/RESULTS.md#run-2-675720e5), one call of 10,782 failed in the rolling upgrade (R60):
 a task with `move=here` was refused after 1.40 s. Two more such calls were `in_doubt` after 1.5 s, with no fault in force. Their actors' other tasks
@@ -29,10 +29,10 @@ In 20 simulated runs with three regions and far more moves than the check makes,
 **Left** Most of those 19 were cut short by another region's move, and had no time to start again. A call is answered within 2 s, finished or not, and regions were up to 250 ms apart.
 To hold new tasks back while a move waits was tried, and gained next to nothing.
 
-**Attacked again** Both new cases fail without the second fix, and reading found no harm in it. But what is left needs no fault: `ContestedMoveTest#andIfTheyOverlap` failed.
+**Attacked again** Both new cases fail without the second fix, and reading found no harm in it. But what is left needs no fault: `ContestedMoveTest#andIfTheyOverlap` is expected to fail.
 In [P-13](P-13-a-task-is-in-doubt-as-a-node-stops.md)'s rerun of the check, two tasks were cut short in the upgrade, with that test's reason.
 
-**Third fix** The mark of an unfinished task moves with its actor, and the next region [runs it at once](../unfinished-tasks.md). `ContestedMoveTest#andIfTheyOverlap` now passes.
-That is one schedule, and other moves can still use up a call's 2 s. `UnattendedTaskTest#andAfterItsActorHasMovedAwayAndBack` holds that the task ends.
+**Third fix** The mark of an unfinished task moves with its actor, and the next region [runs it at once](../unfinished-tasks.md). The marked case then passed, but under only four of seven seeds, so it now tries twelve.
+`UnattendedTaskTest#andAfterItsActorHasMovedAwayAndBack` holds that the task ends.
 
 **Found by** The tester who ran the check of the promises.

@@ -15,6 +15,7 @@ import dev.tern.testkit.treasury.TreasuryType;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two regions take turns at asking for one actor, each for a task. No fault is in force. */
 final class ContestedMoveTest {
@@ -23,19 +24,22 @@ final class ContestedMoveTest {
   /** A call over HTTP has this long. */
   private static final CallerSettings HTTP = CallerSettings.defaults().withDeadlineMs(1500);
 
-  private final Scenario scenario = new Scenario(Wiring.DIRECT);
-
   @Test
   void eachTaskIsServedIfTheLastHasEnded() {
-    assertServed(2000);
+    assertServed(1, 2000);
   }
 
+  /** All are served under some seeds, and which those are changes with the code. */
   @Test
+  @ExpectedToFail("P-11")
   void andIfTheyOverlap() {
-    assertServed(100);
+    for (int seed = 1; seed <= 12; seed++) {
+      assertServed(seed, 100);
+    }
   }
 
-  private void assertServed(int everyMs) {
+  private static void assertServed(long seed, int everyMs) {
+    Scenario scenario = new Scenario(Wiring.DIRECT, seed);
     scenario.deploy(new Catalog(List.of(TreasuryType.INSTANCE, MultiProbeType.INSTANCE)));
     List<SimClient> clients = List.of(scenario.east.connect(HTTP), scenario.west.connect(HTTP));
     scenario.settled(scenario.inWest, TreasuryRef.Requests.change("crown", 0));

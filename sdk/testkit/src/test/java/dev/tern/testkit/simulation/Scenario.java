@@ -29,7 +29,7 @@ import java.util.function.BiConsumer;
  * Two regions of one node each, a client in each, and only the faults that a test deals by hand.
  */
 final class Scenario {
-  final World world = new World(1);
+  final World world;
   final SimCluster cluster;
   final SimRegion west;
   final SimRegion east;
@@ -38,6 +38,11 @@ final class Scenario {
   private final SimLinks.Cut partition = (from, to) -> !from.region().equals(to.region());
 
   Scenario(Wiring wiring) {
+    this(wiring, 1);
+  }
+
+  Scenario(Wiring wiring, long seed) {
+    world = new World(seed);
     cluster = new SimCluster(world, Simulation.PROBES, wiring);
     west = cluster.start(new RegionShape("west", 1, 1, 1, 1 << 20));
     east = cluster.start(new RegionShape("east", 1, 1, 1, 1 << 20));

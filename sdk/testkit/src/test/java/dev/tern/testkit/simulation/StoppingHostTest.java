@@ -33,20 +33,25 @@ final class StoppingHostTest {
   private static final CallerSettings NO_TIME_FOR_A_REPEAT =
       CallerSettings.withinHost().withDeadlineMs(1000);
 
-  private final World world = new World(1);
-  private final SimCluster cluster =
-      new SimCluster(
-          world,
-          new Catalog(List.of(TreasuryType.INSTANCE, MultiProbeType.INSTANCE)),
-          Wiring.DIRECT);
-  private final SimRegion west = cluster.start(new RegionShape("west", 3, 1, 1, 1 << 24));
-  private final SimRegion east = cluster.start(new RegionShape("east", 1, 1, 1, 1 << 24));
-
-  private final SimClient inWest = west.connect(NO_TIME_FOR_A_REPEAT);
-  private final SimClient inEast = east.connect(NO_TIME_FOR_A_REPEAT);
+  private World world;
+  private SimRegion west;
+  private SimRegion east;
+  private SimClient inWest;
+  private SimClient inEast;
 
   @BeforeEach
   void settleTheActors() {
+    settleTheActors(1);
+  }
+
+  private void settleTheActors(long seed) {
+    world = new World(seed);
+    Catalog build = new Catalog(List.of(TreasuryType.INSTANCE, MultiProbeType.INSTANCE));
+    SimCluster cluster = new SimCluster(world, build, Wiring.DIRECT);
+    west = cluster.start(new RegionShape("west", 3, 1, 1, 1 << 24));
+    east = cluster.start(new RegionShape("east", 1, 1, 1, 1 << 24));
+    inWest = west.connect(NO_TIME_FOR_A_REPEAT);
+    inEast = east.connect(NO_TIME_FOR_A_REPEAT);
     assertThat(cluster.awaitReady(20_000)).isTrue();
     world.runForMs(8000);
     for (int i = 0; i < CALLS; i++) {
@@ -86,10 +91,14 @@ final class StoppingHostTest {
     assertServed(hurriedClient(), StoppingHostTest::payWest, () -> {});
   }
 
+  /** All are served under some seeds, and which those are changes with the code. */
   @Test
   @ExpectedToFail("P-13")
   void andAsOneDoes() {
-    assertServedAsANodeStops(hurriedClient(), StoppingHostTest::payWest);
+    for (int seed = 1; seed <= 12; seed++) {
+      settleTheActors(seed);
+      assertServedAsANodeStops(hurriedClient(), StoppingHostTest::payWest);
+    }
   }
 
   @Test
