@@ -35,7 +35,7 @@ class StuckTasksIT {
               .filter(it -> it.contains("Rogue/cy"))
               .findFirst()
               .orElseThrow()
-              .split(" ")[0];
+              .substring(0, 16);
       assertThat(cluster.run("tasks drop " + id)).contains("dropped: 1");
       assertThat(cluster.attempt("tasks drop " + id).output()).contains("No stuck task");
 
