@@ -35,6 +35,8 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.sight.ActorInspection;
+import dev.tern.core.task.TaskFinisher;
+import dev.tern.core.task.TaskUpdateRelay;
 import dev.tern.core.watch.StandingQueries;
 import dev.tern.core.witness.RollbackDetector;
 import java.util.List;
@@ -50,7 +52,7 @@ final class OpenShard {
   private final Shard shard;
   private final Catalog catalog;
   private final TaskUpdateRelay relays;
-  private final RunningTasks tasks;
+  private final TaskFinisher tasks;
   private final Ownership ownership;
   private final Activations<Copy> copies;
   private final VerdictArchiveSweep archives;
@@ -68,8 +70,8 @@ final class OpenShard {
     this.shard = shard;
     this.catalog = catalog;
     this.relays = new TaskUpdateRelay(shard, caller, catalog);
-    this.tasks = new RunningTasks(shard, caller, relays, catalog);
-    this.ownership = new Ownership(shard, catalog, caller, tasks::call);
+    this.tasks = new TaskFinisher(shard, caller, relays, catalog, this::taskStorage);
+    this.ownership = new Ownership(shard, catalog, caller, tasks);
     this.archives = new VerdictArchiveSweep(shard, this::tidyCopy);
     RecentClients clients = new RecentClients(shard);
     UnheardVerdicts unheard = new UnheardVerdicts(shard);
@@ -77,7 +79,8 @@ final class OpenShard {
         new Activations<>(
             shard,
             StoreKeys.Role.COPY,
-            (among, type, id) -> new Copy(among, type, id, archives, clients, unheard));
+            (among, type, id) ->
+                new Copy(among, type, id, archives, clients, unheard, tasks::callAtCopy));
     shard.meta().storedCopies().start();
     this.estate = new InheritedReceiptTransfer(shard);
     this.horizon = new KeyHorizon(shard, catalog, copies);
@@ -87,6 +90,8 @@ final class OpenShard {
     for (Outbox.Sender sender : senders) {
       if (sender.role() == StoreKeys.Role.HOME) {
         ownership.resume(sender.actor());
+      } else if (sender.role() == StoreKeys.Role.TASKS) {
+        Outbox.read(shard, sender, tasks::restore, () -> {});
       } else if (catalog.type(sender.actor().type()) instanceof ActorType<?> type) {
         copies.resume(type, sender.actor());
       } else {
@@ -102,6 +107,10 @@ final class OpenShard {
 
   DeadLetterIndex deadLetters() {
     return ownership.deadLetters();
+  }
+
+  TaskFinisher tasks() {
+    return tasks;
   }
 
   Shard shard() {
@@ -143,7 +152,7 @@ final class OpenShard {
       // It has been refused, or will come here again.
       return;
     } else if (task) {
-      tasks.call(attempt, () -> TaskStorage.inRegion(shard, call.actor()));
+      passTaskToCopy(attempt);
     } else if (CopyRefusals.ofAllCalls(shard.site().cluster()) instanceof Answer refusal) {
       attempt.answer(refusal);
     } else if (troubleWaking(call.actor()) instanceof Answer trouble
@@ -154,6 +163,21 @@ final class OpenShard {
           .activate(Objects.requireNonNull(catalog.type(call.actor().type())), call.actor())
           .enter(attempt);
     }
+  }
+
+  private void passTaskToCopy(CallAttempt attempt) {
+    ActorId actor = attempt.call().actor();
+    if (shard.storeTrouble() instanceof Answer trouble) {
+      attempt.answer(trouble);
+    } else if (troubleWaking(actor) instanceof Answer trouble) {
+      attempt.answer(trouble);
+    } else {
+      copies.activate(Objects.requireNonNull(catalog.type(actor.type())), actor).enterTask(attempt);
+    }
+  }
+
+  private void taskStorage(ActorId actor, Consumer<TaskStorage> then) {
+    ownership.taskStorage(actor, then);
   }
 
   void inquire(CallAttempt attempt, UpdateReceipt receipt) {

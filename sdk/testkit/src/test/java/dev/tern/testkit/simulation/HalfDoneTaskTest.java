@@ -10,6 +10,7 @@ import dev.tern.core.Limits;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.treasury.Bank;
+import dev.tern.testkit.treasury.Teller;
 import dev.tern.testkit.treasury.TellerRef;
 import dev.tern.testkit.treasury.TellerType;
 import dev.tern.testkit.treasury.TreasuryRef;
@@ -18,7 +19,6 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With no fault, a task that has made an update comes to an end, and does not deny that update. */
 final class HalfDoneTaskTest {
@@ -49,7 +49,6 @@ final class HalfDoneTaskTest {
   }
 
   @Test
-  @ExpectedToFail("E152")
   void aTaskGoesOnFromTwoFailuresThatItCaughtSideBySide() {
     retry(TellerRef.Requests.askTwiceAndRefund("crown"));
 
@@ -57,11 +56,26 @@ final class HalfDoneTaskTest {
   }
 
   @Test
-  @ExpectedToFail("E153")
   void aTaskIsToldThatAKeyNamesNoRegion() {
     retry(TreasuryRef.Requests.payOrUndo("crown", "~9~bob"));
 
     assertThat(balance()).isZero();
+  }
+
+  @Test
+  void aTaskDoesNotRefundAnUpdateWhoseResultItsBuildCannotRead() {
+    Request task = TellerRef.Requests.depositOrRefund("crown", "other");
+    Teller.STRICT.set(true);
+    try {
+      assertThat(retry(task))
+          .isInstanceOfSatisfying(
+              Answer.InDoubt.class, it -> assertThat(it.reason()).contains("cannot read"));
+    } finally {
+      Teller.STRICT.set(false);
+    }
+
+    assertThat(retry(task)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(balance()).isEqualTo(-1);
   }
 
   /** Sends a task three times under one key, and returns the last answer. */

@@ -1,4 +1,4 @@
-package dev.tern.core.host;
+package dev.tern.core.task;
 
 import dev.tern.api.InDoubt;
 import dev.tern.api.Invalid;
@@ -18,6 +18,10 @@ record TaskFailures(ActorFailures failures, CallAttempt first) {
           "the task's updates stand, but its result passes %d bytes; return less"
               .formatted(Limits.RESULT_BYTES),
           false);
+
+  static final Answer NO_REGION =
+      new Answer.Rejected(
+          "the key names a region that has not joined; use a key as it was minted", false);
 
   Answer rejection(Throwable thrown, boolean counted) {
     return switch (thrown) {

@@ -1,9 +1,9 @@
-package dev.tern.core.host;
+package dev.tern.core.task;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.host.TaskCall.Kind;
-import dev.tern.core.host.TaskCall.State;
+import dev.tern.core.task.TaskCall.Kind;
+import dev.tern.core.task.TaskCall.State;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -57,6 +57,11 @@ final class InDoubtUpdates {
   /** Whether an update's receiver may forget the outcome, whatever the task has heard. */
   private boolean ages(TaskCall update) {
     return update.awaited == null || (update.postmark != null && !log.beganWithHolds());
+  }
+
+  /** Whether the log holds no update, so that the task has changed no actor. */
+  boolean isEmpty() {
+    return byCall.isEmpty();
   }
 
   /** The region that may have taken a logged update. */
