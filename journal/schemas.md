@@ -49,7 +49,7 @@ now waits as one of an unknown method does. So does a task, which an old node us
 
 Tasks and clients on an old build [carry the component](bugs/K11-old-caller-erased-a-component.md) of a record that they read and pass on, but lose it
 if they copy the record. Its bytes are then those of a record that the caller made itself, so a refusal of all would stop every old client. An update is rejected only if its actor holds a value of the component.
-[The guide](../docs/operating/upgrades.md#old-callers-and-new-components) gives the safe practice.
+All that has since been replaced by a refusal: see [missing-values.md](missing-values.md).
 
 An earlier build that could not read newer data is refused. Taken alone, that rule would keep a region from restarting in the middle
 of an upgrade, if another region had just widened a number. So a node's data folder remembers its last build, and a restart

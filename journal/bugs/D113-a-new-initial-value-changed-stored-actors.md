@@ -1,5 +1,10 @@
 # D113. A new initial value of an added field changed the actors that were stored without it
 
+Fixed. The first node to record a build makes the value once, and its bytes stay in the history: see [the design](../missing-values.md). `ChangedByABuildTest#orIsHandedToAnotherConstructor` failed before,
+and `AddedFieldsTest` has the other cases. Disk format 5 named the added fields without their values, so the first build under this release gives them. A field that was added under a still earlier release is not known to have been added.
+
+The rest of this page is the history of the earlier fix, which is gone.
+
 **Showed** A class gained `int wear = 100`, and a later build made that 7. An actor that had had no update since the first build showed 100 and then 7, at the same version.
 
 **Found by** a tester, by reading, and shown in the simulator.

@@ -6,7 +6,7 @@
 
 **Cause** A missing component is read as null if it may be, and as empty if not. The schema recorded neither.
 
-**Fix** It records that as the component's initial value, so [D113](D113-a-new-initial-value-changed-stored-actors.md)'s check refuses the change.
+**Fix** The history keeps what the component was read as when it was added, as for [D113](D113-a-new-initial-value-changed-stored-actors.md). At first the change was refused.
 
 **Test** `ChangedByABuildTest#anAddedComponentThatIsEmptyDoesNotBecomeNull` fails without the fix.
 

@@ -1,6 +1,11 @@
 # K11. An old caller that passed a record back erased its new component
 
-Fixed in part.
+Fixed. The schema check now refuses a new field anywhere in the parameters of an update or a task, so no value is made up: see [the design](../missing-values.md).
+`OlderCallTest#aNewFieldAnywhereInAParameterIsRefused` fails without that. The guards below, and their tests, are gone. The two marked cases began with a build that is now refused.
+
+A letter or journaled update that an earlier release stored may lack a field which that release let a parameter gain. It is read as zero, and no longer tried first. So let those drain before the upgrade.
+
+The rest of this page is the history of the earlier fixes.
 
 **Showed** A caller of the old build read `Sword(edge, runes)` as `Sword(edge)`, passed it to `wield`, and was confirmed. The runes were gone.
 

@@ -1,5 +1,7 @@
 # U43. A caller that had dropped a component was rejected as too old
 
+The guard that this page describes, and its tests, are gone. A parameter [can no longer gain a field](../missing-values.md).
+
 **Showed** While the drop of `Sword.runes` rolled out, a host of the earlier build rejected a `wield` of the later one, and told its caller to be built again. New nodes' tasks, gateways and copies make such calls.
 
 **Cause** [K11](K11-old-caller-erased-a-component.md)'s fix took every missing component for one that its caller had not heard of.

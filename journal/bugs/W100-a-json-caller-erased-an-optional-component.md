@@ -1,5 +1,7 @@
 # W100. An old JSON caller erased a record's new optional component
 
+The guard that this page describes, and its tests, are gone. A parameter [can no longer gain a field](../missing-values.md).
+
 **Showed** A build added `Optional<String> rune` to `Sword`. During `tern upgrade` an HTTP caller read `{"edge":1}` through an old node, and passed it to `wield` through a new one.
 That was confirmed, and the rune was gone, in all 46 such calls of one run. An old page did the same after the upgrade.
 

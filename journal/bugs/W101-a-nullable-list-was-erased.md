@@ -1,5 +1,7 @@
 # W101. An old caller's letter erased a new `@Nullable` list
 
+The guard that this page describes, and its tests, are gone. A parameter [can no longer gain a field](../missing-values.md).
+
 **Showed** A build added `@Nullable List<String> runes` to `Sword`. An old Java client's sword was passed on by a letter, or by a task. Both were confirmed, and the receiver's runes became null.
 The same client was rejected by an actor whose runes were all null.
 

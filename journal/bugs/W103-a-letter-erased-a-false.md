@@ -1,5 +1,7 @@
 # W103. An old caller's letter erased a false, a zero or an empty value
 
+The guard that this page describes, and its tests, are gone. A parameter [can no longer gain a field](../missing-values.md).
+
 **Showed** A build added `Optional<Boolean> runes` to `Sword`, and an actor stored `false`. An old caller's sword was rightly rejected, but passed on by a letter it was applied, and the `false` was gone.
 
 **Found by** A tester who was trying to break a fix, on real processes.

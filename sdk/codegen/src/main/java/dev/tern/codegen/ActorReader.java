@@ -71,7 +71,7 @@ final class ActorReader {
     this.environment = environment;
     this.actor = actor;
     this.mistakes = new CompileErrors(environment.getMessager());
-    this.types = new TypeReader(environment, actor, mistakes);
+    this.types = new TypeReader(environment, trees().orElse(null), actor, mistakes);
   }
 
   /** The kinds that a method is annotated as; more than one is a mistake. */

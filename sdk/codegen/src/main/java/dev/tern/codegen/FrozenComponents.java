@@ -7,10 +7,10 @@ import com.sun.source.tree.Tree;
 import com.sun.source.util.Trees;
 import java.util.List;
 import java.util.regex.Pattern;
-import javax.annotation.processing.ProcessingEnvironment;
 import javax.lang.model.element.Element;
 import javax.lang.model.element.ElementKind;
 import javax.lang.model.util.ElementFilter;
+import javax.lang.model.util.Elements;
 
 /** Finds the components that a record's constructor always copies, as by {@code List.copyOf}. */
 final class FrozenComponents {
@@ -21,18 +21,12 @@ final class FrozenComponents {
   private FrozenComponents() {}
 
   /** False also where the source cannot be seen. */
-  static boolean includes(Element member, ProcessingEnvironment environment) {
+  static boolean includes(Element member, Trees trees, Elements elements) {
     if (member.getKind() != ElementKind.RECORD_COMPONENT) {
       return false;
     }
-    Trees trees;
-    try {
-      trees = Trees.instance(environment);
-    } catch (IllegalArgumentException notJavac) {
-      return false;
-    }
     return ElementFilter.constructorsIn(member.getEnclosingElement().getEnclosedElements()).stream()
-        .filter(environment.getElementUtils()::isCanonicalConstructor)
+        .filter(elements::isCanonicalConstructor)
         .map(trees::getTree)
         .anyMatch(it -> it != null && freezes(it, member.getSimpleName().toString()));
   }

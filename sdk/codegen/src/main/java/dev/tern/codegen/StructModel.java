@@ -19,7 +19,7 @@ record StructModel(TypeElement element, List<Member> members) {
    * @param refilled whether it is a final collection, which is read into and never assigned
    * @param frozen whether it is a component that its record always copies into an unmodifiable
    *     collection
-   * @param initial as {@link InitialValues} digests it
+   * @param inSource whether its declaration is among the sources, where it is checked
    */
   record Member(
       String name,
@@ -28,7 +28,7 @@ record StructModel(TypeElement element, List<Member> members) {
       ClassName owner,
       boolean refilled,
       boolean frozen,
-      String initial) {}
+      boolean inSource) {}
 
   ClassName name() {
     return ClassName.get(element);
@@ -47,10 +47,8 @@ record StructModel(TypeElement element, List<Member> members) {
         .toList();
   }
 
-  /**
-   * Only of its own final field, and from its source, is that known. With none there is no digest.
-   */
+  /** Only of its own final field, and from its source, is that known. */
   boolean keepsClassOf(Member member) {
-    return member.refilled() && member.owner().equals(name()) && !member.initial().isEmpty();
+    return member.refilled() && member.owner().equals(name()) && member.inSource();
   }
 }

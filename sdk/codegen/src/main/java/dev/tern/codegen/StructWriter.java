@@ -13,6 +13,7 @@ import com.palantir.javapoet.TypeSpec;
 import dev.tern.api.Dropped;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.AddedValues;
 import dev.tern.api.spi.codec.CollectionCheck;
 import dev.tern.api.spi.codec.CompoundCodec;
 import dev.tern.api.spi.codec.Field;
@@ -63,13 +64,12 @@ final class StructWriter {
     String label = name.simpleName() + "_" + member.name();
     CodeBlock field =
         CodeBlock.of(
-            "$T.of($S, $S, $S, $L.shape()).startingAs($S)",
+            "$T.of($S, $S, $S, $L.shape())",
             Field.class,
             name.simpleName(),
             member.name(),
             member.storedName(),
-            codec(member),
-            member.initial());
+            codec(member));
     fields.put(member, constants.declare(ClassName.get(Field.class), label, field));
     TypeName type = member.type().java();
     CodeBlock handle =
@@ -181,22 +181,32 @@ final class StructWriter {
     }
     method
         .addStatement("$T unknown = null", UnknownFields.Remainder.class)
+        .addStatement("int start = in.position(), stored = left, known = left")
+        .addStatement("$T fields = in", Input.class)
+        .beginControlFlow("while (fields != null)")
         .beginControlFlow("for (; left > 0; left--)")
-        .addStatement("int tag = in.readInt()")
+        .addStatement("int tag = fields.readInt()")
         .beginControlFlow("switch ($T.idIn(tag))", Field.class);
     for (Member member : struct.storedOrder()) {
       method
           .beginControlFlow("case $L ->", Field.idOf(member.storedName()))
-          .addStatement("$T from = $L.open(tag, in)", Input.class, fields.get(member))
+          .addStatement("$T from = $L.open(tag, fields)", Input.class, fields.get(member))
           .addStatement(set(member))
           .endControlFlow();
     }
     method
+        .beginControlFlow("default ->")
         .addStatement(
-            "default -> unknown = $T.skip(tag, $L, in, unknown)",
-            UnknownFields.class,
-            tagIsDropped())
+            "unknown = $T.skip(tag, $L, fields, unknown)", UnknownFields.class, tagIsDropped())
+        .addStatement("known--")
         .endControlFlow()
+        .endControlFlow()
+        .endControlFlow()
+        .addStatement(
+            "fields = fields == in && known < $L ? $T.lackingFrom(this, in, start, stored) : null",
+            struct.members().size(),
+            AddedValues.class)
+        .addStatement("left = fields == null ? 0 : $T.read(fields)", Sizes.class)
         .endControlFlow();
     if (!struct.isRecord()) {
       return method

@@ -2,6 +2,7 @@ package dev.tern.codegen;
 
 import com.palantir.javapoet.ClassName;
 import com.palantir.javapoet.TypeName;
+import com.sun.source.util.Trees;
 import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Links;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import javax.lang.model.type.TypeMirror;
 import javax.lang.model.util.ElementFilter;
 import javax.lang.model.util.Elements;
 import javax.lang.model.util.Types;
+import org.jspecify.annotations.Nullable;
 
 /** Decides how each type that one actor uses is encoded, or says why it cannot be. */
 final class TypeReader {
@@ -51,7 +53,7 @@ final class TypeReader {
   private final Elements elements;
   private final Types types;
   private final TypeElement actor;
-  private final ProcessingEnvironment environment;
+  private final @Nullable Trees trees;
   private final CompileErrors mistakes;
   private final Map<TypeElement, StructModel> structs = new LinkedHashMap<>();
   private final Set<TypeElement> enums = new LinkedHashSet<>();
@@ -64,8 +66,12 @@ final class TypeReader {
   /** Those of them that have been blamed for a library's class. Its first flaw is enough. */
   private final Set<Element> blamed = new HashSet<>();
 
-  TypeReader(ProcessingEnvironment environment, TypeElement actor, CompileErrors mistakes) {
-    this.environment = environment;
+  TypeReader(
+      ProcessingEnvironment environment,
+      @Nullable Trees trees,
+      TypeElement actor,
+      CompileErrors mistakes) {
+    this.trees = trees;
     this.elements = environment.getElementUtils();
     this.types = environment.getTypeUtils();
     this.actor = actor;
@@ -265,8 +271,8 @@ final class TypeReader {
         type,
         ClassName.get(owner),
         isFinal,
-        FrozenComponents.includes(field, environment),
-        InitialValues.of(field, type, environment));
+        trees != null && FrozenComponents.includes(field, trees, elements),
+        trees != null && trees.getTree(field) != null);
   }
 
   private void checkIds(List<StructModel.Member> members, TypeElement struct) {

@@ -293,7 +293,7 @@ final class TypeWriter {
     if (method.parameters().isEmpty()) {
       return encoder.addStatement("return new byte[0]").build();
     }
-    encoder.addStatement("$T out = $T.carryingOutput()", Output.class, UnknownFields.class);
+    encoder.addStatement("$T out = new $T()", Output.class, Output.class);
     for (Parameter each : method.parameters()) {
       String name = each.name() + "Argument";
       encoder

@@ -5,7 +5,6 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
-import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Shape;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -14,31 +13,33 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All of one build that stored bytes depend on, under the names that it is stored by: each type's
- * kind and fields, and its updates, since a letter, a reminder or a journal may name any of them.
+ * kind and fields, and its updates and tasks, since a letter, a journal or a task's log may name
+ * any.
  */
 public final class Schema {
   private static final int HAS_EFFECTS = 1;
   private static final int HAS_ALL_MARKS = 2;
+  private static final int HAS_TASKS = 4;
 
   /** Of a build without actors. */
   public static final Schema EMPTY = of(List.of());
 
-  record StoredType(String name, Instances kind, Shape.Struct state, List<StoredUpdate> updates) {}
+  record StoredType(
+      String name,
+      Instances kind,
+      Shape.Struct state,
+      List<StoredMethod> updates,
+      List<StoredMethod> tasks) {}
 
-  record StoredUpdate(String name, List<ActorMethod.Parameter> parameters) {}
+  record StoredMethod(String name, List<ActorMethod.Parameter> parameters) {}
 
   /** Most who hold a schema only pass it on, so it is parsed when it is compared. */
   private final byte[] bytes;
 
   private final long fingerprint;
-
-  private volatile @Nullable Map<String, List<Shape.Struct>> structsByName;
 
   private Schema(byte[] bytes, long fingerprint) {
     this.bytes = bytes;
@@ -57,18 +58,24 @@ public final class Schema {
         type.storedName(),
         type.instances(),
         type.state(),
-        type.methods().stream()
-            .filter(it -> it.kind() == ActorMethod.Kind.UPDATE)
-            .map(it -> new StoredUpdate(it.storedName(), it.parameters()))
-            .sorted(Comparator.comparing(StoredUpdate::name))
-            .toList());
+        stored(type, ActorMethod.Kind.UPDATE),
+        stored(type, ActorMethod.Kind.TASK));
   }
 
-  /** To change an initial value is to change only code, so the fingerprint leaves those out. */
+  private static List<StoredMethod> stored(ActorType<?> type, ActorMethod.Kind kind) {
+    return type.methods().stream()
+        .filter(it -> it.kind() == kind)
+        .map(it -> new StoredMethod(it.storedName(), it.parameters()))
+        .sorted(Comparator.comparing(StoredMethod::name))
+        .toList();
+  }
+
   private static Schema of(boolean hasEffects, List<StoredType> types, TypeQualifiers marks) {
     byte[] bytes = encode(hasEffects, types, marks);
     byte[] stored =
-        marks == TypeQualifiers.ALL ? encode(hasEffects, types, TypeQualifiers.COLLECTIONS) : bytes;
+        marks == TypeQualifiers.INITIAL_VALUES
+            ? encode(hasEffects, types, TypeQualifiers.COLLECTIONS)
+            : bytes;
     try {
       return new Schema(
           bytes, ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(stored)).getLong());
@@ -80,16 +87,24 @@ public final class Schema {
   private static byte[] encode(boolean hasEffects, List<StoredType> types, TypeQualifiers marks) {
     ShapeTable shapes = new ShapeTable(marks);
     int flags = (hasEffects ? HAS_EFFECTS : 0) | (marks.ofCollections() ? HAS_ALL_MARKS : 0);
-    Output out = new Output().writeByte(flags);
-    out.writeList(types, (type, _) -> write(type, shapes, out));
+    boolean withTasks = marks == TypeQualifiers.ALL;
+    Output out = new Output().writeByte(flags | (withTasks ? HAS_TASKS : 0));
+    out.writeList(types, (type, _) -> write(type, withTasks, shapes, out));
     return out.toBytes();
   }
 
-  private static void write(StoredType type, ShapeTable shapes, Output out) {
+  private static void write(StoredType type, boolean withTasks, ShapeTable shapes, Output out) {
     out.writeString(type.name()).writeByte(type.kind().ordinal());
     shapes.writeActor(type.state(), out);
+    write(type.updates(), shapes, out);
+    if (withTasks) {
+      write(type.tasks(), shapes, out);
+    }
+  }
+
+  private static void write(List<StoredMethod> methods, ShapeTable shapes, Output out) {
     out.writeList(
-        type.updates(),
+        methods,
         (update, _) ->
             out.writeString(update.name())
                 .writeList(
@@ -111,6 +126,7 @@ public final class Schema {
   List<Long> fingerprints() {
     return List.of(
         fingerprint,
+        withOnly(TypeQualifiers.COLLECTIONS).fingerprint,
         withOnly(TypeQualifiers.CLASSES).fingerprint,
         withOnly(TypeQualifiers.NONE).fingerprint);
   }
@@ -119,33 +135,22 @@ public final class Schema {
     return (bytes[0] & HAS_ALL_MARKS) != 0;
   }
 
+  /** The releases that recorded none also let a record among the parameters grow. */
+  boolean hasTasks() {
+    return (bytes[0] & HAS_TASKS) != 0;
+  }
+
   /** Whether any of its actors can set a reminder. */
   boolean hasEffects() {
     return (bytes[0] & HAS_EFFECTS) != 0;
   }
 
-  /** Whether a field of another build is dropped by every struct that has its owner's name here. */
-  public boolean hasDropped(Field field) {
-    Map<String, List<Shape.Struct>> byName = structsByName;
-    if (byName == null) {
-      ShapeTable shapes = reader();
-      types(shapes);
-      byName = shapes.structs().stream().collect(Collectors.groupingBy(Shape.Struct::name));
-      structsByName = byName;
-    }
-    return byName.get(field.owner()) instanceof List<Shape.Struct> named
-        && named.stream().allMatch(it -> it.dropped().contains(field.storedName()));
-  }
-
   List<StoredType> types() {
-    return types(reader());
-  }
-
-  private ShapeTable reader() {
-    return new ShapeTable(hasAllMarks() ? TypeQualifiers.ALL : TypeQualifiers.CLASSES);
-  }
-
-  private List<StoredType> types(ShapeTable shapes) {
+    ShapeTable shapes =
+        new ShapeTable(
+            hasTasks()
+                ? TypeQualifiers.ALL
+                : hasAllMarks() ? TypeQualifiers.INITIAL_VALUES : TypeQualifiers.CLASSES);
     return new Input(bytes, 1, bytes.length - 1)
         .readList(
             in ->
@@ -153,11 +158,12 @@ public final class Schema {
                     in.readString(),
                     in.readEnum(Instances.values()),
                     shapes.readStruct(in),
-                    in.readList(_ -> readUpdate(shapes, in))));
+                    in.readList(_ -> readMethod(shapes, in)),
+                    hasTasks() ? in.readList(_ -> readMethod(shapes, in)) : List.of()));
   }
 
-  private static StoredUpdate readUpdate(ShapeTable shapes, Input in) {
-    return new StoredUpdate(
+  private static StoredMethod readMethod(ShapeTable shapes, Input in) {
+    return new StoredMethod(
         in.readString(),
         in.readList(_ -> new ActorMethod.Parameter(in.readString(), shapes.read(in))));
   }

@@ -6,15 +6,14 @@ import dev.tern.api.spi.ActorMethod.Parameter;
 import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Widening;
+import dev.tern.core.schema.Schema.StoredMethod;
 import dev.tern.core.schema.Schema.StoredType;
-import dev.tern.core.schema.Schema.StoredUpdate;
 import dev.tern.core.schema.ShapeTable.StructKey;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -40,13 +39,12 @@ final class SchemaComparison {
   /** Whether both schemas have all marks, so that the lack of one means something. */
   private final boolean marked;
 
-  private final List<String> addedBefore;
-  private final Set<String> addedNow = new TreeSet<>();
-  private final Set<StructKey> madeAtLoad = new HashSet<>();
+  private final List<String> givenUp = new ArrayList<>();
+  private final List<Conflict> grownParameters = new ArrayList<>();
+  private final Set<List<StructKey>> comparedAsParameters = new HashSet<>();
 
-  private SchemaComparison(boolean marked, List<String> addedBefore) {
+  private SchemaComparison(boolean marked) {
     this.marked = marked;
-    this.addedBefore = addedBefore;
   }
 
   List<Conflict> conflicts() {
@@ -58,15 +56,19 @@ final class SchemaComparison {
     return droppedConstants;
   }
 
-  /** The build's fields that stored values may lack, each as {@code Owner.field}. */
-  Set<String> addedFields() {
-    return addedNow;
+  /** The conflicts that are due to a new field in a parameter. */
+  List<Conflict> grownParameters() {
+    return grownParameters;
   }
 
-  /** The added fields are those of the recorded schema that stored values may lack. */
-  static SchemaComparison between(Schema recorded, List<String> addedFields, Schema build) {
+  /** Says what the recorded schema has, and the build gives up with {@link Dropped}. */
+  List<String> givenUp() {
+    return givenUp;
+  }
+
+  static SchemaComparison between(Schema recorded, Schema build) {
     SchemaComparison comparison =
-        new SchemaComparison(recorded.hasAllMarks() && build.hasAllMarks(), addedFields);
+        new SchemaComparison(recorded.hasAllMarks() && build.hasAllMarks());
     List<StoredType> built = build.types();
     for (StoredType old : recorded.types()) {
       named(built, StoredType::name, old.name())
@@ -98,13 +100,21 @@ final class SchemaComparison {
           "Stop its callers until every node and client has the new build, and mark %s @Dropped(Dropped.OUTCOMES)"
               .formatted(now.state().name()));
     }
+    if (old.kind() != now.kind()) {
+      givenUp.add(
+          "the outcomes of the calls of %s, so a retry is applied again".formatted(old.name()));
+    }
     compareStructs(old.name(), old.state(), now.state(), true);
-    for (StoredUpdate update : old.updates()) {
+    for (StoredMethod update : old.updates()) {
       String path = old.name() + "." + update.name();
-      Optional<StoredUpdate> same = named(now.updates(), StoredUpdate::name, update.name());
+      Optional<StoredMethod> same = named(now.updates(), StoredMethod::name, update.name());
       if (same.isPresent()) {
-        compareParameters(path, update.parameters(), same.get().parameters());
-      } else if (!drops(now.state().dropped(), update.name() + "()")) {
+        compareParameters(path, "an update", update.parameters(), same.get().parameters());
+      } else if (drops(now.state().dropped(), update.name() + "()")) {
+        givenUp.add(
+            "the update %s. A letter, reminder or journaled update that still names it is rejected"
+                .formatted(path));
+      } else {
         carried(
             "This build lacks the update %s, which letters, reminders and journals may name"
                 .formatted(path),
@@ -112,10 +122,17 @@ final class SchemaComparison {
                 .formatted(update.name(), now.state().name()));
       }
     }
+    for (StoredMethod task : old.tasks()) {
+      String path = old.name() + "." + task.name();
+      named(now.tasks(), StoredMethod::name, task.name())
+          .ifPresent(
+              same -> compareParameters(path, "a task", task.parameters(), same.parameters()));
+    }
   }
 
   /** Arguments are bare values in a row, so not even a number among them can be widened. */
-  private void compareParameters(String path, List<Parameter> old, List<Parameter> now) {
+  private void compareParameters(
+      String path, String kind, List<Parameter> old, List<Parameter> now) {
     List<String> oldNames = old.stream().map(Parameter::name).toList();
     boolean same = old.size() == now.size();
     for (int i = 0; same && i < old.size(); i++) {
@@ -124,13 +141,42 @@ final class SchemaComparison {
     }
     if (!same) {
       stranded(
-          "Letters, reminders and journals may hold arguments for %s(%s), and this build takes (%s)"
+          "Old callers and stored calls may hold arguments for %s(%s), and this build takes (%s)"
               .formatted(path, describe(old), describe(now)),
-          "Keep its parameters as they were, and add an update of another name");
+          "Keep its parameters as they were, and add %s of another name".formatted(kind));
       return;
     }
     for (int i = 0; i < old.size(); i++) {
-      compareContents(path + "(" + old.get(i).name() + ")", old.get(i).shape(), now.get(i).shape());
+      String at = path + "(" + old.get(i).name() + ")";
+      compareContents(at, old.get(i).shape(), now.get(i).shape());
+      refuseNewFields(at, kind, old.get(i).shape(), now.get(i).shape());
+    }
+  }
+
+  /**
+   * An older call has no value for such a field, and one that is made up could erase a real one.
+   */
+  private void refuseNewFields(String path, String kind, Shape old, Shape now) {
+    if (old instanceof Shape.Struct from
+        && now instanceof Shape.Struct to
+        && comparedAsParameters.add(List.of(new StructKey(from), new StructKey(to)))) {
+      for (Field field : to.fields().get()) {
+        Optional<Field> was = named(from.fields().get(), Field::name, field.name());
+        if (was.isPresent()) {
+          refuseNewFields(path + "." + field.name(), kind, was.get().shape(), field.shape());
+        } else if (!drops(from.dropped(), field.name())) {
+          stranded(
+              "%s gains the field %s.%s, for which old callers and stored calls have no value"
+                  .formatted(path, to.name(), field.name()),
+              "Give this parameter a copy of %s as it was, under any name, and let the method say what becomes of %s. Add %s of another name for callers that know of it"
+                  .formatted(to.name(), field.name(), kind));
+          grownParameters.add(conflicts.getLast());
+        }
+      }
+    } else if (old.sameKind(now)) {
+      for (int i = 0; i < old.arguments().size(); i++) {
+        refuseNewFields(path, kind, old.arguments().get(i), now.arguments().get(i));
+      }
     }
   }
 
@@ -156,7 +202,6 @@ final class SchemaComparison {
           "Keep %s a record, or add a field of another name for the class".formatted(now.name()));
     }
     compareNewFields(path, old, now);
-    compareInitialValues(path, old, now);
     boolean carries =
         isActor && now.fields().get().stream().noneMatch(it -> drops(old.dropped(), it.name()));
     for (Field field : old.fields().get()) {
@@ -164,7 +209,11 @@ final class SchemaComparison {
       Optional<Field> same = named(now.fields().get(), Field::name, field.name());
       if (same.isPresent()) {
         compareFields(at, field, same.get());
-      } else if (!drops(now.dropped(), field.name())) {
+      } else if (drops(now.dropped(), field.name())) {
+        givenUp.add(
+            "the field %s, which is stored as %s. A value that no update has moved elsewhere is never read again"
+                .formatted(at, field.shape().describe()));
+      } else {
         conflicts.add(
             new Conflict(
                 "This build lacks the field %s, which is stored as %s"
@@ -198,44 +247,6 @@ final class SchemaComparison {
         }
       }
     }
-  }
-
-  /** What was stored before a field was added has that field's initial value at every load. */
-  private void compareInitialValues(String path, Shape.Struct old, Shape.Struct now) {
-    for (Field field : now.fields().get()) {
-      Optional<Field> same = named(old.fields().get(), Field::name, field.name());
-      if (same.isPresent() && !addedBefore.contains(old.name() + "." + field.name())) {
-        continue;
-      }
-      addedNow.add(now.name() + "." + field.name());
-      if (!field.initial().isEmpty()) {
-        addFieldsWithin(field);
-      }
-      String was = same.map(Field::initial).orElse("");
-      if (!was.isEmpty() && !field.initial().isEmpty() && !was.equals(field.initial())) {
-        stranded(
-            "%s.%s was added later, or is part of a value that was, and this build gives it another initial value or computes that in another way, which would change it in all that was stored before"
-                .formatted(path, field.name()),
-            "Keep its initial value as it was written, and set the new one in @OnCreate or where the object is made");
-      }
-    }
-  }
-
-  /** An object in an initial value is made anew at every load, with all its own initial values. */
-  private void addFieldsWithin(Field field) {
-    if (!field.initial().equals(Field.NULL) && !field.initial().equals(Field.EMPTY)) {
-      addFieldsWithin(field.shape());
-    }
-  }
-
-  private void addFieldsWithin(Shape shape) {
-    if (shape.bare() instanceof Shape.Struct struct && madeAtLoad.add(new StructKey(struct))) {
-      for (Field field : struct.fields().get()) {
-        addedNow.add(struct.name() + "." + field.name());
-        addFieldsWithin(field);
-      }
-    }
-    shape.arguments().forEach(this::addFieldsWithin);
   }
 
   private void compareFields(String path, Field old, Field now) {
@@ -280,6 +291,9 @@ final class SchemaComparison {
         continue;
       }
       if (drops(now.dropped(), constant)) {
+        givenUp.add(
+            "the constant %s of %s. An actor that still holds it refuses calls"
+                .formatted(constant, path));
         droppedConstants.add(
             "%s may hold the constant %s, which was dropped".formatted(path, constant));
       } else {

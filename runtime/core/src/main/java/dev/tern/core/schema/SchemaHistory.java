@@ -1,9 +1,11 @@
 package dev.tern.core.schema;
 
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
 import dev.tern.core.schema.SchemaComparison.Conflict;
+import java.util.Collection;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -19,7 +21,7 @@ import java.util.stream.Stream;
  * @param secret goes into the random numbers of every update. It is drawn with the first build, and
  *     only nodes and backups hold it.
  * @param upToDate the regions all of whose hosts were last known to run the last of the builds
- * @param addedFields those of the latest schema that stored values may lack
+ * @param addedFields those that stored values may lack, and what each is then read as
  */
 public record SchemaHistory(
     Schema latest,
@@ -28,9 +30,9 @@ public record SchemaHistory(
     List<Build> builds,
     long secret,
     List<Integer> upToDate,
-    List<String> addedFields) {
+    AddedFields addedFields) {
   public static final SchemaHistory NONE =
-      new SchemaHistory(Schema.EMPTY, List.of(), false, List.of(), 0, List.of(), List.of());
+      new SchemaHistory(Schema.EMPTY, List.of(), false, List.of(), 0, List.of(), AddedFields.NONE);
 
   /** One build: the fingerprint of its schema, and the digest of its code. */
   public record Build(long fingerprint, long digest) {}
@@ -44,7 +46,10 @@ public record SchemaHistory(
   private static final int HAS_REGIONS = 4;
 
   /** Nor do they say which fields were added. */
-  private static final int HAS_ADDED_FIELDS = 8;
+  private static final int HAS_ADDED_NAMES = 8;
+
+  /** Disks of format 5 and backups of format 4 name those fields, and lack their values. */
+  private static final int HAS_ADDED_FIELDS = 16;
 
   /** How many changes of the schema a cluster can go back, and how many builds it remembers. */
   private static final int MOST_REMEMBERED = 256;
@@ -71,9 +76,14 @@ public record SchemaHistory(
    * that was deployed before, it is enough that it carries along what it does not know.
    */
   public String objection(Schema build) {
+    return objection(build, List.of());
+  }
+
+  private String objection(Schema build, List<Conflict> excused) {
     boolean goingBack = includes(build);
     String found =
-        conflicts(build)
+        Stream.concat(conflicts(build), addedFields.following(latest, build).conflictsIn(build))
+            .filter(it -> !excused.contains(it))
             .filter(it -> !(goingBack && it.carried()) || leavesBehind(it, build))
             .map(it -> "\n- " + it.problem() + ". " + it.remedy() + ".")
             .collect(Collectors.joining());
@@ -126,6 +136,22 @@ public record SchemaHistory(
     return conflicts(build).map(Conflict::problem).toList();
   }
 
+  /** What a build that there is no objection to gives up on purpose, which the latest one has. */
+  public List<String> givenUpBy(Schema build) {
+    return SchemaComparison.between(latest, build).givenUp();
+  }
+
+  /**
+   * This history, with the initial value of each added field that has none yet. It runs the
+   * constructors of an admitted build's types.
+   *
+   * @throws IllegalArgumentException if a value cannot be stored, with the reason and the way out
+   */
+  public SchemaHistory withValuesOf(Collection<ActorType<?>> types) {
+    return new SchemaHistory(
+        latest, deployed, hadEffects, builds, secret, upToDate, addedFields.withValuesOf(types));
+  }
+
   /** This history, once a build that there is no objection to has been admitted. */
   public SchemaHistory with(Schema build) {
     if (includes(build)) {
@@ -139,7 +165,7 @@ public record SchemaHistory(
         builds,
         secret,
         upToDate,
-        addedFieldsOf(build));
+        addedFields.following(latest, build));
   }
 
   /** The same, with the build's code on record too, and with a secret if there was none. */
@@ -158,16 +184,27 @@ public record SchemaHistory(
 
   /** What may be shown to a client or an observer. */
   public SchemaHistory withoutSecret() {
-    return new SchemaHistory(latest, deployed, hadEffects, builds, 0, upToDate, addedFields);
+    return new SchemaHistory(
+        latest, deployed, hadEffects, builds, 0, upToDate, addedFields.withoutValues());
   }
 
   /** Why the last build of this cluster must not serve a backup's data, or nothing. */
   public String objectionToRestoring(SchemaHistory backup) {
-    if (includes(backup.latest)) {
-      // Schemas of one fingerprint may differ in their initial values.
-      return latest.fingerprint() == backup.latest.fingerprint() ? backup.objection(latest) : "";
+    String toValues =
+        addedFieldsWith(backup, latest)
+            .conflictsIn(latest)
+            .map(it -> it.problem() + ". Restore it into a new cluster.")
+            .findFirst()
+            .orElse("");
+    if (!toValues.isEmpty() || includes(backup.latest)) {
+      return toValues;
     }
-    String toSchema = backup.objection(latest);
+    // Its release let parameters grow, so the builds that it led to must be able to take its data.
+    List<Conflict> excused =
+        backup.latest.hasTasks()
+            ? List.of()
+            : SchemaComparison.between(backup.latest, latest).grownParameters();
+    String toSchema = backup.objection(latest, excused);
     return toSchema.isEmpty() && !builds.isEmpty()
         ? backup.objectionToServingOn(latest, builds.getLast().digest())
         : toSchema;
@@ -179,9 +216,7 @@ public record SchemaHistory(
   public List<String> droppedSince(SchemaHistory backup) {
     return Stream.concat(
             conflicts(backup.latest).filter(Conflict::outdated).map(Conflict::problem),
-            SchemaComparison.between(backup.latest, backup.addedFields, latest)
-                .droppedConstants()
-                .stream())
+            SchemaComparison.between(backup.latest, latest).droppedConstants().stream())
         .toList();
   }
 
@@ -192,7 +227,8 @@ public record SchemaHistory(
   public SchemaHistory afterRestoring(SchemaHistory backup) {
     List<Build> joined = join(backup.builds, builds);
     if (deployed.containsAll(backup.deployed) && joined.equals(builds)) {
-      return this;
+      return new SchemaHistory(
+          latest, deployed, hadEffects, builds, secret, upToDate, addedFieldsWith(backup, latest));
     }
     Schema last = backup.includes(latest) ? backup.latest : latest;
     return new SchemaHistory(
@@ -202,13 +238,14 @@ public record SchemaHistory(
         joined,
         secret,
         joined.equals(builds) ? upToDate : List.of(),
-        Stream.concat(addedFieldsOf(last).stream(), backup.addedFieldsOf(last).stream())
-            .distinct()
-            .toList());
+        addedFieldsWith(backup, last));
   }
 
-  private List<String> addedFieldsOf(Schema build) {
-    return List.copyOf(SchemaComparison.between(latest, addedFields, build).addedFields());
+  private AddedFields addedFieldsWith(SchemaHistory backup, Schema last) {
+    return addedFields
+        .following(latest, last)
+        .and(backup.addedFields)
+        .following(backup.latest, last);
   }
 
   /** Whether the last build of this schema to have been recorded is another. */
@@ -235,7 +272,7 @@ public record SchemaHistory(
   private Stream<Conflict> conflicts(Schema build) {
     return latest.equals(build)
         ? Stream.of()
-        : SchemaComparison.between(latest, addedFields, build).conflicts().stream();
+        : SchemaComparison.between(latest, build).conflicts().stream();
   }
 
   private static <T> List<T> join(List<T> older, List<T> newer) {
@@ -255,7 +292,14 @@ public record SchemaHistory(
         hasBuilds ? in.readList(_ -> new Build(in.readLong(), in.readLong())) : List.of(),
         hasBuilds ? in.readLong() : 0,
         (flags & HAS_REGIONS) != 0 ? in.readList(Input::readVarInt) : List.of(),
-        (flags & HAS_ADDED_FIELDS) != 0 ? in.readList(Input::readString) : List.of());
+        readAddedFields(flags, latest, in));
+  }
+
+  private static AddedFields readAddedFields(int flags, Schema latest, Input in) {
+    if ((flags & HAS_ADDED_NAMES) != 0) {
+      return AddedFields.named(in.readList(Input::readString), latest);
+    }
+    return (flags & HAS_ADDED_FIELDS) != 0 ? AddedFields.read(in) : AddedFields.NONE;
   }
 
   public void write(Output out) {
@@ -275,7 +319,7 @@ public record SchemaHistory(
       out.writeList(upToDate, (region, _) -> out.writeVarLong(region));
     }
     if (!addedFields.isEmpty()) {
-      out.writeList(addedFields, (field, _) -> out.writeString(field));
+      addedFields.write(out);
     }
   }
 }

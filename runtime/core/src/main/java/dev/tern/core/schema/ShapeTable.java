@@ -95,14 +95,17 @@ final class ShapeTable {
 
   private void writeField(Field field, Output out) {
     write(field.shape(), out.writeString(field.storedName()));
-    if (marks == TypeQualifiers.ALL) {
-      out.writeString(field.initial());
+    if (marks == TypeQualifiers.INITIAL_VALUES) {
+      out.writeString("");
     }
   }
 
   private Field readField(String owner, Input in) {
     Field field = Field.of(owner, in.readString(), read(in));
-    return marks == TypeQualifiers.ALL ? field.startingAs(in.readString()) : field;
+    if (marks == TypeQualifiers.INITIAL_VALUES) {
+      in.readString();
+    }
+    return field;
   }
 
   Shape read(Input in) {
@@ -139,11 +142,6 @@ final class ShapeTable {
       fields.addAll(in.readList(_ -> readField(name, in)));
     }
     return read.get(number);
-  }
-
-  /** All that have been read. */
-  List<Shape.Struct> structs() {
-    return read;
   }
 
   private static Output begin(Kind kind, Output out) {

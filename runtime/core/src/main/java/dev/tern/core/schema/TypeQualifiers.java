@@ -7,13 +7,18 @@ public enum TypeQualifiers {
   /** It marks classes, but one that has no class looks as if it had no marks. */
   CLASSES,
 
-  /** It also marks deques and sorted sets and maps, and says so. Fingerprints are of this form. */
+  /**
+   * It also marks deques and sorted sets and maps, and says so. Only fingerprints had this form.
+   */
   COLLECTIONS,
 
-  /** It also has initial values. */
+  /** As stored beside those fingerprints: with a digest of each initial value, now passed over. */
+  INITIAL_VALUES,
+
+  /** It has no such digests, and has the parameters of tasks. */
   ALL;
 
   boolean ofCollections() {
-    return this == COLLECTIONS || this == ALL;
+    return compareTo(COLLECTIONS) >= 0;
   }
 }

@@ -160,7 +160,7 @@ public final class LiveState {
     this.checkpoint = state;
     this.version = version;
     this.scratch = scratch;
-    this.context = new TurnContext(type, id, deployed.get().secret());
+    this.context = new TurnContext(id, deployed.get().secret());
     this.deployed = deployed;
     this.deleted = Arrays.equals(state, DELETED);
   }
@@ -438,9 +438,6 @@ public final class LiveState {
       return new Answer.Rejected(
           "the version is " + version + ", not " + update.ifVersion(), false);
     }
-    if (objectionToOlderCall(update) instanceof Answer objection) {
-      return objection;
-    }
     if (queried) {
       queried = false;
       actor = null;
@@ -467,21 +464,6 @@ public final class LiveState {
       }
     }
     return answer;
-  }
-
-  private @Nullable Answer objectionToOlderCall(RecordedUpdate update) {
-    OlderBuildUpdate older = OlderBuildUpdate.of(update, type, deployed);
-    if (older == null || version == 0 || deleted || unreadable() != null) {
-      return null;
-    }
-    fixCheckpoint();
-    try {
-      return checkpoint.length == 0 || stop != null
-          ? null
-          : older.objection(checkpoint, origin.isLetter(), context);
-    } catch (RunStopped e) {
-      return spoil(e, StopCause.During.METHOD, update).verdict();
-    }
   }
 
   /**
@@ -670,7 +652,9 @@ public final class LiveState {
         : new Answer.Confirmed(updating ? version + 1 : version, scratch.toBytes());
   }
 
-  /** Runs a query. Its result keeps what a later build stored, as the caller may pass it back. */
+  /**
+   * Runs a query. Its result keeps what a later build stored, as the caller may be of that build.
+   */
   private void read(Object target, RecordedUpdate turn) {
     if (unknownFields != null && unknownFields.hasNewerWithin(target)) {
       scratch.setUnknownFields(unknownFields);
@@ -762,6 +746,7 @@ public final class LiveState {
       unfitToShare = false;
       unchecked = false;
       Input stored = new Input(checkpoint);
+      stored.setAddedValues(deployed.get().addedFields().valuesFor(type));
       actor =
           newborn
               ? type.create()

@@ -2,11 +2,8 @@ package dev.tern.core.state;
 
 import dev.tern.api.Letter;
 import dev.tern.api.UpdateContext;
-import dev.tern.api.spi.ActorMethod;
-import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Utf8;
-import dev.tern.api.spi.codec.OmittedFields;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
@@ -27,7 +24,6 @@ final class TurnContext implements UpdateContext {
   private static final Duration LONGEST_REMINDER = Duration.ofDays(100 * 365);
   private static final int MAX_FALLBACKS = 8;
 
-  private final ActorType<?> type;
   private final ActorId id;
   private final long secret;
   private RecordedUpdate turn = RecordedUpdate.ofQuery(0, StoredState.NO_BYTES, 0);
@@ -40,8 +36,7 @@ final class TurnContext implements UpdateContext {
   /** Whether the turn, if it failed, may have changed the object first. */
   boolean tainted;
 
-  TurnContext(ActorType<?> type, ActorId id, long secret) {
-    this.type = type;
+  TurnContext(ActorId id, long secret) {
     this.id = id;
     this.secret = secret;
   }
@@ -183,16 +178,8 @@ final class TurnContext implements UpdateContext {
     return new Effect.Send(
         to,
         letter.method().id(),
-        argumentsOf(letter),
+        letter.arguments(),
         otherwise == null ? null : addressed(otherwise, depth + 1));
-  }
-
-  /** A letter makes up no value for what the update's own caller was too old to send. */
-  private byte[] argumentsOf(Letter letter) {
-    return type.method(turn.method()) instanceof ActorMethod method
-            && OmittedFields.of(method.parameters(), turn.arguments()) instanceof OmittedFields it
-        ? it.leftOutOf(letter.method().parameters(), letter.arguments())
-        : letter.arguments();
   }
 
   private long dueMs(Duration delay) {

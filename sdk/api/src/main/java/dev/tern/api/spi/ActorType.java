@@ -6,9 +6,12 @@ import dev.tern.api.Instances;
 import dev.tern.api.Services;
 import dev.tern.api.TaskContext;
 import dev.tern.api.UpdateContext;
+import dev.tern.api.spi.codec.Codec;
 import dev.tern.api.spi.codec.Names;
 import dev.tern.api.spi.codec.Shape;
+import dev.tern.api.spi.codec.Structs;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -83,10 +86,22 @@ public interface ActorType<A> {
   void writeState(A actor, Output out);
 
   /**
-   * Reads to the end of the input. Unknown fields are left with the input; missing ones keep their
-   * defaults.
+   * Reads to the end of the input. Unknown fields are left with the input. Missing ones get its
+   * {@linkplain Input#addedValues added values}, or else keep their initial ones.
    */
   A readState(Input in);
+
+  /**
+   * Reads an object of the actor's class, or of one within it, and writes it as state is written.
+   */
+  default void rewrite(Shape.Struct stored, Input in, Output out) {
+    Codec<?> codec = Objects.requireNonNull(stored.codec());
+    if (codec.equals(state().codec())) {
+      writeState(readState(in), out);
+    } else {
+      Structs.rewrite(codec, in, out);
+    }
+  }
 
   /**
    * Whether the compiler proved that {@link #readState} takes all that {@link #writeState} gives,

@@ -1,5 +1,6 @@
 package dev.tern.api.spi;
 
+import dev.tern.api.spi.codec.AddedValues;
 import dev.tern.api.spi.codec.SharedReading;
 import dev.tern.api.spi.codec.UnknownFields;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +20,7 @@ public final class Input {
   private int position;
   private @Nullable UnknownFields unknownFields;
   private @Nullable SharedReading sharing;
+  private @Nullable AddedValues addedValues;
 
   public Input(byte[] bytes) {
     this(bytes, 0, bytes.length);
@@ -150,6 +152,17 @@ public final class Input {
 
   public void setUnknownFields(UnknownFields all) {
     unknownFields = all;
+  }
+
+  /**
+   * What the fields that a state lacks are read as. Without it, the code's initial values stand.
+   */
+  public @Nullable AddedValues addedValues() {
+    return addedValues;
+  }
+
+  public void setAddedValues(@Nullable AddedValues addedValues) {
+    this.addedValues = addedValues;
   }
 
   /** Null unless a state that holds an object twice is being read. */

@@ -64,11 +64,6 @@ public record Request(
     return new Request(method, key, arguments, View.TENTATIVE, null, ANY_VERSION, false);
   }
 
-  public Request withArguments(byte[] others) {
-    return new Request(
-        method, key, others, view, idempotencyKey, ifVersion, moveHere, trace, caller, bornMs);
-  }
-
   public Request withView(View newView) {
     return new Request(
         method,

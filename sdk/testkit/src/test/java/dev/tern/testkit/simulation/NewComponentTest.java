@@ -219,64 +219,6 @@ final class NewComponentTest {
     assertThat(read("runes")).isEqualTo(7);
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void anOlderClientThatPassesTheRecordBackDoesNotEraseIt(Instances instances) {
-    kind = instances;
-    deploy(scenario.west, NEWER);
-    deploy(scenario.east, OLDER);
-    call(scenario.inWest, request("ana", "carve"));
-
-    for (SimClient client : List.of(scenario.inWest, scenario.inEast)) {
-      assertThat(call(client, withOlderSword("wield")).getLast())
-          .isInstanceOfSatisfying(
-              Answer.Rejected.class, it -> assertThat(it.reason()).contains("lacks Sword.runes"));
-    }
-    assertThat(read("runes")).isEqualTo(1);
-  }
-
-  @Test
-  void itIsServedForAsLongAsThereIsNothingToErase() {
-    deploy(scenario.west, NEWER);
-    call(scenario.inWest, request("ana", "sharpen"));
-
-    call(scenario.inWest, withOlderSword("wield"));
-
-    assertThat(read("edge")).isEqualTo(5);
-  }
-
-  @Test
-  void norDoesOneWhoseRecordNewerCodePassesOn() {
-    deploy(scenario.west, NEWER);
-    call(scenario.inWest, request("ana", "carve"));
-
-    call(scenario.inWest, withOlderSword("fetch"));
-
-    assertThat(read("runes")).isEqualTo(1);
-  }
-
-  @Test
-  void itsTaskIsServedTooWhileThereIsNothingToErase() {
-    deploy(scenario.west, NEWER);
-    call(scenario.inWest, request("ana", "sharpen"));
-
-    call(scenario.inWest, withOlderSword("fetch"));
-
-    assertThat(read("edge")).isEqualTo(5);
-  }
-
-  @Test
-  void anOlderCallerThatPassesOnTheVeryRecordThatItReadKeepsItsComponent() {
-    deploy(scenario.west, NEWER);
-    deploy(scenario.east, OLDER);
-    call(scenario.inWest, request("ana", "carve"));
-
-    List<Answer> answers = call(scenario.inEast, request("bo", "handBack"));
-
-    assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
-    assertThat(read("runes")).isEqualTo(1);
-  }
-
   @Test
   void anOlderHostAnswersAQueryWithTheComponent() {
     carveAndMeetAnOlderHost();

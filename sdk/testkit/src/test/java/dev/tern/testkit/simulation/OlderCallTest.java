@@ -11,6 +11,10 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.TypedMethod;
 import dev.tern.core.Catalog;
+import dev.tern.core.schema.Schema;
+import dev.tern.core.schema.SchemaHistory;
+import dev.tern.core.schema.TypeQualifiers;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,201 +22,150 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** New code is given the sword of a client that knows only of its edge, and passes it on. */
+/** No build may take a parameter for which an older call has no value. */
 final class OlderCallTest {
-  private static final String WHOLE =
+  private static final String FUTURE = "java.util.concurrent.CompletableFuture<Long>";
+  private static final String OLDER =
+      """
+      record Sword(long edge) {}
+      Sword sword = new Sword(0);
+      @Update void wield(Sword given) { sword = given; }
+      @Query Sword sword() { return sword; }
+      @Task static %s handBack(TaskContext context) {
+        KnightRef ana = KnightRef.of(context, "ana");
+        return ana.sword().thenCompose(ana::wield).thenApply(_ -> 0L);
+      }
+      """
+          .formatted(FUTURE);
+  private static final String STORED_SWORD =
       """
       record Sword(long edge, long runes) {}
       Sword sword = new Sword(0, 0);
       @Update void carve() { sword = new Sword(sword.edge(), 1); }
-      @Update void wield(Sword given) { sword = given; }
-      @Update void hone(Sword given) { sword = new Sword(given.edge(), sword.runes()); }
-      @Update void post(UpdateContext context, Sword given) { context.send(KnightRef.to("ana").wield(given)); }
-      @Update void postToHone(UpdateContext context, Sword given) { context.send(KnightRef.to("ana").hone(given)); }
-      @Update void postOwn(UpdateContext context) { if (sword.edge() > 0) context.send(KnightRef.to("ana").wield(sword)); }
+      @Query Sword sword() { return sword; }
       @Query String show() { return sword.edge() + " " + sword.runes(); }
       """;
+  private static final String GROWN =
+      STORED_SWORD + "@Update void wield(Sword given) { sword = given; }";
+  private static final String AS_ADVISED =
+      STORED_SWORD
+          + """
+          record Blade(long edge) {}
+          @Update void wield(Blade given) { sword = new Sword(given.edge(), sword.runes()); }
+          @Update void wieldWhole(Sword given) { sword = given; }
+          """;
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private @Nullable ActorType<?> knight;
 
   @ParameterizedTest
-  @EnumSource
-  void aLetterDoesNotEraseTheComponent(Instances kind) {
-    deployAndCarve(kind, WHOLE);
-
-    call(withOlderSword("bo", "post"));
-
-    assertThat(shown()).isEqualTo("0 1");
-  }
-
-  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =
           """
-          record Sword(long edge, Optional<Boolean> runes) {} Sword sword = new Sword(0, Optional.empty()); | sword = new Sword(0, Optional.of(false)) | Optional[false]
-          record Sword(long edge, Long runes) {} Sword sword = new Sword(0, null); | sword = new Sword(0, 0L) | 0
-          record Sword(long edge, String runes) {} Sword sword = new Sword(0, null); | sword = new Sword(0, "") | ''
-          record Gem(int size) {} record Sword(long edge, Gem runes) {} Sword sword = new Sword(0, null); | sword = new Sword(0, new Gem(0)) | Gem[size=0]
-          static class Sword { long edge; boolean runes = true; } Sword sword = new Sword(); | sword.runes = false | false
+          record Sword(long edge%s) {}         | , long runes              | Sword
+          record Sword(long edge%s) {}         | , Optional<Boolean> runes | Sword
+          record Sword(long edge%s) {}         | , @org.jspecify.annotations.Nullable String runes | Sword
+          static class Sword { long edge; %s } | boolean runes = true;     | Sword
+          record Sword(long edge%s) {}         | , List<Long> runes        | Optional<Map<String, List<Sword>>>
+          record Sword(long edge%s) {}         | , long runes              | Map<Sword, Long>
+          record Sword(long edge%s) {} record Rack(Rack next, Set<Sword> all) {} | , long runes | Rack
           """)
-  void evenIfItsValueIsFalseZeroOrEmpty(String state, String carving, String runes) {
-    deployAndCarve(
-        Instances.SINGLE,
-        """
-        %s
-        @Update void carve() { %s; }
-        @Update void wield(Sword given) { sword = given; }
-        @Update void post(UpdateContext context, Sword given) { context.send(KnightRef.to("ana").wield(given)); }
-        @Query String show() { return sword.edge + " " + sword.runes; }
-        """
-            .formatted(state, carving));
+  void aNewFieldAnywhereInAParameterIsRefused(String types, String added, String parameter) {
+    for (String method :
+        List.of(
+            "@Update void take(%s given) {}".formatted(parameter),
+            "@Task static %s take(TaskContext context, %s given) { return null; }"
+                .formatted(FUTURE, parameter))) {
+      String source = types + " Sword sword; " + method;
 
-    call(withOlderSword("bo", "post"));
-
-    assertThat(shown()).isEqualTo("0 " + runes);
+      assertThat(after(source.formatted("")).objection(schema(source.formatted(added))))
+          .contains(
+              "Knight.take(given)", "gains the field Sword.runes", "a copy of Sword as it was");
+    }
   }
 
-  @ParameterizedTest
-  @CsvSource({"Boolean, false, false", "Long, 0L, 0", "String, '\"\"', ''"})
-  void orLiesInAMap(String type, String literal, String runes) {
-    deployAndCarve(
-        Instances.SINGLE,
-        """
-        record Sword(long edge, %1$s runes) {}
-        final Map<Long, %1$s> runesByEdge = new LinkedHashMap<>();
-        @Update void carve() { runesByEdge.put(5L, %2$s); }
-        @Update void wield(Sword given) { runesByEdge.put(given.edge(), given.runes()); }
-        @Query String show() { return "" + runesByEdge.get(5L); }
-        """
-            .formatted(type, literal));
+  @Test
+  void butNotInWhatIsOnlyStoredReturnedOrAskedWith() {
+    String source =
+        "record Sword(long edge%s) {} Sword sword; @Query Sword like(Sword it) { return it; }";
 
-    assertThat(call(withOlderSword("ana", "wield"))).isInstanceOf(Answer.Rejected.class);
-    assertThat(shown()).isEqualTo(runes);
+    assertThat(after(source.formatted("")).objection(schema(source.formatted(", long runes"))))
+        .isEmpty();
+  }
+
+  @Test
+  void itIsRefusedAfterAnUpgradeOfTernToo() {
+    assertThat(recordedByTheLastRelease(OLDER).objection(schema(GROWN))).contains("Sword.runes");
+  }
+
+  @Test
+  void onlyTheBackupOfAReleaseThatAllowedItCanBeRestoredAcrossIt() {
+    assertThat(after(GROWN).objectionToRestoring(recordedByTheLastRelease(OLDER))).isEmpty();
+    assertThat(after(GROWN).objectionToRestoring(after(OLDER))).contains("Sword.runes");
   }
 
   @ParameterizedTest
   @EnumSource
-  void norDoesOneThatErasesNothingFail(Instances kind) {
-    deployAndCarve(kind, WHOLE);
+  void theAdviceIsAdmittedAndServesOlderCallsWithoutErasing(Instances kind) {
+    assertThat(after(OLDER).objection(schema(AS_ADVISED))).isEmpty();
+    deployAndCarve(kind, AS_ADVISED);
 
-    call(withOlderSword("bo", "postToHone"));
+    assertThat(call(withOlderSword("ana", "wield"))).isInstanceOf(Answer.Confirmed.class);
 
     assertThat(shown()).isEqualTo("5 1");
   }
 
+  /** It was sent the runes, and must not pass them to a parameter that has no place for them. */
+  @Test
+  void soIsAnOlderCallerThatPassesBackTheSwordWhichItRead() {
+    deployAndCarve(Instances.SINGLE, AS_ADVISED);
+    scenario.cluster.deployUnchecked(new Catalog(List.of(type(OLDER))));
+    scenario.east.nodes().forEach(SimNode::crash);
+    scenario.east.nodes().forEach(SimNode::start);
+    scenario.world.runForMs(15_000);
+
+    Request handBack = CompiledActors.request(type(OLDER), "bo", "handBack", new Output());
+
+    assertThat(scenario.settled(scenario.inEast, handBack)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(shown()).isEqualTo("0 1");
+  }
+
+  /** JSON may leave out an optional field. So may a letter that an earlier release stored. */
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          SINGLE | long              | 1L                     | 1
-          MULTI  | long              | 1L                     | 1
-          SINGLE | boolean           | true                   | true
-          SINGLE | Double            | 2.5                    | 2.5
-          SINGLE | String            | "ice"                  | ice
-          SINGLE | Rank              | Rank.LOW               | LOW
-          SINGLE | Gem               | new Gem(3)             | Gem[carats=3]
-          SINGLE | List<Gem>         | List.of(new Gem(3))    | [Gem[carats=3]]
-          SINGLE | Optional<Duration> | Optional.of(Duration.ofDays(1)) | Optional[PT24H]
-          """)
-  void norDoesACopyOfItIntoAnotherField(Instances kind, String type, String value, String text) {
+  @EnumSource
+  void aCallThatLeavesAnOptionalFieldOutIsTakenThoughTheActorHoldsSuchAValue(Instances kind) {
     deployAndCarve(
         kind,
         """
-        enum Rank { LOW, HIGH }
-        record Gem(int carats) {}
-        record Sword(long edge, %1$s runes) {}
-        long edge;
-        %1$s marks;
-        @Update void carve() { marks = %2$s; }
-        @Update void wield(Sword given) { edge = given.edge(); marks = given.runes(); }
-        @Query String show() { return edge + " " + marks; }
-        """
-            .formatted(type, value));
-
-    assertThat(call(withOlderSword("ana", "wield")))
-        .isInstanceOfSatisfying(
-            Answer.Rejected.class, it -> assertThat(it.reason()).contains("would erase"));
-    assertThat(shown()).isEqualTo("0 " + text);
-  }
-
-  @Test
-  void anUpdateThatTakesValuesAwayForOtherReasonsIsServed() {
-    deployAndCarve(
-        Instances.SINGLE,
-        """
-        record Sword(long edge, long runes) {}
-        long gold = 12;
-        boolean broken = true;
+        record Sword(long edge, Optional<String> rune) {}
         final List<Sword> rack = new ArrayList<>();
-        @Update void carve() { rack.add(new Sword(5, 0)); }
-        @Update void mend(Sword given) { rack.remove(given); broken = false; gold -= given.edge() + given.runes(); }
-        @Query String show() { return gold + " " + broken + " " + rack; }
+        @Update void carve() { rack.add(new Sword(0, Optional.of("ice"))); }
+        @Update void keep(Sword given) { rack.add(given); }
+        @Query String show() { return rack.toString(); }
         """);
 
-    assertThat(call(withOlderSword("ana", "mend"))).isInstanceOf(Answer.Confirmed.class);
-    assertThat(shown()).isEqualTo("7 false []");
+    assertThat(call(withOlderSword("ana", "keep"))).isInstanceOf(Answer.Confirmed.class);
+
+    assertThat(shown())
+        .isEqualTo("[Sword[edge=0, rune=Optional[ice]], Sword[edge=5, rune=Optional.empty]]");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"post", "fetch"})
-  void norIsANewFieldOfAClassPutBackToItsInitialValue(String method) {
-    deployAndCarve(
-        Instances.SINGLE,
-        """
-        static class Sword { long edge; long runes = 3; }
-        Sword sword = new Sword();
-        @Update void carve() { sword.runes = 7; }
-        @Update void wield(Sword given) { sword = given; }
-        @Update void post(UpdateContext context, Sword given) { context.send(KnightRef.to("ana").wield(given)); }
-        @Task static java.util.concurrent.CompletableFuture<Long> fetch(TaskContext context, Sword given) {
-          return KnightRef.of(context, "ana").wield(given).thenApply(_ -> 0L);
-        }
-        @Query String show() { return sword.edge + " " + sword.runes; }
-        """);
-
-    call(withOlderSword("bo", method));
-
-    assertThat(shown()).isEqualTo("0 7");
+  private static SchemaHistory after(String source) {
+    return SchemaHistory.NONE.with(schema(source));
   }
 
-  /** Once it is stored, the zero is a value like any other. */
-  @Test
-  @ExpectedToFail("K11")
-  void norDoesASwordThatAnotherActorHasKeptForAWhile() {
-    deployAndCarve(Instances.SINGLE, WHOLE);
-    call(withOlderSword("bo", "wield"));
-
-    call(request("bo", "postOwn"));
-
-    assertThat(shown()).endsWith(" 1");
+  private static SchemaHistory recordedByTheLastRelease(String source) {
+    return SchemaHistory.NONE.with(schema(source).withOnly(TypeQualifiers.INITIAL_VALUES));
   }
 
-  /** No node knew of runes when it took the old call, so none could have turned it away. */
-  @Test
-  @ExpectedToFail("K11")
-  void evenIfAnOldNodeStoredIt() {
-    knight =
-        CompiledActors.type(
-            "Knight",
-            Instances.SINGLE,
-            """
-            record Sword(long edge) {}
-            Sword sword = new Sword(0);
-            @Update void wield(Sword given) { sword = given; }
-            """);
-    scenario.deploy(new Catalog(List.of(knight)));
-    call(withOlderSword("bo", "wield"));
-    deployAndCarve(Instances.SINGLE, WHOLE);
+  private static Schema schema(String source) {
+    return Schema.of(List.of(type(source)));
+  }
 
-    call(request("bo", "postOwn"));
-
-    assertThat(shown()).endsWith(" 1");
+  private static ActorType<?> type(String source) {
+    return CompiledActors.type("Knight", Instances.SINGLE, source);
   }
 
   private void deployAndCarve(Instances kind, String source) {

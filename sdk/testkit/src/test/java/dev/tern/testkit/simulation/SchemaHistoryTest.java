@@ -78,7 +78,7 @@ final class SchemaHistoryTest {
           enum R { A, B, C } R r; | @Dropped("C") enum Rank { D, @RenamedFrom("B") BETTER, A } Rank r;
           @Update void payRent(int gold) {} | @RenamedFrom("payRent") @Update void pay(UpdateContext context, int coins) {}
           @Update void payRent() {} | @Dropped("payRent()") ::
-          record Bill(int gold) {} @Update void pay(Bill bill) {} | record Bill(long gold, int tip) {} @Update void pay(Bill bill) {}
+          record Bill(int gold) {} @Update void pay(Bill bill) {} | record Bill(long gold) {} @Update void pay(Bill bill) {}
           @Query int look(int depth) { return 1; } | long gold;
           @Dropped("gems") :: long gold; @Update void pay() {} | @Dropped(Dropped.EVERYTHING) ::
           """)
@@ -91,73 +91,15 @@ final class SchemaHistoryTest {
       delimiter = '|',
       textBlock =
           """
-          int gems = 5;   | int gems = -5;
-          int gems;       | @RenamedFrom("gems") long jewels = 1;
-          double luck = -.5; | double luck = .5;
-          String title;   | String title = "null";
-          int[] runes;    | int[] runes = {1};
-          static final int START = 1; int gems = START; | static final int START = 2; int gems = START;
-          enum R { A, B } R r = R.A; | enum R { A, B } R r = R.B;
-          int gems = 2 * 3; | int gems = 2 + 3;
-          record Cap(Integer most) {} Cap cap = new Cap(null); | record Cap(Integer most) {} Cap cap = new Cap(0);
-          int[] runes = {1}; | int[] runes = {2};
-          int gems = Integer.MAX_VALUE; | int gems = Byte.MAX_VALUE;
-          Duration rest = Duration.ofDays(1); | Duration rest = Duration.ofHours(1);
-          static final Duration D = Duration.ofDays(1); Duration rest = D; | static final Duration D = Duration.ofDays(2); Duration rest = D;
-          interface Start { int N = 1; } interface Late extends Start {} int gems = Late.N; | interface Start { int N = 2; } interface Late extends Start {} int gems = Late.N;
-          static int start() { return 1; } int gems = start(); | static int start() { return 2; } int gems = start();
-          int gems; { gems = 1; } | int gems; { gems = 2; }
-          int gems; public Hero() { this.gems = 1; } | int gems; public Hero() { this.gems = 2; }
-          List<Long> days = new ArrayList<>(); | List<Long> days = new ArrayList<>(); { days.add(1L); }
-          record Pet(int age) {} Pet pet = new Pet(1); | record Pet(int age) {} Pet pet = new Pet(2);
-          static class Pet { int age = 1; } Pet pet = new Pet(); | static class Pet { int age = 2; } Pet pet = new Pet();
-          static class Pet { int age = 1; } List<Pet> pets = List.of(new Pet()); | static class Pet { int age = 2; } List<Pet> pets = List.of(new Pet());
+          long gold; | @Dropped("gold") :: | the field Hero.gold, which is stored as long
+          record Pet(int age, int xp) {} List<Pet> pets; | @Dropped("xp") record Pet(int age) {} List<Pet> pets; | the field Hero.pets.xp
+          enum R { A, B } R r; | @Dropped("B") enum R { A } R r; | the constant B of Hero.r
+          @Update void pay() {} | @Dropped("pay()") :: | the update Hero.pay
+          long gold; | @Dropped(Dropped.EVERYTHING) :: | the field Hero.gold
           """)
-  void theInitialValueOfAnAddedFieldStays(String added, String changed) {
-    SchemaHistory history = after("", added, added + " long later;");
-
-    assertThat(history.objection(hero(changed + " long later;")))
-        .contains("another initial value", "@OnCreate");
-  }
-
-  @Test
-  void butItMayBeSpelledAnewAndThatOfAFirstFieldMayChange() {
-    SchemaHistory history = after("int gold = 1;", "int gold = 2; int gems = 5; float luck;");
-    String source =
-        "static final long START = 5L; int gold = 3; long gems = Hero.START; double luck = 0.0;";
-
-    assertThat(history.objection(hero(source))).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          List<Long> days = List.of(); | final List<Long> days = new ArrayList<Long>(16);
-          int day = Calendar.MONDAY; | int day = 2;
-          Duration rest = Duration.ofDays(1); | static final Duration D = java.time.Duration.ofDays(1L); Duration rest = D;
-          int gems = 5; | @RenamedFrom("gems") int jewels; public Hero() { jewels = 5; }
-          static int start() { return 1; } int gems = start(); | static int first() { return 1; } int gems = Hero.first();
-          record Pet(int age) {} Pet pet = new Pet(1); | record Beast(int age, int xp) {} Beast pet = new Beast(1, 0);
-          static class Pet { int age = 1; } Pet pet = new Pet(); | static class Beast { int age = 1, xp = 2; } Beast pet = new Beast();
-          static class Pet { int age = 1; } Pet pet; | static class Pet { int age = 2; } Pet pet;
-          static class Pet { int age = 1; } List<Pet> pets = new ArrayList<>(); | static class Pet { int age = 2; } List<Pet> pets = new ArrayList<>();
-          static class Pet { Pet next; int age; } Pet pet = new Pet(); | static class Pet { Pet next; int age; Pet() {} Pet(int n) { age = n; } } Pet pet = new Pet();
-          """)
-  void soMayCodeThatLeavesItAsItWas(String added, String changed) {
-    SchemaHistory history = after("", added, added + " long later;");
-
-    assertThat(history.objection(hero(changed + " long later;"))).isEmpty();
-  }
-
-  @Test
-  void aRestoredClusterKnowsWhichFieldsWereAdded() {
-    SchemaHistory restored = after("int gems = 5;").afterRestoring(after("", "int gems = 5;"));
-
-    assertThat(restored.objection(hero("int gems = 6;"))).contains("another initial value");
-    assertThat(after("int gems = 6;").objectionToRestoring(after("", "int gems = 5;")))
-        .contains("another initial value");
+  void whatABuildGivesUpIsNamedOnce(String old, String now, String said) {
+    assertThat(after(old).givenUpBy(hero(now))).singleElement().asString().contains(said);
+    assertThat(after(old, now).givenUpBy(hero(now + " long later;"))).isEmpty();
   }
 
   @Test
@@ -184,7 +126,7 @@ final class SchemaHistoryTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"NONE", "CLASSES"})
+  @EnumSource(names = {"NONE", "CLASSES", "INITIAL_VALUES"})
   void codeFromBeforeADropIsRefusedThoughAnEarlierReleaseRecordedItsSchema(TypeQualifiers marks) {
     Schema both = hero("Deque<String> turns; int gold, coins;");
     Schema dropped = hero("@Dropped(\"gold\") :: Deque<String> turns; int coins;");
@@ -298,7 +240,7 @@ final class SchemaHistoryTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"NONE", "CLASSES"})
+  @EnumSource(names = {"NONE", "CLASSES", "INITIAL_VALUES"})
   void aBuildFromBeforeClassesWereMarkedMayComeBackWhenItIsCompiledAgain(TypeQualifiers marks) {
     String source = "static class Pet { int age; } Pet pet; Deque<String> turns;";
     Schema again = hero(source);

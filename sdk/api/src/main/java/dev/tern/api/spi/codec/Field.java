@@ -11,21 +11,9 @@ import java.util.Arrays;
  * @param storedName the name that it was first deployed under
  * @param tag 24 bits of the stored name's hash, then the first byte of the type's signature
  * @param typeArguments the rest of the signature, which is empty for most types
- * @param initial a digest of its initial value, or empty if that is not known
  */
 public record Field(
-    String owner,
-    String name,
-    String storedName,
-    Shape shape,
-    int tag,
-    byte[] typeArguments,
-    String initial) {
-
-  /** Initial values that hold no object. They stand in the place of a digest. */
-  public static final String NULL = "null";
-
-  public static final String EMPTY = "empty";
+    String owner, String name, String storedName, Shape shape, int tag, byte[] typeArguments) {
 
   public static Field of(String owner, String name, Shape shape) {
     return of(owner, name, name, shape);
@@ -35,17 +23,14 @@ public record Field(
     byte[] signature = Signatures.write(shape, new Output()).toBytes();
     int tag = idOf(storedName) << 8 | signature[0];
     return new Field(
-        owner,
-        name,
-        storedName,
-        shape,
-        tag,
-        Arrays.copyOfRange(signature, 1, signature.length),
-        "");
+        owner, name, storedName, shape, tag, Arrays.copyOfRange(signature, 1, signature.length));
   }
 
-  public Field startingAs(String value) {
-    return new Field(owner, name, storedName, shape, tag, typeArguments, value);
+  /**
+   * Code that the last release generated calls this, and {@code tern check} still loads such code.
+   */
+  public Field startingAs(String unusedDigest) {
+    return this;
   }
 
   /** What stands for a field of this name. */
@@ -102,6 +87,7 @@ public record Field(
     Input value = new Input(converted.array(), 0, converted.size());
     value.setUnknownFields(UnknownFields.keptWith(in));
     value.setSharing(in.sharing());
+    value.setAddedValues(in.addedValues());
     return value;
   }
 

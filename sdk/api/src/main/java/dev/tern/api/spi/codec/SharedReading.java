@@ -89,6 +89,7 @@ public final class SharedReading {
   private Input copyOf(Input in) {
     Input copy = new Input(in.array(), in.position(), in.remaining());
     copy.setSharing(this);
+    copy.setAddedValues(in.addedValues());
     return copy;
   }
 

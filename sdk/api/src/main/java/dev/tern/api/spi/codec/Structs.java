@@ -28,6 +28,11 @@ public final class Structs {
     }
   }
 
+  /** Reads a struct, and writes it as if it were a state. */
+  public static <T> void rewrite(Codec<T> codec, Input in, Output out) {
+    writeState(codec, codec.read(in, 0), out, false);
+  }
+
   /** As {@link #writeState}, for an actor that may hold an object twice. */
   public static <A> void writeSharingState(
       Codec<A> codec, A actor, Output out, boolean alwaysReadsBack) {

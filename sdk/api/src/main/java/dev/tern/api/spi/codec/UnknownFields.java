@@ -34,7 +34,7 @@ public final class UnknownFields {
     }
   }
 
-  /** Stands for the newer fields of all results, so that a value passed on loses none. */
+  /** Stands for the newer fields of all results, so that a task which returns one loses none. */
   private static final UnknownFields OF_RESULTS = new UnknownFields();
 
   private final IdentityHashMap<Object, Remainder> remainders = new IdentityHashMap<>();
@@ -95,7 +95,7 @@ public final class UnknownFields {
     }
   }
 
-  /** Where to encode values, any of which may have been a result that {@link #carryNewer} saw. */
+  /** Where to encode a task's result, which may hold one that {@link #carryNewer} saw. */
   public static Output carryingOutput() {
     Output out = new Output();
     out.setUnknownFields(OF_RESULTS);

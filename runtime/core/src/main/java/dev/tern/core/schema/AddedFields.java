@@ -1,0 +1,276 @@
+package dev.tern.core.schema;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.AddedValues;
+import dev.tern.api.spi.codec.Field;
+import dev.tern.api.spi.codec.Shape;
+import dev.tern.core.schema.Schema.StoredType;
+import dev.tern.core.schema.SchemaComparison.Conflict;
+import dev.tern.core.schema.ShapeTable.StructKey;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields that stored values may lack, and what each is then read as. That value is made once,
+ * and is never compared with what a later build would make.
+ *
+ * <p>The names of records and classes are not stored, so a field is known by a path from its actor,
+ * which each build follows through its own types. No entry is ever removed: an older build may
+ * still serve, and a dropped name is not used again.
+ */
+public final class AddedFields {
+  static final AddedFields NONE = new AddedFields(List.of());
+
+  /** The values travel with the topology. */
+  private static final int MOST_BYTES = 256 << 10;
+
+  /**
+   * @param path the stored name of the type, and then those of fields, with the number of the type
+   *     argument wherever it leads through a collection or an {@code Optional}
+   */
+  private record Entry(List<String> path, FrozenValue value) {}
+
+  /** An entry, and the field of one build that it leads to. */
+  private record Found(Entry entry, Shape.Struct owner, Field field) {}
+
+  private final List<Entry> entries;
+  private final Map<ActorType<?>, AddedValues> byType = new ConcurrentHashMap<>();
+
+  private AddedFields(List<Entry> entries) {
+    this.entries = entries.stream().distinct().toList();
+  }
+
+  /** For the input that a state of this type is read from. */
+  public @Nullable AddedValues valuesFor(ActorType<?> type) {
+    return entries.isEmpty() ? null : byType.computeIfAbsent(type, this::collectValues);
+  }
+
+  private AddedValues collectValues(ActorType<?> type) {
+    AddedValues values = new AddedValues();
+    List<Found> all = find(type.storedName(), type.state());
+    Map<Field, Found> chosen = byField(all);
+    all.stream()
+        .filter(it -> it.entry.value.isMade() && it.equals(chosen.get(it.field)))
+        .forEach(
+            it -> values.add(Objects.requireNonNull(it.owner.codec()), it.entry.value.field()));
+    return values;
+  }
+
+  /**
+   * These, and the fields that a build adds to a recorded schema. Their values are yet to be made.
+   */
+  AddedFields following(Schema recorded, Schema build) {
+    if (recorded.equals(build)) {
+      return this;
+    }
+    List<Entry> next = new ArrayList<>(entries);
+    List<StoredType> built = build.types();
+    for (StoredType old : recorded.types()) {
+      for (StoredType now : built.stream().filter(it -> it.name().equals(old.name())).toList()) {
+        Map<Field, Found> had = byField(find(old.name(), old.state()));
+        Map<Field, Found> has = byField(find(now.name(), now.state()));
+        new PairWalk(
+                (path, _, was, field) -> {
+                  FrozenValue wanted =
+                      was == null
+                          ? FrozenValue.UNMADE
+                          : had.get(was) instanceof Found it ? it.entry.value : null;
+                  if (wanted != null && !covers(has.get(field), wanted)) {
+                    next.add(new Entry(path, wanted));
+                  }
+                })
+            .walk(List.of(old.name()), old.state(), now.state());
+      }
+    }
+    return new AddedFields(next);
+  }
+
+  private static boolean covers(@Nullable Found found, FrozenValue wanted) {
+    return found != null && (!wanted.isMade() || wanted.equals(found.entry.value));
+  }
+
+  /** These, and those of a backup. */
+  AddedFields and(AddedFields others) {
+    return new AddedFields(Stream.concat(entries.stream(), others.entries.stream()).toList());
+  }
+
+  /** Where one field of a build would have to be read as two different values. */
+  Stream<Conflict> conflictsIn(Schema build) {
+    List<Found> all =
+        entries.isEmpty()
+            ? List.of()
+            : build.types().stream().flatMap(it -> find(it.name(), it.state()).stream()).toList();
+    Map<Field, Found> chosen = byField(all);
+    return all.stream()
+        .filter(it -> !covers(chosen.get(it.field), it.entry.value))
+        .map(
+            it ->
+                new Conflict(
+                    "%s.%s was added later, and what was stored without it is read with two different initial values"
+                        .formatted(it.owner.name(), it.field.name()),
+                    "Keep apart the classes that %s stands for".formatted(it.owner.name()),
+                    false,
+                    false))
+        .distinct();
+  }
+
+  /** Makes the values that are lacking, for the fields that these types have. */
+  AddedFields withValuesOf(Collection<ActorType<?>> types) {
+    if (entries.stream().allMatch(it -> it.value.isMade())) {
+      return this;
+    }
+    List<Entry> next = new ArrayList<>(entries);
+    for (ActorType<?> type : types) {
+      List<Found> all = find(type.storedName(), type.state());
+      Map<Field, FrozenValue> made = new IdentityHashMap<>();
+      byField(all).forEach((field, it) -> made.put(field, it.entry.value));
+      for (Found it : all.stream().filter(it -> !it.entry.value.isMade()).toList()) {
+        if (!made.get(it.field).isMade()) {
+          made.put(it.field, FrozenValue.make(type, it.owner, it.field));
+        }
+        next.set(next.indexOf(it.entry), new Entry(it.entry.path, made.get(it.field)));
+        if (next.stream().mapToInt(entry -> entry.value.sizeBytes()).sum() > MOST_BYTES) {
+          throw FrozenValue.refusal(
+              it.field, "with it, those of all added fields pass " + MOST_BYTES + " bytes", null);
+        }
+      }
+    }
+    return new AddedFields(next);
+  }
+
+  /** An initial value may be a secret. */
+  AddedFields withoutValues() {
+    return new AddedFields(
+        entries.stream().map(it -> new Entry(it.path, FrozenValue.UNMADE)).toList());
+  }
+
+  private List<Found> find(String type, Shape.Struct state) {
+    List<Found> all = new ArrayList<>();
+    for (Entry entry : entries) {
+      if (entry.path.getFirst().equals(type) && follow(entry, state) instanceof Found found) {
+        all.add(found);
+      }
+    }
+    return all;
+  }
+
+  private static @Nullable Found follow(Entry entry, Shape.Struct state) {
+    Shape at = state;
+    Found last = null;
+    for (String step : entry.path.subList(1, entry.path.size())) {
+      if (at instanceof Shape.Struct struct && fieldOf(struct, step) instanceof Field field) {
+        last = new Found(entry, struct, field);
+        at = field.shape().bare();
+      } else if (step.matches("\\d") && Integer.parseInt(step) < at.arguments().size()) {
+        at = at.arguments().get(Integer.parseInt(step)).bare();
+      } else {
+        return null;
+      }
+    }
+    return last;
+  }
+
+  private static @Nullable Field fieldOf(Shape.Struct struct, String storedName) {
+    return struct.fields().get().stream()
+        .filter(it -> it.storedName().equals(storedName))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** For each field, the first entry that has a value, or else any. */
+  private static Map<Field, Found> byField(List<Found> all) {
+    Map<Field, Found> chosen = new IdentityHashMap<>();
+    all.forEach(
+        it -> chosen.merge(it.field, it, (one, other) -> one.entry.value.isMade() ? one : other));
+    return chosen;
+  }
+
+  private interface FieldVisitor {
+    /** {@code was} is null for a field that the older struct lacks. */
+    void visit(List<String> path, Shape.Struct owner, @Nullable Field was, Field now);
+  }
+
+  /** Visits the fields of each struct that two builds hold at the same path. */
+  private record PairWalk(FieldVisitor visitor, Set<List<StructKey>> met) {
+    PairWalk(FieldVisitor visitor) {
+      this(visitor, new HashSet<>());
+    }
+
+    void walk(List<String> path, Shape old, Shape now) {
+      if (old instanceof Shape.Struct from
+          && now instanceof Shape.Struct to
+          && met.add(List.of(new StructKey(from), new StructKey(to)))) {
+        for (Field field : to.fields().get()) {
+          Field was = fieldOf(from, field.storedName());
+          List<String> further = append(path, field.storedName());
+          visitor.visit(further, to, was, field);
+          if (was != null) {
+            walk(further, was.shape(), field.shape());
+          }
+        }
+      }
+      for (int i = 0; old.sameKind(now) && i < old.arguments().size(); i++) {
+        walk(append(path, String.valueOf(i)), old.arguments().get(i), now.arguments().get(i));
+      }
+    }
+
+    private static List<String> append(List<String> path, String step) {
+      return Stream.concat(path.stream(), Stream.of(step)).toList();
+    }
+  }
+
+  boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  /** From an earlier release's list, which has each field of its schema as {@code Owner.field}. */
+  static AddedFields named(List<String> names, Schema schema) {
+    List<Entry> entries = new ArrayList<>();
+    PairWalk all =
+        new PairWalk(
+            (path, owner, _, field) -> {
+              if (names.contains(owner.name() + "." + field.name())) {
+                entries.add(new Entry(path, FrozenValue.UNMADE));
+              }
+            });
+    schema.types().forEach(it -> all.walk(List.of(it.name()), it.state(), it.state()));
+    return new AddedFields(entries);
+  }
+
+  static AddedFields read(Input in) {
+    return new AddedFields(
+        in.readList(_ -> new Entry(in.readList(Input::readString), FrozenValue.read(in))));
+  }
+
+  void write(Output out) {
+    out.writeList(
+        entries,
+        (entry, _) -> entry.value.write(out.writeList(entry.path, (it, _) -> out.writeString(it))));
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof AddedFields it && entries.equals(it.entries);
+  }
+
+  @Override
+  public int hashCode() {
+    return entries.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return entries.stream().map(it -> String.join(".", it.path)).toList().toString();
+  }
+}

@@ -1,0 +1,48 @@
+package dev.tern.api.spi.codec;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one actor type's added fields are read as, in the records and classes that were stored
+ * without them. It is filled once, and then only read, by any thread.
+ */
+public final class AddedValues {
+  private final IdentityHashMap<Codec<?>, List<byte[]>> byStruct = new IdentityHashMap<>();
+
+  /** Adds a field as it would be stored: its header, and its value. */
+  public void add(Codec<?> struct, byte[] field) {
+    byStruct.computeIfAbsent(struct, _ -> new ArrayList<>()).add(field);
+  }
+
+  /**
+   * The added fields that a struct lacks, as if they were one: a count, and the fields. Null if the
+   * input knows of none.
+   *
+   * @param in has just been read to the struct's end
+   * @param start where its fields begin, of which it has {@code count}
+   */
+  public static @Nullable Input lackingFrom(Codec<?> struct, Input in, int start, int count) {
+    if (!(in.addedValues() instanceof AddedValues all) || !all.byStruct.containsKey(struct)) {
+      return null;
+    }
+    List<byte[]> lacking = new ArrayList<>(all.byStruct.get(struct));
+    Input stored = new Input(in.array(), start, in.position() - start);
+    for (int left = count; left > 0; left--) {
+      int tag = stored.readInt();
+      lacking.removeIf(it -> Field.idIn(new Input(it).readInt()) == Field.idIn(tag));
+      Field.skip(tag, stored);
+    }
+    Output fields = new Output();
+    Sizes.write(lacking.size(), fields);
+    lacking.forEach(fields::writeRaw);
+    Input added = new Input(fields.array(), 0, fields.size());
+    added.setAddedValues(all);
+    added.setUnknownFields(UnknownFields.keptWith(in));
+    return added;
+  }
+}
