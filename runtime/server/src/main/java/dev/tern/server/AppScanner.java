@@ -3,6 +3,7 @@ package dev.tern.server;
 import dev.tern.api.Interceptor;
 import dev.tern.api.Services;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.codec.CompoundCodec;
 import dev.tern.core.Catalog;
 import dev.tern.core.schema.Schema;
 import dev.tern.server.config.BadConfig;
@@ -59,6 +60,7 @@ public final class AppScanner {
   public static void requireComplete(List<Path> apps) {
     try (URLClassLoader loader = new JarsFirst(apps)) {
       MissingClasses.requireNone(loader);
+      types(apps, loader).forEach(AppScanner::requireThisRelease);
     } catch (ServiceConfigurationError | LinkageError | IOException e) {
       throw new BadConfig("cannot load the classes in " + apps + " (" + e + ")", e);
     }
@@ -76,9 +78,18 @@ public final class AppScanner {
     return types;
   }
 
+  /** Earlier code still links, but would part shared objects and ignore recorded initial values. */
+  private static void requireThisRelease(ActorType<?> type) {
+    if (!(type.state().codec() instanceof CompoundCodec)) {
+      throw new BadConfig(
+          type.name() + " was compiled against an earlier release of Tern; compile it again");
+    }
+  }
+
   private static Catalog load(List<Path> apps, ClassLoader loader) {
     try {
       List<ActorType<?>> types = types(apps, loader);
+      types.forEach(AppScanner::requireThisRelease);
       List<Interceptor> interceptors =
           ServiceLoader.load(Interceptor.class, loader).stream()
               .sorted(Comparator.comparing(it -> it.type().getName()))

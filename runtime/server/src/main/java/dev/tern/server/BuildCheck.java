@@ -9,6 +9,7 @@ import dev.tern.server.config.BadConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Judges a build as a node would, without starting one. */
 public final class BuildCheck {
@@ -46,7 +47,7 @@ public final class BuildCheck {
   }
 
   /**
-   * Returns what would lie unused, if these jars go back to an earlier build.
+   * Returns what these jars drop, and what would lie unused if they go back to an earlier build.
    *
    * @throws BadConfig if they would lose or strand data, or lack a class
    */
@@ -57,8 +58,10 @@ public final class BuildCheck {
       throw new BadConfig(objection);
     }
     AppScanner.requireComplete(apps);
-    return history.unusedBy(build).stream()
-        .map(it -> "Going back: " + it + ". Its data is kept, unused.")
+    return Stream.concat(
+            history.givenUpBy(build).stream().map(it -> "The build drops " + it + "."),
+            history.unusedBy(build).stream()
+                .map(it -> "Going back: " + it + ". Its data is kept, unused."))
         .toList();
   }
 }

@@ -67,7 +67,25 @@ final class BuildCheckTest {
   }
 
   @Test
-  void soIsOneWhoseLibraryIsInAJarOfItsOwn(@TempDir Path library) throws IOException {
+  void aBuildThatDropsAFieldIsFitButSaysSo(@TempDir Path later) throws IOException {
+    String hero =
+        """
+        package built;
+        import dev.tern.api.*;
+        @Actor(Instances.SINGLE) @Dropped("gold") public class Hero { @Update public void earn() {} }
+        """;
+    Path source = Files.writeString(later.resolve("Hero.java"), hero);
+    String[] arguments = {"-proc:full", "-d", later.toString(), source.toString()};
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+
+    assertThat(BuildCheck.after(List.of(app)).requireFit(List.of(later)))
+        .singleElement()
+        .asString()
+        .startsWith("The build drops the field Hero.gold");
+  }
+
+  @Test
+  void aBuildIsFitWhoseLibraryIsInAJarOfItsOwn(@TempDir Path library) throws IOException {
     Files.move(
         app.resolve("built/Library.class"),
         Files.createDirectory(library.resolve("built")).resolve("Library.class"));

@@ -58,8 +58,10 @@ final class CheckCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     PrintWriter out = command.commandLine().getOut();
-    check().requireFit(Project.jarsOf(apps)).forEach(out::println);
-    out.println("The build keeps all that is stored.");
+    List<String> findings = check().requireFit(Project.jarsOf(apps));
+    findings.forEach(out::println);
+    out.println(
+        findings.isEmpty() ? "The build keeps all that is stored." : "A node would admit it.");
     return ExitCode.OK;
   }
 

@@ -1,12 +1,15 @@
 package dev.tern.core.cluster;
 
+import dev.tern.api.spi.ActorType;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
+import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +41,7 @@ final class BuildGate {
   private final Directory directory;
   private final ClusterView chart;
   private final Schema schema;
+  private final Collection<ActorType<?>> types;
   private final NodeBuild node;
   private final Runnable opened;
   private boolean admitted;
@@ -48,18 +52,21 @@ final class BuildGate {
   private SchemaHistory judged = SchemaHistory.NONE;
   private boolean proposing;
   private boolean overdue;
+  private boolean valuesFailed;
 
   BuildGate(
       Loop loop,
       Directory directory,
       ClusterView chart,
       Schema schema,
+      Collection<ActorType<?>> types,
       NodeBuild node,
       Runnable opened) {
     this.loop = loop;
     this.directory = directory;
     this.chart = chart;
     this.schema = schema;
+    this.types = types;
     this.node = node;
     this.opened = opened;
     this.admitted = node.lastServed(mark());
@@ -104,8 +111,10 @@ final class BuildGate {
   /** The same version of a topology, with this build in it if that may be. */
   Topology recordedIn(Topology next) {
     SchemaHistory history = next.schemas();
-    return objectionOf(history).isEmpty() && obstacleToDrop(next).isEmpty()
-        ? new Topology(next.version(), next.regions(), recordedIn(history))
+    return objectionOf(history).isEmpty()
+            && obstacleToDrop(next).isEmpty()
+            && recordedIn(history) instanceof SchemaHistory recorded
+        ? new Topology(next.version(), next.regions(), recorded)
         : next;
   }
 
@@ -119,6 +128,7 @@ final class BuildGate {
       if (wasHeldBack && admitted()) {
         opened.run();
       }
+      completeValues(topology);
       return;
     }
     if (refused()) {
@@ -127,8 +137,7 @@ final class BuildGate {
     SchemaHistory history = topology.schemas();
     objection = objectionOf(history);
     if (refused()) {
-      LOG.error("{}", objection);
-      node.refused(objection);
+      refuse(objection);
     } else if (history.includes(schema, node.digest())) {
       admitted = true;
       history.unusedBy(schema).forEach(it -> LOG.warn("Going back: {}.", it));
@@ -137,11 +146,46 @@ final class BuildGate {
       if (!heldBack) {
         opened.run();
       }
-    } else if (!proposing && chart.region() != 0 && !topology.gone(chart.region())) {
+      completeValues(topology);
+    } else if (mayPropose(topology)) {
       awaited = obstacleToDrop(topology);
-      if (awaited.isEmpty()) {
-        propose(topology);
+      if (awaited.isEmpty() && recordedIn(history) instanceof SchemaHistory recorded) {
+        propose(topology.withSchemas(recorded));
       }
+    }
+  }
+
+  private boolean mayPropose(Topology topology) {
+    return !proposing && chart.region() != 0 && !topology.gone(chart.region());
+  }
+
+  private void refuse(String reason) {
+    objection = reason;
+    LOG.error("{}", objection);
+    node.refused(objection);
+  }
+
+  /** A restore can bring states that lack a field, and has no code to make its value with. */
+  private void completeValues(Topology topology) {
+    if (admitted()
+        && mayPropose(topology)
+        && withValues(topology.schemas()) instanceof SchemaHistory next
+        && !next.equals(topology.schemas())) {
+      propose(topology.withSchemas(next));
+    }
+  }
+
+  /** Null if a value cannot be made. A host that has not begun to serve then never does. */
+  private @Nullable SchemaHistory withValues(SchemaHistory history) {
+    try {
+      return valuesFailed ? null : history.withValuesOf(types);
+    } catch (IllegalArgumentException e) {
+      valuesFailed = true;
+      LOG.error("The initial value of an added field could not be made", e);
+      if (!admitted) {
+        refuse(String.valueOf(e.getMessage()));
+      }
+      return null;
     }
   }
 
@@ -177,8 +221,8 @@ final class BuildGate {
     return toSchema.isEmpty() ? history.objectionToServingOn(schema, node.digest()) : toSchema;
   }
 
-  private SchemaHistory recordedIn(SchemaHistory history) {
-    return history.with(schema, node.digest(), loop.random());
+  private @Nullable SchemaHistory recordedIn(SchemaHistory history) {
+    return withValues(history.with(schema, node.digest(), loop.random()));
   }
 
   /** What the node remembers this build by. */
@@ -196,11 +240,11 @@ final class BuildGate {
     }
   }
 
-  private void propose(Topology last) {
+  private void propose(Topology next) {
     proposing = true;
     loop.scheduleMs(PATIENCE_MS, () -> overdue = true);
     directory.propose(
-        last.withSchemas(recordedIn(last.schemas())),
+        next,
         result -> {
           if (result instanceof Result.Ok<Topology>(Topology standing)) {
             chart.learn(standing);

@@ -86,6 +86,7 @@ public final class Membership extends ViewRoutes implements Cluster {
             parts.directory(),
             chart,
             tenant.schema(),
+            tenant.types(),
             build,
             () -> holdings.apply(chart.assignment()));
     Running started =

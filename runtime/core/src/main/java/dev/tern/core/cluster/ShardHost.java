@@ -1,6 +1,9 @@
 package dev.tern.core.cluster;
 
+import dev.tern.api.spi.ActorType;
 import dev.tern.core.schema.Schema;
+import java.util.Collection;
+import java.util.List;
 
 /** The shards of one host, as membership directs them. */
 public interface ShardHost {
@@ -41,6 +44,11 @@ public interface ShardHost {
   /** What its build stores. It is given no shard until the cluster has admitted that. */
   default Schema schema() {
     return Schema.EMPTY;
+  }
+
+  /** The types of that build. */
+  default Collection<ActorType<?>> types() {
+    return List.of();
   }
 
   /** For how long its region is known to have served without a break, or 0. */

@@ -1,5 +1,6 @@
 package dev.tern.core.host;
 
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
@@ -44,6 +45,7 @@ import dev.tern.core.store.Store;
 import dev.tern.core.task.StuckTask;
 import dev.tern.core.witness.CommitMarkGossip;
 import dev.tern.core.witness.CommitMarkStorage;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -298,6 +300,11 @@ public final class Host implements ShardHost {
   @Override
   public Schema schema() {
     return catalog.schema();
+  }
+
+  @Override
+  public Collection<ActorType<?>> types() {
+    return catalog.types();
   }
 
   @Override

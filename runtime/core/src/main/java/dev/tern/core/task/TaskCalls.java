@@ -5,10 +5,8 @@ import dev.tern.api.Services;
 import dev.tern.api.TaskContext;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
-import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
-import dev.tern.api.spi.codec.OmittedFields;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
@@ -46,9 +44,6 @@ final class TaskCalls implements TaskContext {
   /** The task's calls are held against whoever called the task. */
   private final String callerName;
 
-  /** What the task's caller was too old to send. The task's calls do not make up values for it. */
-  private final @Nullable OmittedFields omitted;
-
   private final Consumer<TaskCall> onCall;
   private final Function<Throwable, String> reporter;
   private final Map<ActorId, Integer> updatesByCallee = new HashMap<>();
@@ -76,7 +71,6 @@ final class TaskCalls implements TaskContext {
     this.log = log;
     this.call = attempt.call();
     this.callerName = attempt.caller();
-    this.omitted = OmittedFields.of(attempt.method().parameters(), new Input(call.arguments()));
     this.onCall = onCall;
     // A run whose updates would have other ids must not go on from this one's log.
     this.fingerprint = log.hasDoubtfulNumber() ? 2 : 0;
@@ -126,10 +120,7 @@ final class TaskCalls implements TaskContext {
   @Override
   public void call(Request asked, Consumer<Answer> listener) {
     Request request =
-        lessOmitted(asked)
-            .withTrace(call.trace())
-            .withCaller(callerName)
-            .withBornMs(log.runDateMs());
+        asked.withTrace(call.trace()).withCaller(callerName).withBornMs(log.runDateMs());
     ActorId callee = ActorId.of(request.method().type().id(), request.key());
     Consumer<Answer> watched =
         answer -> {
@@ -181,12 +172,6 @@ final class TaskCalls implements TaskContext {
       update.regional = message(callee, request, id);
     }
     onCall.accept(update);
-  }
-
-  private Request lessOmitted(Request asked) {
-    return omitted == null
-        ? asked
-        : asked.withArguments(omitted.leftOutOf(asked.method().parameters(), asked.arguments()));
   }
 
   @Override

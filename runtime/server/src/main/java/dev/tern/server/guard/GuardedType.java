@@ -167,6 +167,19 @@ public final class GuardedType<A> implements ActorType<A> {
   }
 
   @Override
+  public void rewrite(Shape.Struct stored, Input in, Output out) {
+    ActorThread thread = ActorThread.enter(coding, 0, null);
+    try {
+      type.rewrite(stored, in, out);
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+      thread.threw(e);
+      throw e;
+    } finally {
+      thread.exit();
+    }
+  }
+
+  @Override
   public String name() {
     return type.name();
   }

@@ -197,7 +197,7 @@ final class FromJson {
         throw problem("has no field " + shorten(entry.getKey()) + "; its fields are " + names);
       }
     }
-    // What the caller left out stays out. He may not know of it, and a null would erase its value.
+    // What is left out is read as empty or null, or in a class as its initial value.
     Sizes.write(value.size(), out);
     for (Field field : fields) {
       JsonNode given = value.get(field.name());

@@ -11,10 +11,8 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.codec.Names;
-import dev.tern.api.spi.codec.OmittedFields;
 import java.io.IOException;
 import java.io.StringWriter;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,11 +95,9 @@ class JsonCallsTest {
   }
 
   @Test
-  void aFieldThatIsLeftOutIsNotTakenForNull() {
-    String card = "[{\"rank\":1,\"note\":null,\"suit\":\"CUPS\",\"under\":[%s]}]";
-    assertThat(omittedFrom(card.formatted(""))).isNull();
-    assertThat(omittedFrom(card.formatted("{\"rank\":2,\"suit\":\"CUPS\",\"under\":[]}")))
-        .isNotNull();
+  void aFieldThatMayBeNullMayBeLeftOut() throws IOException {
+    assertThat(call("card", "[{\"rank\":2,\"suit\":\"CUPS\",\"under\":[]}]"))
+        .isEqualTo("{\"rank\":2,\"note\":null,\"suit\":\"CUPS\",\"under\":[]}");
   }
 
   @Test
@@ -134,12 +130,6 @@ class JsonCallsTest {
       JsonCalls.writeResult(method, result.toBytes(), json);
     }
     return text.toString();
-  }
-
-  private static @Nullable OmittedFields omittedFrom(String body) {
-    ActorMethod card = method("card");
-    return OmittedFields.of(
-        card.parameters(), new Input(JsonCalls.arguments(card, body.getBytes(UTF_8))));
   }
 
   private static ActorMethod method(String name) {
