@@ -56,4 +56,5 @@ Without the second, an actor with one such record would have been loaded again f
 ## What went wrong
 
 - `refill` cleared a final collection before it asked whether that had been read already, and so emptied it in the second reading. The property test found it at once.
+- The first walk compared only classes, and `TreeSet.headSet` gives a view that is a `TreeSet`. Its iterator tells.
 - A test of rollbacks counted on a list of its own class outlasting the update that stored it. It had passed only because its calls shared a batch.

@@ -15,3 +15,4 @@ One case of `UnprovedPurityTest` needed a list of its own class to outlast the u
 **Cost** A walk between two updates of a batch, over the collections that an update could have replaced.
 
 **Left** A `Set.copyOf` or `Map.copyOf` that a record's constructor makes has an order that differs between machines, as it has wherever an update iterates over one of its own making.
+What an update keeps in a `transient` field, and whether a stored object is also held by a static one, still depend on the last load. So does `==` between strings or between records that are only values.

@@ -14,10 +14,6 @@ import javax.lang.model.util.Elements;
 
 /** Finds the components that a record's constructor always copies, as by {@code List.copyOf}. */
 final class FrozenComponents {
-  private static final String COPY =
-      "(java\\.util\\.)?((List|Set|Map)\\.copyOf\\(%1$s\\)|Collections\\.unmodifiable\\w+"
-          + "\\(new (ArrayList|LinkedHashSet|LinkedHashMap)<>\\(%1$s\\)\\))";
-
   private FrozenComponents() {}
 
   /** False also where the source cannot be seen. */
@@ -47,9 +43,14 @@ final class FrozenComponents {
                     it instanceof ExpressionStatementTree statement
                         && statement.getExpression() instanceof AssignmentTree assignment
                         && assignments.contains(assignment)
-                        && assignment
-                            .getExpression()
-                            .toString()
-                            .matches(COPY.formatted(Pattern.quote(name))));
+                        && assignment.getExpression().toString().matches(copyOf(name)));
+  }
+
+  /** A pattern of the expressions that copy a variable into an unmodifiable collection. */
+  private static String copyOf(String name) {
+    String argument = "\\(" + Pattern.quote(name) + "\\)";
+    String wrapped = "new (ArrayList|LinkedHashSet|LinkedHashMap)<>" + argument;
+    return "(java\\.util\\.)?((List|Set|Map)\\.copyOf%s|Collections\\.unmodifiable\\w+\\(%s\\))"
+        .formatted(argument, wrapped);
   }
 }

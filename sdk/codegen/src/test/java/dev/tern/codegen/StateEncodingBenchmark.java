@@ -61,13 +61,13 @@ public class StateEncodingBenchmark {
   /** Mutable objects, any of which could be held twice. */
   @Actor(Instances.SINGLE)
   public static class Mutable {
-    public static final class Item {
+    public static final class Tool {
       public String name;
       public int count;
       public long acquiredMs;
     }
 
-    public List<Item> items = new ArrayList<>();
+    public List<Tool> items = new ArrayList<>();
   }
 
   @Param({"flat", "rich", "mutable20", "mutable2000"})
@@ -148,7 +148,7 @@ public class StateEncodingBenchmark {
   private static Mutable mutable(int items) {
     Mutable mutable = new Mutable();
     for (int i = 0; i < items; i++) {
-      Mutable.Item item = new Mutable.Item();
+      Mutable.Tool item = new Mutable.Tool();
       item.name = "item-" + i;
       item.count = i;
       mutable.items.add(item);

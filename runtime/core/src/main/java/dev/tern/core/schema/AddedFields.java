@@ -59,7 +59,7 @@ public final class AddedFields {
   private AddedValues collectValues(ActorType<?> type) {
     AddedValues values = new AddedValues();
     List<Found> all = find(type.storedName(), type.state());
-    Map<Field, Found> chosen = byField(all);
+    IdentityHashMap<Field, Found> chosen = byField(all);
     all.stream()
         .filter(it -> it.entry.value.isMade() && it.equals(chosen.get(it.field)))
         .forEach(
@@ -78,8 +78,8 @@ public final class AddedFields {
     List<StoredType> built = build.types();
     for (StoredType old : recorded.types()) {
       for (StoredType now : built.stream().filter(it -> it.name().equals(old.name())).toList()) {
-        Map<Field, Found> had = byField(find(old.name(), old.state()));
-        Map<Field, Found> has = byField(find(now.name(), now.state()));
+        IdentityHashMap<Field, Found> had = byField(find(old.name(), old.state()));
+        IdentityHashMap<Field, Found> has = byField(find(now.name(), now.state()));
         new PairWalk(
                 (path, _, was, field) -> {
                   FrozenValue wanted =
@@ -111,7 +111,7 @@ public final class AddedFields {
         entries.isEmpty()
             ? List.of()
             : build.types().stream().flatMap(it -> find(it.name(), it.state()).stream()).toList();
-    Map<Field, Found> chosen = byField(all);
+    IdentityHashMap<Field, Found> chosen = byField(all);
     return all.stream()
         .filter(it -> !covers(chosen.get(it.field), it.entry.value))
         .map(
@@ -133,7 +133,7 @@ public final class AddedFields {
     List<Entry> next = new ArrayList<>(entries);
     for (ActorType<?> type : types) {
       List<Found> all = find(type.storedName(), type.state());
-      Map<Field, FrozenValue> made = new IdentityHashMap<>();
+      IdentityHashMap<Field, FrozenValue> made = new IdentityHashMap<>();
       byField(all).forEach((field, it) -> made.put(field, it.entry.value));
       for (Found it : all.stream().filter(it -> !it.entry.value.isMade()).toList()) {
         if (!made.get(it.field).isMade()) {
@@ -189,8 +189,8 @@ public final class AddedFields {
   }
 
   /** For each field, the first entry that has a value, or else any. */
-  private static Map<Field, Found> byField(List<Found> all) {
-    Map<Field, Found> chosen = new IdentityHashMap<>();
+  private static IdentityHashMap<Field, Found> byField(List<Found> all) {
+    IdentityHashMap<Field, Found> chosen = new IdentityHashMap<>();
     all.forEach(
         it -> chosen.merge(it.field, it, (one, other) -> one.entry.value.isMade() ? one : other));
     return chosen;

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,7 @@ public class Armory {
   /** The moves below this number use only the collections that Tern loads. */
   static final int PLAIN_MOVES = 18;
 
-  static final int ALL_MOVES = 34;
+  static final int ALL_MOVES = 35;
 
   static class Sword {
     int edge;
@@ -73,6 +75,8 @@ public class Armory {
   private Map<Integer, Sword> prices = new LinkedHashMap<>();
   private Map<Integer, Sword> offers = new LinkedHashMap<>();
   private Set<Integer> seen = new LinkedHashSet<>();
+  private final SortedSet<Integer> ranks = new TreeSet<>();
+  private SortedSet<Integer> lowRanks = new TreeSet<>();
   private final Set<Badge> badges = new LinkedHashSet<>();
 
   /** Makes a move, and answers with the state that the move found. */
@@ -126,7 +130,10 @@ public class Armory {
       case 13 -> sealed = new Sealed(active);
       case 14 -> prices.put(n * 61, hand);
       case 15 -> offers = n % 2 == 0 ? prices : new LinkedHashMap<>();
-      case 16 -> seen.add(n * 61);
+      case 16 -> {
+        seen.add(n * 61);
+        ranks.add(n);
+      }
       default -> {
         if (!cursed.remove(hand)) {
           cursed.add(hand);
@@ -154,7 +161,11 @@ public class Armory {
       case 11 -> active = sealed.swords();
       case 12 -> active = bag.reversed();
       case 13 -> gift = Optional.of(new Gift(hand, Collections.unmodifiableList(marks)));
-      case 14 -> badges.add(badge = new Badge());
+      case 14 -> {
+        badge = new Badge();
+        badges.add(badge);
+      }
+      case 15 -> lowRanks = ranks.headSet(n);
       default -> badge.number = badges.contains(badge) ? 1 + badges.size() * 100 + n : badge.number;
     }
   }
@@ -176,6 +187,7 @@ public class Armory {
         names.of(prices),
         names.of(offers),
         names.of(seen),
+        names.of(lowRanks),
         String.valueOf(badges.contains(badge)));
   }
 

@@ -29,6 +29,8 @@ public final class CollectionCheck {
   /** Shared objects are visited at each of their places. No state that can be saved has more. */
   private static final int MOST_VISITS = 1 << 24;
 
+  private static final Class<?> WHOLE_SET_ITERATOR = new TreeSet<>().iterator().getClass();
+
   private int visits;
 
   private CollectionCheck() {}
@@ -51,10 +53,15 @@ public final class CollectionCheck {
   public static boolean isEmpty(@Nullable Object value) {
     return switch (value) {
       case null -> true;
-      case Collection<?> items -> isPlain(items) && items.isEmpty();
+      case Collection<?> items -> isPlain(items) && !isRange(items) && items.isEmpty();
       case Map<?, ?> map -> isPlain(map) && map.isEmpty();
       default -> false;
     };
+  }
+
+  /** The views that {@code headSet} and its like give are of the very class of their set. */
+  static boolean isRange(Collection<?> plain) {
+    return plain instanceof TreeSet && plain.iterator().getClass() != WHOLE_SET_ITERATOR;
   }
 
   /** Whether it is of a class that collections are loaded as. */

@@ -92,7 +92,10 @@ public record CollectionCodec<E, C extends Collection<E>>(
 
   @Override
   public boolean isAsLoaded(@Nullable C items, CollectionCheck check, int depth) {
-    return items == null || (items.getClass() == loadedAs && holdsAsLoaded(items, check, depth));
+    return items == null
+        || (items.getClass() == loadedAs
+            && !CollectionCheck.isRange(items)
+            && holdsAsLoaded(items, check, depth));
   }
 
   /** As {@link #isAsLoaded}, for a collection whose own class is known to come back. */
