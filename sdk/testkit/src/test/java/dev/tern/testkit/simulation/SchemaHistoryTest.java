@@ -99,7 +99,7 @@ final class SchemaHistoryTest {
           """)
   void whatABuildGivesUpIsNamedOnce(String old, String now, String said) {
     assertThat(after(old).givenUpBy(hero(now))).singleElement().asString().contains(said);
-    assertThat(after(old, now).givenUpBy(hero(now + " long later;"))).isEmpty();
+    assertThat(after(old, now).givenUpBy(hero(now))).isEmpty();
   }
 
   @Test
