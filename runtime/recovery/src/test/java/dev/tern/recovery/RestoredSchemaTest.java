@@ -7,6 +7,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.core.Catalog;
+import dev.tern.core.schema.SchemaHistory;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.market.Books.Fate;
 import dev.tern.testkit.market.Books.Gift;
@@ -91,9 +92,25 @@ final class RestoredSchemaTest {
         .hasMessageContaining("SingleTrader.");
   }
 
+  @Test
+  void aHostMakesTheValuesOfFieldsThatTheBackupLacks(@TempDir Path folder) {
+    Drill old = new Drill(1, "tern", 0, "east");
+    deploy(old, withNoFields(SingleTraderType.INSTANCE, List.of()));
+    deploy(next, SingleTraderType.INSTANCE);
+
+    next.restore("east", old.backUp(folder));
+
+    SchemaHistory history = next.cluster.directory().topology().schemas();
+    assertThat(history.addedFields()).isNotEqualTo(history.withoutSecret().addedFields());
+    assertThat(history.withValuesOf(List.of(SingleTraderType.INSTANCE))).isEqualTo(history);
+  }
+
   private static ActorType<?> withAllFieldsDropped(ActorType<?> type) {
+    return withNoFields(type, type.state().fields().get().stream().map(Field::name).toList());
+  }
+
+  private static ActorType<?> withNoFields(ActorType<?> type, List<String> names) {
     Shape.Struct old = type.state();
-    List<String> names = old.fields().get().stream().map(Field::name).toList();
     Shape.Struct none = new Shape.Struct(old.name(), List::of, names, old.isClass());
     return (ActorType<?>)
         Proxy.newProxyInstance(
