@@ -7,32 +7,22 @@ import com.sun.source.tree.Tree;
 import com.sun.source.util.Trees;
 import java.util.List;
 import java.util.regex.Pattern;
-import javax.annotation.processing.ProcessingEnvironment;
 import javax.lang.model.element.Element;
 import javax.lang.model.element.ElementKind;
 import javax.lang.model.util.ElementFilter;
+import javax.lang.model.util.Elements;
 
 /** Finds the components that a record's constructor always copies, as by {@code List.copyOf}. */
 final class FrozenComponents {
-  private static final String COPY =
-      "(java\\.util\\.)?((List|Set|Map)\\.copyOf\\(%1$s\\)|Collections\\.unmodifiable\\w+"
-          + "\\(new (ArrayList|LinkedHashSet|LinkedHashMap)<>\\(%1$s\\)\\))";
-
   private FrozenComponents() {}
 
   /** False also where the source cannot be seen. */
-  static boolean includes(Element member, ProcessingEnvironment environment) {
+  static boolean includes(Element member, Trees trees, Elements elements) {
     if (member.getKind() != ElementKind.RECORD_COMPONENT) {
       return false;
     }
-    Trees trees;
-    try {
-      trees = Trees.instance(environment);
-    } catch (IllegalArgumentException notJavac) {
-      return false;
-    }
     return ElementFilter.constructorsIn(member.getEnclosingElement().getEnclosedElements()).stream()
-        .filter(environment.getElementUtils()::isCanonicalConstructor)
+        .filter(elements::isCanonicalConstructor)
         .map(trees::getTree)
         .anyMatch(it -> it != null && freezes(it, member.getSimpleName().toString()));
   }
@@ -53,9 +43,14 @@ final class FrozenComponents {
                     it instanceof ExpressionStatementTree statement
                         && statement.getExpression() instanceof AssignmentTree assignment
                         && assignments.contains(assignment)
-                        && assignment
-                            .getExpression()
-                            .toString()
-                            .matches(COPY.formatted(Pattern.quote(name))));
+                        && assignment.getExpression().toString().matches(copyOf(name)));
+  }
+
+  /** A pattern of the expressions that copy a variable into an unmodifiable collection. */
+  private static String copyOf(String name) {
+    String argument = "\\(" + Pattern.quote(name) + "\\)";
+    String wrapped = "new (ArrayList|LinkedHashSet|LinkedHashMap)<>" + argument;
+    return "(java\\.util\\.)?((List|Set|Map)\\.copyOf%s|Collections\\.unmodifiable\\w+\\(%s\\))"
+        .formatted(argument, wrapped);
   }
 }
