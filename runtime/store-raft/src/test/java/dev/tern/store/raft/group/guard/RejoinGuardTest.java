@@ -212,6 +212,19 @@ class RejoinGuardTest {
   }
 
   @Test
+  void andWhatOnlyAFormerMemberKnowsOf() {
+    GroupMembers after = GroupMembers.of(List.of(A, B, D));
+    ReplicaStatus joint =
+        says(RETURNING, 4, 80, new GroupMembers(after.members(), THREE.members()));
+    ReplicaStatus leaver = says(RETURNING, 100_000_000_002L, 90, after);
+
+    var admit =
+        (RejoinDecision.Admit) guard.weigh(without(D, joint), Map.of(B, joint, C, leaver), false);
+
+    assertThat(RejoinGuard.predatesLoss(leaver.log(), new LogPosition(admit.term(), 0))).isTrue();
+  }
+
+  @Test
   void withNoCopyLeftTheAdviceIsAnEarlierBackup() {
     ReplicaStatus setAside =
         new ReplicaStatus(
