@@ -306,7 +306,7 @@ final class DisasterScript {
         if (rollback.restoredMs == Long.MAX_VALUE) {
           rollback.restoredMs = world.millis();
           alwaysGiven.stream()
-              .filter(it -> it.holds().contains(actor))
+              .filter(it -> it.holds().contains(actor) && it.beganMs() <= rollback.struckMs)
               .forEach(it -> rollback.savedMs = it.beganMs());
           world.count(
               "recovery: actor went back "
