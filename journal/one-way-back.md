@@ -67,6 +67,14 @@ for a loss (S180) and there could be only 31 (S66). It is now 10¹¹, and the co
 
 The price lies outside the fault model. If a second disk is a snapshot just then, the group may grant an epoch again, as it may whenever two disks go back.
 
+## What the seeds found
+
+| how | what |
+| --- | --- |
+| 1 of 300 recovery seeds | A restored receipt was called invalid while the heir was leaving. Only a leaving issuer was refused; now its successor counts. |
+| 2 of 300 | A new cluster that loses one of its own regions before its first restore ends refuses that region's stopped backup, as being of its own name. That was left, and the seeds take no such backup. |
+| two later seeds | Not Tern but the judge. It held an actor's rollback to a backup that was taken after it, which could not happen before a region lost during a restore had its disks saved. |
+
 ## What could not be deleted
 
 We had meant to delete the shards' guards too: the window of 15 minutes, the mark on task logs from before a loss, the skipped numbers of letters, and the least epoch. But what an old store lost is still missing from it. A sender that has slept since
