@@ -318,9 +318,8 @@ sealed interface ClusterMessage extends Message {
    * @param assignment the number of the latest that the sender has
    * @param question of the sender's {@link RestartCheck}, which every host answers, or 0
    * @param answers the receiver's question, or 0
-   * @param vouched the shards for which the other regions or an operator have spoken
-   * @param retired whether the sender has drained, and will never vouch again
-   * @param unawareMs see {@link DroppedWitnesses}
+   * @param vouched see {@link HostVouching}
+   * @param coldStarts see {@link ColdStartVouching}
    * @param evidence that the store has gone back, or empty
    */
   record Trust(
@@ -331,8 +330,7 @@ sealed interface ClusterMessage extends Message {
       long question,
       long answers,
       BitSet vouched,
-      boolean retired,
-      int unawareMs,
+      List<Long> coldStarts,
       String evidence)
       implements ClusterMessage {
     static Trust read(Input in) {
@@ -345,8 +343,7 @@ sealed interface ClusterMessage extends Message {
               in.readLong(),
               in.readLong(),
               BitSet.valueOf(in.readBytes()),
-              in.readBoolean(),
-              in.readVarInt(),
+              in.readList(Input::readLong),
               in.readString());
       if (trust.vouched.length() > Limits.SHARDS) {
         throw new Malformed("there is no shard " + (trust.vouched.length() - 1));
@@ -359,7 +356,7 @@ sealed interface ClusterMessage extends Message {
       from.write(out.writeByte(6));
       out.writeLong(run).writeVarLong(region).writeVarLong(assignment);
       out.writeLong(question).writeLong(answers);
-      out.writeBytes(vouched.toByteArray()).writeBoolean(retired).writeVarLong(unawareMs);
+      out.writeBytes(vouched.toByteArray()).writeList(coldStarts, (id, to) -> to.writeLong(id));
       out.writeString(evidence);
     }
   }
@@ -375,7 +372,7 @@ sealed interface ClusterMessage extends Message {
     }
   }
 
-  /** An operator's word, from the host that was given it: see {@link DatabaseWitnesses#vouch}. */
+  /** An operator's word, from the host that was given it: see {@link RollbackState#vouch}. */
   record Vouch(Address from, long runs) implements ClusterMessage {
     @Override
     public void write(Output out) {

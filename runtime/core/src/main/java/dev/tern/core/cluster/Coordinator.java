@@ -142,7 +142,6 @@ final class Coordinator {
         vacancy,
         registrar.emptiedShards(),
         clock.uptimeMs(),
-        systemShard.unconfirmedMs(),
         registrar.problem());
   }
 

@@ -10,7 +10,6 @@ import dev.tern.core.port.Address;
  * @param epoch its epoch of the system shard or, until it has fenced, the highest it has heard of
  * @param vacancy whether any host could take the shards of one that drains
  * @param spokenAtMs its uptime when it said this
- * @param storelessMs how long before that the store had last shown that nobody else coordinates
  * @param problem why the region cannot join, leave or serve, or empty
  */
 record CoordinatorInfo(
@@ -20,7 +19,6 @@ record CoordinatorInfo(
     boolean vacancy,
     int emptiedShards,
     long spokenAtMs,
-    int storelessMs,
     String problem) {
   /** No holder has it. */
   static final int NO_TAG = 1 << 14;
@@ -49,14 +47,13 @@ record CoordinatorInfo(
         in.readBoolean(),
         in.readVarInt(),
         in.readVarLong(),
-        in.readVarInt(),
         in.readString());
   }
 
   void write(Output out) {
     holder.write(out);
     out.writeVarLong(epoch).writeBoolean(fenced).writeBoolean(vacancy);
-    out.writeVarLong(emptiedShards).writeVarLong(spokenAtMs).writeVarLong(storelessMs);
+    out.writeVarLong(emptiedShards).writeVarLong(spokenAtMs);
     out.writeString(problem);
   }
 }

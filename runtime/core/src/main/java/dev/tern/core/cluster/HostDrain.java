@@ -22,22 +22,15 @@ final class HostDrain {
   private final Loop loop;
   private final AssignmentApplier holdings;
   private final BooleanSupplier nobodyLeft;
-  private final Runnable emptied;
   private final Runnable done;
   private final long startedAtMs;
   private long progressAtMs;
   private long held;
 
-  HostDrain(
-      Loop loop,
-      AssignmentApplier holdings,
-      BooleanSupplier nobodyLeft,
-      Runnable emptied,
-      Runnable done) {
+  HostDrain(Loop loop, AssignmentApplier holdings, BooleanSupplier nobodyLeft, Runnable done) {
     this.loop = loop;
     this.holdings = holdings;
     this.nobodyLeft = nobodyLeft;
-    this.emptied = emptied;
     this.done = done;
     this.startedAtMs = loop.millis();
     progressAtMs = startedAtMs;
@@ -54,7 +47,6 @@ final class HostDrain {
     }
     held = holdings.held();
     if (holdings.empty() || elapsedMs >= GIVE_UP_MS) {
-      emptied.run();
       loop.scheduleMs(LINGER_MS, done);
     } else {
       loop.scheduleMs(POLL_MS, this::poll);

@@ -25,9 +25,6 @@ final class IsolationDetector {
   /** For how long the host had been paused in all when it got that lease. */
   private long pausedBeforeLeaseMs;
 
-  /** When, by the loop's clock, the store last bore out a coordinator that this host followed. */
-  private long storeHeardAtMs = MembershipTimeouts.NEVER;
-
   private long backInTouchAtMs = Long.MIN_VALUE;
   private long waryUntilMs = MembershipTimeouts.NEVER;
 
@@ -57,14 +54,9 @@ final class IsolationDetector {
     return leaseAgeMs() > MembershipTimeouts.UNSURE_MS || loop.millis() < waryUntilMs;
   }
 
-  /** Whether the region may have gone on without this host for as long as a handover waits. */
+  /** Whether the region may have gone on without this host, and told it no marks. */
   boolean mayBeForgotten() {
-    return leaseAgeMs() > MembershipTimeouts.UNLEASED_MS
-        || loop.millis() - storeHeardAtMs >= MembershipTimeouts.STORELESS_MS;
-  }
-
-  void heardOfStore(CoordinatorInfo coordinator, long ageMs) {
-    storeHeardAtMs = Math.max(storeHeardAtMs, loop.millis() - ageMs - coordinator.storelessMs());
+    return leaseAgeMs() > MembershipTimeouts.UNLEASED_MS;
   }
 
   /** See {@link Cluster#doubtedAtMs}. */

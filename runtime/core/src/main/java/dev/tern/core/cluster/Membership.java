@@ -58,6 +58,7 @@ public final class Membership extends ViewRoutes implements Cluster {
             network,
             self,
             chart,
+            store::mayFailOverToALateCopy,
             this::isolated,
             this::mayBeForgotten,
             this::tellListeners,
@@ -102,7 +103,7 @@ public final class Membership extends ViewRoutes implements Cluster {
   public void drain(Runnable done) {
     if (running instanceof Running(AssignmentApplier holdings, MembershipAgent attendance, _)) {
       attendance.drain();
-      new HostDrain(loop, holdings, attendance::noVacancy, storeTrust::retire, done).poll();
+      new HostDrain(loop, holdings, attendance::noVacancy, done).poll();
     } else {
       loop.execute(done);
     }
@@ -330,7 +331,7 @@ public final class Membership extends ViewRoutes implements Cluster {
       }
       case Vouch word -> {
         if (isNeighbour(word.from())) {
-          storeTrust.databaseWitnesses().vouch(word.runs());
+          storeTrust.heard(word);
         }
       }
       case WentBack word -> {

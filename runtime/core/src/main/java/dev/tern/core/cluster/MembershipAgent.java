@@ -163,7 +163,6 @@ final class MembershipAgent {
     dropDueInMs = reign.tick();
     touch.wasInTouchAt(reign.inTouchAtMs());
     touch.leasedAt(reign.backedAtMs());
-    touch.heardOfStore(reign.office(), 0);
     parts.abroad().scout();
     if (clock.since(summonedAtMs) >= SUMMON_MS) {
       summon(reign);
@@ -378,7 +377,6 @@ final class MembershipAgent {
 
   private void follow(CoordinatorInfo theirs, Report report) {
     coordinatorsTopology = report.topologyVersion();
-    touch.heardOfStore(theirs, report.officeAgeMs());
     if (election.follow(theirs, report.officeAgeMs())) {
       uplink.trust(false);
       beat(samples.lastWork());

@@ -35,9 +35,6 @@ final class MembershipTimeouts {
   /** A host whose last lease is this old may have missed a mark, however it spent the time. */
   static final long UNLEASED_MS = 1800;
 
-  /** So may one whose coordinator has not found itself in office, by the store, for this long. */
-  static final long STORELESS_MS = 4000;
-
   /** A time before any other, far enough from the end of the range to subtract from. */
   static final long NEVER = Long.MIN_VALUE / 4;
 

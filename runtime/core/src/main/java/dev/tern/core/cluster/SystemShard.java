@@ -28,7 +28,6 @@ final class SystemShard {
   private boolean checking;
   private long checkedAtMs = MembershipTimeouts.NEVER;
   private long confirmedAtMs = MembershipTimeouts.NEVER;
-  private long heldAtMs = MembershipTimeouts.NEVER;
   private boolean failing;
   private long failingSinceMs;
 
@@ -52,11 +51,6 @@ final class SystemShard {
     return confirmedAtMs;
   }
 
-  /** How long ago it was last known to be held, counting pauses, and only as far as matters. */
-  int unconfirmedMs() {
-    return (int) Math.min(loop.millis() - heldAtMs, MembershipTimeouts.STORELESS_MS);
-  }
-
   /** For how long every request has failed. */
   long failingMs() {
     return failing ? clock.since(failingSinceMs) : 0;
@@ -68,7 +62,6 @@ final class SystemShard {
         done -> store.fence(Store.SYSTEM_SHARD, 0, done),
         granted -> {
           epoch = granted.epoch();
-          heldAtMs = loop.millis();
           checkedAtMs = clock.nowMs();
           load(opened);
         });
@@ -109,7 +102,6 @@ final class SystemShard {
       return;
     }
     checking = true;
-    long sentMs = loop.millis();
     checkedAtMs = clock.nowMs();
     store.check(
         0,
@@ -120,7 +112,6 @@ final class SystemShard {
           if (result instanceof Result.Ok<int[]>(int[] stale)) {
             deposed |= stale.length > 0;
             confirmedAtMs = deposed ? confirmedAtMs : checkedAtMs;
-            heldAtMs = deposed ? heldAtMs : sentMs;
           }
         });
   }

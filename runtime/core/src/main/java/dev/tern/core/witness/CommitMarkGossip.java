@@ -10,8 +10,10 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,10 +43,16 @@ public final class CommitMarkGossip {
   /** For each shard, the last epoch in which this host has had a write confirmed. */
   private final long[] writtenIn = new long[Limits.SHARDS];
 
+  /** For each group of the store, the last that this host has heard of. */
+  private final Map<Integer, Long> coldStarts = new HashMap<>();
+
   private final LatestCommitMarks remembered;
   private List<LocalWitness> neighbours = List.of();
   private Map<LocalWitness, String> nodes = Map.of();
+  private long topologyVersion;
+  private int region;
   private int[] others = {};
+  private int[] attendedOthers = {};
   private long lastRun;
   private boolean roundScheduled;
 
@@ -108,6 +116,23 @@ public final class CommitMarkGossip {
     watch(witnesses);
   }
 
+  /**
+   * Takes the cold start under which a shard was fenced. If that is news, the group's idle shards
+   * learn that their epochs have ended, and so are checked while the other regions are in reach.
+   */
+  void fencedUnder(Shard shard, long coldStart) {
+    int groups = shard.site().store().groups();
+    int group = Store.groupOf(shard.number(), groups);
+    if (coldStarts.put(group, coldStart) instanceof Long before && before != coldStart) {
+      for (int number = 0; number < shards.length; number++) {
+        if (Store.groupOf(number, groups) == group
+            && shards[number] instanceof RollbackDetector it) {
+          it.checkEpoch();
+        }
+      }
+    }
+  }
+
   void wrote(Shard shard) {
     writtenIn[shard.number()] = shard.epoch();
   }
@@ -133,6 +158,11 @@ public final class CommitMarkGossip {
 
   /** The other regions that take part. */
   int[] others() {
+    if (cluster.topology().version() != topologyVersion || cluster.region() != region) {
+      topologyVersion = cluster.topology().version();
+      region = cluster.region();
+      others = cluster.topology().othersThan(region);
+    }
     return others;
   }
 
@@ -153,7 +183,7 @@ public final class CommitMarkGossip {
   }
 
   void watch(RollbackDetector witnesses) {
-    if (others.length == 0 && neighbours.isEmpty() && !ofDatabase.getAsBoolean()) {
+    if (others().length == 0 && neighbours.isEmpty() && !ofDatabase.getAsBoolean()) {
       return;
     }
     unfinished.add(witnesses);
@@ -201,16 +231,16 @@ public final class CommitMarkGossip {
   }
 
   private void clusterChanged() {
-    int[] now = cluster.topology().othersThan(cluster.region());
+    int[] now = others();
     List<LocalWitness> near = cluster.storeTrust().otherWitnesses();
     Map<LocalWitness, String> all =
         ofDatabase.getAsBoolean() ? cluster.storeTrust().databaseWitnesses().nodes() : Map.of();
     if (!all.equals(nodes)
-        || !Arrays.equals(now, others)
+        || !Arrays.equals(now, attendedOthers)
         || !near.equals(neighbours)
-        || !cluster.storeTrust().vouchedForAll()) {
+        || cluster.storeTrust().doubtsDatabase()) {
       nodes = all;
-      others = now;
+      attendedOthers = now;
       neighbours = near;
       Arrays.stream(shards).filter(Objects::nonNull).forEach(unfinished::add);
       loop.execute(this::round);

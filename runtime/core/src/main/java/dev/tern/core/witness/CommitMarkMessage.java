@@ -15,8 +15,8 @@ import dev.tern.core.shard.OwedPushes;
  * @param receiver the latest epoch and mark of the receiver's that the sender has heard of
  * @param question the sender's run if it wants an answer, or else 0
  * @param answers the question that this follows, or 0
- * @param trusted within a region: whether the sender's mark is known to cover every handover
- * @param onDisk within a region: asks for a second answer once the mark is saved, or is that answer
+ * @param trusted whether the sender's mark is known to cover every handover
+ * @param onDisk asks for a second answer once the mark is saved, or is that answer
  * @param round within a region: counts the questions of a shard of a database, and is sent back
  * @param owedPushes for a shard that is opening; see {@link OwedPushes}
  */

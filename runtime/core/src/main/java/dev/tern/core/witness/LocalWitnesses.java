@@ -136,9 +136,9 @@ final class LocalWitnesses {
         && (mark.equals(CommitMark.NONE) || set.most(is(it -> !mark.isAfter(it.saved))));
   }
 
-  /** Has {@link #attend} tell them that they may vouch by this shard's marks. */
+  /** Has {@link #attend} tell them that they may vouch for a database by this shard's marks. */
   void trust() {
-    trusted = true;
+    trusted = ofDatabase;
   }
 
   /** Has the lane look again at what waits for this shard's witnesses. */
@@ -272,8 +272,7 @@ final class LocalWitnesses {
   }
 
   private boolean allHold(CommitMark mark) {
-    return neighbours.stream().noneMatch(it -> mark.isAfter(it.holds))
-        && !shard.site().cluster().storeTrust().holdsHandovers();
+    return neighbours.stream().noneMatch(it -> mark.isAfter(it.holds));
   }
 
   private void tell(Neighbour it) {

@@ -1,16 +1,13 @@
 package dev.tern.core.witness;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.api.spi.Input;
-import dev.tern.api.spi.Output;
 import dev.tern.core.cluster.Cluster;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.OwedPushes;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Store;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One open shard's marks with its own region's hosts and the other regions, and theirs with it. */
@@ -29,49 +26,37 @@ public final class RollbackDetector {
   private static final int ASK_AGAIN_MS = 300;
   private static final int MARK_EVERY_MS = 1000;
 
-  /** The same shard in another region. */
-  private static final class Witness {
-    final int region;
-
-    /** The latest of its epochs that has been heard from, and its mark. */
-    long epoch;
-
-    CommitMark mark = CommitMark.NONE;
-
-    /** The mark of this shard's that it holds. */
-    CommitMark holds = CommitMark.NONE;
-
-    boolean answered;
-    long nextNoteMs = Long.MIN_VALUE;
-
-    Witness(int region) {
-      this.region = region;
-    }
-  }
-
   private final Shard shard;
   private final Cluster cluster;
   private final CommitMarkGossip exchange;
   private final long run;
+  private final long coldStart;
   private final CommitHistory history;
   private final LocalWitnesses local;
-  private final List<Witness> witnesses = new ArrayList<>(0);
+  private final RemoteWitnesses remote;
 
   private @Nullable Runnable opening;
   private long askedAtMs;
+  private long quorumAtMs = Long.MAX_VALUE;
   private boolean consulted;
   private boolean unsaved;
   private boolean saveDue;
   private boolean contradicted;
+  private boolean answeredEnough;
   private boolean trusted;
 
-  public RollbackDetector(Shard shard) {
+  /**
+   * @param coldStart as in {@link Store.Fence}
+   */
+  public RollbackDetector(Shard shard, long coldStart) {
     this.shard = shard;
+    this.coldStart = coldStart;
     this.cluster = shard.site().cluster();
     this.exchange = shard.site().marks();
     this.run = exchange.nextRun();
     this.history = new CommitHistory(shard, run);
     this.local = new LocalWitnesses(shard, exchange, history, this::attendNow);
+    this.remote = new RemoteWitnesses(shard, history);
   }
 
   /** Takes an entry that the shard found as it opened, and returns false if it is no mark. */
@@ -81,7 +66,9 @@ public final class RollbackDetector {
     } else if (Arrays.equals(entry.key(), StoreKeys.lastMark())) {
       history.restoreLast(entry.value());
     } else if (Arrays.equals(entry.key(), StoreKeys.othersMarks())) {
-      takeMarks(entry.value());
+      remote.takeMarks(entry.value());
+    } else if (Arrays.equals(entry.key(), StoreKeys.witnessRegions())) {
+      remote.restore(entry.value());
     } else if (Arrays.equals(entry.key(), StoreKeys.witnessNames())) {
       local.restoreNames(entry.value());
     } else {
@@ -94,9 +81,7 @@ public final class RollbackDetector {
    * The other regions' marks. One that leaves passes them on with the actors that it was handed.
    */
   public Store.Entry othersMarks() {
-    Output marks = new Output();
-    witnesses.forEach(it -> it.mark.write(marks.writeVarLong(it.region)));
-    return new Store.Entry(StoreKeys.othersMarks(), marks.toBytes());
+    return new Store.Entry(StoreKeys.othersMarks(), remote.marks());
   }
 
   /** Takes a leaver's {@link #othersMarks} into the open batch, and returns false for all else. */
@@ -104,22 +89,16 @@ public final class RollbackDetector {
     if (!Arrays.equals(entry.key(), StoreKeys.othersMarks())) {
       return false;
     }
-    takeMarks(entry.value());
+    remote.takeMarks(entry.value());
     shard.put(StoreKeys.othersMarks(), othersMarks().value());
     return true;
   }
 
-  private void takeMarks(byte[] marks) {
-    for (Input in = new Input(marks); in.remaining() > 0; ) {
-      Witness witness = in(in.readVarInt());
-      witness.mark = witness.mark.orLater(CommitMark.read(in));
-      witness.epoch = Math.max(witness.epoch, witness.mark.epoch());
-    }
-  }
-
-  /** Runs {@code then} once those who can answer have, unless the store has gone back. */
+  /**
+   * Runs {@code then}, unless the store has gone back: at once if it has had no cold start since
+   * the shard was last trusted, and otherwise when those who can answer have.
+   */
   public void consult(Runnable then) {
-    cluster.storeTrust().opens(shard.number());
     if (exchange.repeatsEpoch(shard)) {
       contradicted = true;
       cluster
@@ -127,21 +106,31 @@ public final class RollbackDetector {
           .wentBack("a host saw shard %d reach epoch %d".formatted(shard.number(), shard.epoch()));
     }
     judgeRemembered(exchange.remembered(shard.number()));
+    boolean warm = coldStart != Store.NO_COLD_START && coldStart == shard.meta().trustedColdStart();
     local.opened();
+    remote.opened(warm);
     consulted = true;
-    opening = then;
     askedAtMs = nowMs();
+    exchange.fencedUnder(shard, coldStart);
     exchange.add(shard, this);
+    if (warm && !contradicted) {
+      shard.site().stats().add(HostStats.Event.SHARD_OPENED_WARM);
+      trust();
+      shard.run(then);
+    } else {
+      opening = then;
+      cluster.storeTrust().awaitsWord(shard.number(), coldStart);
+    }
     attend();
   }
 
   /**
-   * Whether the shard may confirm anything. It may not while its region has restarted and not heard
-   * from every other, for any of them may have been handed an actor that the store still has.
+   * Whether the shard may confirm anything. It may not while its store has restarted and too few
+   * other regions have answered, for they may have been handed an actor that the store still has.
    */
   public boolean trusted() {
     if (!trusted) {
-      long vouchedAtMs = cluster.storeTrust().vouchedAtMs(shard.number());
+      long vouchedAtMs = cluster.storeTrust().vouchedAtMs(shard.number(), coldStart);
       if (witnessed() && heardEnough(Math.max(askedAtMs, vouchedAtMs))) {
         trust();
       }
@@ -152,20 +141,47 @@ public final class RollbackDetector {
   private void trust() {
     trusted = true;
     exchange.remember(shard.number(), history.committed());
+    cluster.storeTrust().awaitsNoWord(shard.number());
     cluster.storeTrust().holdsMarkOf(shard.number());
     local.trust();
+    review();
     exchange.watch(this);
   }
 
+  /** Has a batch store what a shard that is trusted has learned. */
+  private void review() {
+    if (!shard.closed() && (remote.review() || coldStart != shard.meta().trustedColdStart())) {
+      saveSoon();
+    }
+  }
+
+  private void saveSoon() {
+    if (!saveDue) {
+      saveDue = true;
+      shard.afterCommit(() -> {});
+    }
+  }
+
   /**
-   * As {@link Shard#afterCommit}, for an output that gives an actor to another region. It also
-   * waits until this region's witnesses hold the mark, since that region may be out of reach when
-   * the shard is next opened.
+   * Whether the shard is trusted, and those for whom {@link #afterWitnessed} waits are in reach.
    */
-  public void afterWitnessed(Runnable output) {
+  public boolean mayHandOver(int receiver) {
+    return trusted() && remote.canWitness(receiver);
+  }
+
+  /**
+   * As {@link Shard#afterCommit}, for an output that gives an actor to another region, which may be
+   * out of reach when the shard's past is next checked. So it also waits for {@link
+   * RemoteWitnesses} and, since hosts vouch for a database, for all of this region's witnesses.
+   */
+  public void afterWitnessed(int receiver, Runnable output) {
     shard.afterCommit(
         () -> {
-          local.await(output);
+          if (local.ofDatabase()) {
+            local.await(() -> remote.await(receiver, output));
+          } else {
+            remote.await(receiver, output);
+          }
           attendNow();
         });
   }
@@ -173,11 +189,11 @@ public final class RollbackDetector {
   /** Whether anything but marks may pass between this shard and a region. */
   public boolean cleared(int region) {
     return region == cluster.region()
-        || (!contradicted && (in(region).answered || cluster.topology().gone(region)));
+        || (!contradicted && (remote.in(region).checked || cluster.topology().gone(region)));
   }
 
   public boolean allAnswered() {
-    return Arrays.stream(exchange.others()).allMatch(it -> in(it).answered);
+    return remote.allAnswered();
   }
 
   public CommitStamp postmark() {
@@ -191,7 +207,7 @@ public final class RollbackDetector {
   public boolean admits(int region, CommitStamp sender) {
     return sender.epoch() == 0
         || region == cluster.region()
-        || (cleared(region) && hear(in(region), sender));
+        || (cleared(region) && hear(remote.in(region), sender));
   }
 
   /**
@@ -204,8 +220,13 @@ public final class RollbackDetector {
       unsaved = false;
       shard.put(StoreKeys.othersMarks(), othersMarks().value());
     }
+    if (trusted && !contradicted) {
+      shard.meta().trustColdStart(coldStart);
+      remote.finishBatch();
+    }
     saveDue = false;
-    // A batch that only saves marks gets none, or two regions would answer each other for ever.
+    // A batch that saves no more than this gets no mark. Two regions would answer each other for
+    // ever, and a try with an old store would leave marks that the right one lacks.
     if (writes) {
       history.mark(sequence);
     }
@@ -245,10 +266,15 @@ public final class RollbackDetector {
     return !shard.closed() && (contradicted || !local.witnessed(mark, round));
   }
 
+  void checkEpoch() {
+    shard.run(() -> shard.afterCommit(() -> {}));
+  }
+
   void finish() {
     if (!contradicted) {
       local.finish();
     }
+    cluster.storeTrust().awaitsNoWord(shard.number());
     cluster.storeTrust().databaseWitnesses().lacks(shard.number(), false);
     local.wakeLane();
   }
@@ -265,13 +291,24 @@ public final class RollbackDetector {
     if (shard.closed() || contradicted) {
       return false;
     }
+    if (!trusted) {
+      weighAnswers();
+    }
     boolean unfinished = opening == null && !trusted();
     unfinished |= local.attend();
+    remote.release();
+    if (trusted) {
+      review();
+    }
+    unfinished |= remote.unfinished();
     for (int region : exchange.others()) {
-      Witness witness = in(region);
-      if (awaits(witness) || history.committed().isAfter(witness.holds)) {
+      RemoteWitness witness = remote.in(region);
+      CommitMark toSave = remote.toSave(witness);
+      if (awaits(witness)
+          || history.committed().isAfter(witness.holds)
+          || !toSave.equals(CommitMark.NONE)) {
         unfinished = true;
-        tell(witness);
+        tell(witness, toSave);
       }
     }
     if (opening instanceof Runnable open && heardEnough(askedAtMs)) {
@@ -285,15 +322,17 @@ public final class RollbackDetector {
     return unfinished;
   }
 
-  private boolean awaits(Witness witness) {
+  private boolean awaits(RemoteWitness witness) {
     return !witness.answered || !vouchedFor();
   }
 
-  private void tell(Witness witness) {
-    if (nowMs() >= witness.nextNoteMs
+  private void tell(RemoteWitness witness, CommitMark toSave) {
+    boolean urgent = witness.answered && !toSave.equals(CommitMark.NONE);
+    if ((nowMs() >= witness.nextNoteMs || (urgent && toSave.isAfter(witness.askedToSave)))
         && reachable(witness.region)
-        && exchange.send(witness.region, note(witness, run, null))) {
-      witness.nextNoteMs = nowMs() + (witness.answered ? MARK_EVERY_MS : ASK_AGAIN_MS);
+        && exchange.send(witness.region, note(witness, run, null, urgent))) {
+      witness.askedToSave = urgent ? history.committed() : witness.askedToSave;
+      witness.nextNoteMs = nowMs() + (witness.answered && !urgent ? MARK_EVERY_MS : ASK_AGAIN_MS);
     }
   }
 
@@ -308,7 +347,10 @@ public final class RollbackDetector {
       attendNow();
       return null;
     }
-    Witness witness = in(region);
+    if (shard.meta().aheadOf(cluster.topology())) {
+      return null; // The asker may have been declared lost, and must then get no answer.
+    }
+    RemoteWitness witness = remote.in(region);
     judge(region, note.receiver());
     if (hear(witness, note.sender())) {
       witness.holds = note.receiver().committed();
@@ -317,20 +359,36 @@ public final class RollbackDetector {
           shard.lapses().firstAnswer(region, note.owedPushes());
         }
         witness.answered = true;
-        if (Arrays.stream(exchange.others()).allMatch(it -> in(it).answered)) {
-          cluster.storeTrust().vouchFor(shard.number());
+        witness.checked = true;
+        witness.trusted |= note.trusted();
+        if (note.onDisk()) {
+          witness.saved = witness.saved.orLater(note.receiver().committed());
         }
+        weighAnswers();
       }
     }
     // If this epoch ends before the save, the next one asks, and is given the mark again.
-    if (unsaved && !saveDue) {
+    if (unsaved) {
+      saveSoon();
+    }
+    if (note.onDisk() && note.answers() == 0 && !contradicted) {
       saveDue = true;
-      shard.afterCommit(() -> {});
+      CommitMarkMessage saved = note(witness, 0, note, true);
+      shard.afterCommit(() -> exchange.send(region, saved));
     }
     boolean asksBack = !witness.answered && note.answers() == 0;
-    CommitMarkMessage answer = note(witness, asksBack ? run : 0, note);
+    CommitMarkMessage answer = note(witness, asksBack ? run : 0, note, false);
     attendNow();
     return note.question() == 0 ? null : answer;
+  }
+
+  /** The last of a quorum is given time too: if the store is old, it may be the one that knows. */
+  private void weighAnswers() {
+    quorumAtMs = remote.quorumAnswered() ? Math.min(quorumAtMs, nowMs()) : Long.MAX_VALUE;
+    answeredEnough = remote.allAnswered() || quorumAtMs <= nowMs() - PATIENCE_MS;
+    if (answeredEnough && local.ofDatabase() && exchange.others().length > 0) {
+      cluster.storeTrust().vouchFor(shard.number());
+    }
   }
 
   /** What was committed before an operator accepted a loss is known to be missing. */
@@ -364,7 +422,7 @@ public final class RollbackDetector {
     }
   }
 
-  private boolean hear(Witness witness, CommitStamp sender) {
+  private boolean hear(RemoteWitness witness, CommitStamp sender) {
     CommitMark mark = sender.committed();
     if (sender.epoch() < witness.epoch
         || (mark.epoch() == witness.mark.epoch() && mark.run() != witness.mark.run())) {
@@ -379,7 +437,7 @@ public final class RollbackDetector {
   }
 
   private CommitMarkMessage note(
-      Witness witness, long question, @Nullable CommitMarkMessage asked) {
+      RemoteWitness witness, long question, @Nullable CommitMarkMessage asked, boolean onDisk) {
     CommitMark own = witness.answered && !contradicted ? history.committed() : CommitMark.NONE;
     boolean opens = asked != null && asked.sender().committed().equals(CommitMark.NONE);
     return new CommitMarkMessage(
@@ -388,8 +446,8 @@ public final class RollbackDetector {
         new CommitStamp(witness.epoch, witness.mark),
         question,
         asked == null ? 0 : asked.question(),
-        false,
-        false,
+        trusted,
+        onDisk,
         0,
         opens ? shard.lapses().owed().owedFromHere() : OwedPushes.ANY_ACTOR);
   }
@@ -399,7 +457,7 @@ public final class RollbackDetector {
         && (nowMs() - sinceMs >= PATIENCE_MS
             || (local.enoughAnswered()
                 && Arrays.stream(exchange.others())
-                    .allMatch(it -> in(it).answered || !reachable(it))));
+                    .allMatch(it -> remote.in(it).answered || !reachable(it))));
   }
 
   private boolean witnessed() {
@@ -407,21 +465,12 @@ public final class RollbackDetector {
   }
 
   private boolean vouchedFor() {
-    return cluster.storeTrust().vouchedFor(shard.number());
+    return cluster.storeTrust().vouchedFor(shard.number(), coldStart)
+        || (!local.ofDatabase() && (trusted || answeredEnough));
   }
 
   private boolean reachable(int region) {
     return shard.site().links().reachable(region, shard.number());
-  }
-
-  private Witness in(int region) {
-    for (int i = 0; i < witnesses.size(); i++) {
-      if (witnesses.get(i).region == region) {
-        return witnesses.get(i);
-      }
-    }
-    witnesses.add(new Witness(region));
-    return witnesses.getLast();
   }
 
   private long nowMs() {

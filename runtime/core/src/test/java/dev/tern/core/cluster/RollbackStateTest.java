@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.core.cluster.ClusterMessage.Trust;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.store.Store;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +27,7 @@ final class RollbackStateTest {
     world.serving("b", 1, 1);
     Host woken = new Host(sleeper);
     woken.assign(1, other);
-    woken.trust.opens(0);
+    woken.trust.awaitsWord(0, Store.NO_COLD_START);
     woken.trust.vouch();
     Member now = restarted ? new Member(other.address(), 30, "other", "zone") : other;
 
@@ -36,7 +37,7 @@ final class RollbackStateTest {
     new Host(now).assign(2, now);
     world.run(2000);
 
-    assertThat(woken.trust.vouchedFor(0)).isEqualTo(!restarted);
+    assertThat(woken.trust.vouchedFor(0, Store.NO_COLD_START)).isEqualTo(!restarted);
   }
 
   @Test
@@ -50,7 +51,7 @@ final class RollbackStateTest {
     idle.loop.pause(10_000);
     world.run(12_000);
 
-    assertThat(idle.trust.vouchedFor(0)).isFalse();
+    assertThat(idle.trust.vouchedFor(0, Store.NO_COLD_START)).isFalse();
   }
 
   @ParameterizedTest
@@ -76,7 +77,8 @@ final class RollbackStateTest {
     Host(Member self) {
       loop = new FakeLoop(world, self.address());
       trust =
-          new RollbackState(loop, loop, self, chart, () -> false, () -> false, () -> {}, () -> {});
+          new RollbackState(
+              loop, loop, self, chart, () -> true, () -> false, () -> false, () -> {}, () -> {});
       loop.listen(
           Protocol.CLUSTER,
           (_, in) -> {

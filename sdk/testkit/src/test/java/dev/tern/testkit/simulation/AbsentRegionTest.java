@@ -1,6 +1,7 @@
 package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
@@ -19,12 +20,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While one region is down, the faults of another that are no restart must not make it wait. */
+@ParameterizedClass(name = "database: {0}")
+@ValueSource(booleans = {false, true})
 final class AbsentRegionTest {
+  @Parameter boolean database;
+
   @Test
   void aNodeRestarts() {
     West it = new West(3);
@@ -37,6 +43,8 @@ final class AbsentRegionTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 7})
   void everyNodeRestartsAsSoonAsTheOneBeforeIsReady(int nodes) {
+    assumeFalse(
+        database && nodes == 2, "a node that is left alone beside a database confirms nothing");
     West it = new West(nodes);
     for (SimNode node : it.nodes()) {
       node.stop();
@@ -58,8 +66,8 @@ final class AbsentRegionTest {
 
   /** As when the two also keep the store, which then has no majority. */
   @Test
-  @ExpectedToFail("S190")
   void andTheStoreIsAwayWithEach() {
+    assumeFalse(database, "the nodes do not keep a database");
     West it = new West(2);
     SimProcess store = it.region.store().process();
     it.restartInTurn((from, to) -> from == store || to == store);
@@ -108,7 +116,7 @@ final class AbsentRegionTest {
     }
   }
 
-  private static final class West {
+  private final class West {
     final World world;
     final SimCluster cluster;
     final SimRegion region;
@@ -120,6 +128,9 @@ final class AbsentRegionTest {
       world = new World(1);
       cluster = new SimCluster(world, Simulation.PROBES, Wiring.DIRECT);
       region = cluster.start(new RegionShape("west", nodes, 2, 1, 1 << 20));
+      if (database) {
+        region.store().makeDatabase();
+      }
       SimRegion east = cluster.start(new RegionShape("east", 1, 1, 1, 1 << 20));
       client = region.connect(CallerSettings.defaults());
       cluster.links().loseBehindCuts();

@@ -21,13 +21,20 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Those who hold the mark of a move die one by one, and hosts that never had it are left. */
+@ParameterizedClass(name = "database: {0}")
+@ValueSource(booleans = {false, true})
 final class NewWitnessTest {
   private static final int SHARD = ActorId.of(SingleProbeType.INSTANCE.id(), "purse").shard();
 
   private final World world = new World(1);
   private final SimCluster cluster = new SimCluster(world, Simulation.PROBES, Wiring.DIRECT);
+
+  @Parameter boolean database;
 
   @Test
   void hostsThatTakeTheWitnessesPlacesDoNotVouchForWhatThoseKnew() {
@@ -71,6 +78,9 @@ final class NewWitnessTest {
 
   private SimRegion start() {
     SimRegion west = cluster.start(new RegionShape("west", 13, 1, 1, 1 << 20));
+    if (database) {
+      west.store().makeDatabase();
+    }
     cluster.start(new RegionShape("east", 1, 1, 1, 1 << 20));
     assertThat(cluster.awaitReady(20_000)).isTrue();
     world.runForMs(10_000);

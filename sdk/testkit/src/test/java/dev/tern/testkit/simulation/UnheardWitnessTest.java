@@ -1,6 +1,7 @@
 package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
@@ -25,11 +26,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A purse moves east, the west's store forgets that, and the host that could tell is not heard. */
+@ParameterizedClass(name = "database: {0}")
+@ValueSource(booleans = {false, true})
 final class UnheardWitnessTest {
   private final World world = new World(1);
   private final SimCluster cluster = new SimCluster(world, Simulation.PROBES, Wiring.DIRECT);
@@ -38,6 +41,12 @@ final class UnheardWitnessTest {
   private final SimClient inWest = west.connect(CallerSettings.defaults());
   private final SimClient inEast = east.connect(CallerSettings.defaults());
   private final List<SimLinks.Cut> cuts = new ArrayList<>();
+
+  UnheardWitnessTest(boolean database) {
+    if (database) {
+      west.store().makeDatabase();
+    }
+  }
 
   @Test
   void afterARestartAnAnswerForOtherShardsDoesNotVouchForThisOne() {
@@ -94,11 +103,13 @@ final class UnheardWitnessTest {
   }
 
   @Test
-  @ExpectedToFail("S74")
-  void aRegionThatRestartsOnItsOwnDisksConfirmsThoughOneOfTwoOthersIsAway() {
+  void soARegionThatRestartsOnItsOwnDisksWaitsForTheSecondOfTwoOthers() {
     restartBesideTheNorthAlone(false);
+    assertThat(ask(inWest, append(3))).isInstanceOf(Answer.Refused.class);
 
-    assertThat(ask(inWest, append(3))).isInstanceOf(Answer.Confirmed.class);
+    cuts.forEach(cluster.links()::remove);
+    world.runForMs(5000);
+    assertThat(ask(inWest, append(4))).isInstanceOf(Answer.Confirmed.class);
   }
 
   @Test
@@ -117,23 +128,19 @@ final class UnheardWitnessTest {
   }
 
   @Test
-  void thePurseLeavesOnlyOnceTheOtherHostsOfTheWestHoldItsMark() {
+  void thePurseWaitsForEveryHostOfTheWestToHoldItsMarkOnlyIfTheyVouchForADatabase() {
     fillThePurse();
     SimNode giver = hostOfPurse(west);
+    SimNode deaf = bystander();
     cluster.links().loseBehindCuts();
     inEast.caller().call(append(2).withMoveHere(), _ -> {});
     assertThat(world.runUntil(() -> cluster.count(HostStats.Event.HANDOVER_STARTED) > 0, 2000))
         .isTrue();
-    cluster
-        .links()
-        .add(
-            (from, to) ->
-                from.equals(giver.process())
-                    && west.nodes().stream()
-                        .anyMatch(it -> it != giver && it.process().equals(to)));
+    cluster.links().add((from, to) -> from.equals(giver.process()) && to.equals(deaf.process()));
     world.runForMs(400);
 
-    assertThat(cluster.count(HostStats.Event.HANDOVER_TAKEN)).isZero();
+    assertThat(cluster.count(HostStats.Event.HANDOVER_TAKEN))
+        .isEqualTo(west.store().isDatabase() ? 0 : 1);
   }
 
   @ParameterizedTest
@@ -159,6 +166,8 @@ final class UnheardWitnessTest {
 
   @Test
   void norDoTwoThatSleptThroughItVouchForEachOther() {
+    assumeFalse(
+        west.store().isDatabase(), "a node that is left alone beside a database confirms nothing");
     SimStore.Copy old = fillThePurse();
     cluster.links().loseBehindCuts();
     SimNode giver = hostOfPurse(west);
@@ -226,6 +235,8 @@ final class UnheardWitnessTest {
   @ParameterizedTest
   @ValueSource(ints = {1000, 20_000})
   void norTwoThatWereCutOffTogetherFromTheStore(int beforeMoveMs) {
+    assumeFalse(
+        west.store().isDatabase(), "a node that is left alone beside a database confirms nothing");
     SimStore.Copy old = fillThePurse();
     cluster.links().loseBehindCuts();
     SimNode giver = hostOfPurse(west);
@@ -244,18 +255,14 @@ final class UnheardWitnessTest {
   }
 
   @Test
-  void thePurseIsServedAtHomeWhileItsMoveWaitsForAHostThatHasDied() {
+  void noMoveWaitsForAHostThatHasDied() {
     fillThePurse();
     bystander().crash();
     world.runForMs(600);
     inEast.caller().call(append(2).withMoveHere(), _ -> {});
-    world.runForMs(300);
-    List<Answer> atHome = new ArrayList<>();
-    inWest.caller().call(append(3), atHome::add);
-    world.runForMs(100);
+    world.runForMs(600);
 
-    assertThat(atHome).singleElement().isInstanceOf(Answer.Confirmed.class);
-    assertThat(moveAsSoonAsAllowed()).isInstanceOf(Answer.Confirmed.class);
+    assertThat(cluster.count(HostStats.Event.HANDOVER_TAKEN)).isOne();
   }
 
   @ParameterizedTest

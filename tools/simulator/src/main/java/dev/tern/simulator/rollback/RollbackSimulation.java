@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * actor may then go on in two regions, or without an update that there was time to mark.
  */
 public final class RollbackSimulation {
-  private static final List<String> NAMES = List.of("virginia", "frankfurt", "tokyo");
+  private static final List<String> NAMES =
+      List.of("virginia", "frankfurt", "tokyo", "sydney", "saopaulo");
 
   /** A mark leaves within a second, and has then to cross the longest link. */
   private static final long MARKED_WITHIN_MS = 1500;
@@ -38,7 +39,7 @@ public final class RollbackSimulation {
   private RollbackSimulation(World world) {
     this.world = world;
     cluster = new SimCluster(world, new Catalog(List.of(SingleProbeType.INSTANCE)), Wiring.DIRECT);
-    int regions = world.chance(0.15) ? 1 : world.random().nextInt(2, 4);
+    int regions = world.chance(0.15) ? 1 : world.random().nextInt(2, NAMES.size() + 1);
     for (String name : NAMES.subList(0, regions)) {
       int nodes = world.random().nextInt(regions == 1 ? 2 : 1, 4);
       int groups = world.random().nextInt(1, 3);
@@ -117,9 +118,10 @@ public final class RollbackSimulation {
       cluster.links().add(cut);
     }
     SimNode node = any(region.nodes());
-    switch (world.random().nextInt(alone() ? 1 : 0, 3)) {
+    switch (world.random().nextInt(alone() ? 1 : 0, 4)) {
       case 0 -> region.nodes().forEach(SimNode::losePower);
       case 1 -> node.crash();
+      case 2 -> region.store().coldStart();
       default -> node.process().pause(world.random().nextLong(3000));
     }
     world.runForMs(world.random().nextLong(3000));
