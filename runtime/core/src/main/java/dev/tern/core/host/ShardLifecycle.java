@@ -175,21 +175,21 @@ final class ShardLifecycle {
                 case Result.Failed<Fence> _ -> site.loop().scheduleMs(FENCE_AGAIN_MS, this::fence);
                 case Result.Ok<Fence> _ when used < ownedSince -> fence();
                 case Result.Ok<Fence> ok when ok.value().epoch() != Store.DECLINED ->
-                    open(ok.value().epoch(), used);
+                    open(ok.value(), used);
                 case Result.Ok<Fence> _ when assignment != used -> fence();
                 case Result.Ok<Fence> _ -> giveUp();
               }
             });
   }
 
-  private void open(long epoch, long used) {
+  private void open(Fence fence, long used) {
     if (!wanted) {
       return;
     }
-    Shard opening = new Shard(site, lane, number, epoch, this::close);
+    Shard opening = new Shard(site, lane, number, fence, this::close);
     shard = opening;
     fencedIn = used;
-    if (epoch > 1 && site.leaseMs() > 0) {
+    if (fence.epoch() > 1 && site.leaseMs() > 0) {
       opening.schedule(site.leaseMs(), () -> furnish(opening));
     } else {
       furnish(opening);

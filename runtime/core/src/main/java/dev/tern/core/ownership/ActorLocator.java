@@ -142,7 +142,7 @@ final class ActorLocator {
   /** Through the gate, because only a seal that is durable binds the shard's later owners. */
   private void leaveToHeir() {
     int heir = shard.site().cluster().topology().successor(shard.heir());
-    shard.witnesses().afterWitnessed(() -> shard.send(heir, new ShardMessage.Unborn(id)));
+    shard.witnesses().afterWitnessed(heir, () -> shard.send(heir, new ShardMessage.Unborn(id)));
   }
 
   /** The hint may be old, and the actor somewhere within reach, so the directory is asked once. */

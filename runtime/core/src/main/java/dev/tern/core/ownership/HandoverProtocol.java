@@ -59,7 +59,7 @@ final class HandoverProtocol {
     } else if (from != cluster.region()
         && cluster.topology().is(from, Topology.Standing.ACTIVE)
         && shard.reaches(from)
-        && !cluster.storeTrust().holdsHandovers()) {
+        && shard.witnesses().mayHandOver(from)) {
       if (home.moveDelay().putsOff()) {
         home.moveDelay().resumeLater(from, () -> receive(home, from, pull));
       } else {

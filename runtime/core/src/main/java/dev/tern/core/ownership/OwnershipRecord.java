@@ -375,7 +375,7 @@ public final class OwnershipRecord extends Activation {
   private void startHandover() {
     Handover started = new Handover(shard, ownership, id, image(), location, resident());
     handover = started;
-    shard.witnesses().afterWitnessed(started::start);
+    shard.witnesses().afterWitnessed(location.region(), started::start);
   }
 
   private void leavePointer() {

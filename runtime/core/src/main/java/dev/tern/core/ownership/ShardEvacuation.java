@@ -136,7 +136,10 @@ public final class ShardEvacuation {
   }
 
   private void move(ActorId actor) {
-    ownership.visitAny(actor, home -> home.moveTo(shard.heir()));
+    // An old store may hold an actor that lives elsewhere. The page is read again.
+    if (shard.witnesses().trusted()) {
+      ownership.visitAny(actor, home -> home.moveTo(shard.heir()));
+    }
   }
 
   private void resume(byte[] from) {

@@ -50,6 +50,7 @@ public final class HostStats {
     READ_CHECK,
     READ_CHECK_FAILED,
     SHARD_OPENED,
+    SHARD_OPENED_WARM,
     SHARD_REOPENED,
     SHARD_FENCED_OUT,
     SHARD_CRASHED,

@@ -64,17 +64,21 @@ public final class Shard {
    * trusted.
    */
   public Shard(
-      HostContext site, CommitPipeline lane, int number, long epoch, Consumer<Shard> onLost) {
-    Check.that(epoch != Store.DECLINED, "a shard was opened without an epoch");
+      HostContext site,
+      CommitPipeline lane,
+      int number,
+      Store.Fence fence,
+      Consumer<Shard> onLost) {
+    Check.that(fence.epoch() != Store.DECLINED, "a shard was opened without an epoch");
     this.site = site;
     this.lane = lane;
     this.number = number;
-    this.epoch = epoch;
+    this.epoch = fence.epoch();
     this.onLost = onLost;
     this.tenure = new EpochLease(site, number, this::touch);
     this.clock = new ShardClock(site.loop());
     this.meta = new ShardMeta(this, clock);
-    this.witnesses = new RollbackDetector(this);
+    this.witnesses = new RollbackDetector(this, fence.coldStart());
     this.lapses = new MissedPushes(this);
     this.tracking = new BudgetShare(site.tracking());
   }

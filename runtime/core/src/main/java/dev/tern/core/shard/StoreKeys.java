@@ -88,6 +88,11 @@ public final class StoreKeys {
     return new byte[] {'w', 'o'};
   }
 
+  /** Which regions have checked the shard's past, and which witness its handovers. */
+  public static byte[] witnessRegions() {
+    return new byte[] {'w', 'r'};
+  }
+
   /** The names of the nodes that witness a shard of a database, which that scan finds too. */
   public static byte[] witnessNames() {
     return new byte[] {'w', 'n'};

@@ -112,6 +112,9 @@ public final class SimNode {
     if (process.alive() || region.destroyed()) {
       return;
     }
+    if (region.nodes().stream().noneMatch(it -> it.process.alive())) {
+      region.store().coldStart(); // Its replicas would have been on these nodes.
+    }
     process = newProcess();
     process.stepWallClock(clockErrorMs);
     loops.clear();

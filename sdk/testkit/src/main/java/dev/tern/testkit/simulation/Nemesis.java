@@ -158,12 +158,16 @@ final class Nemesis {
         region.store().slowDown(slowMs);
         during(Kind.STORE, region.name(), ms, () -> region.store().slowDown(-slowMs));
       }
-      case ABSENT_STORE ->
-          cut(
-              Kind.STORE,
-              region.name(),
-              ms,
-              between(it -> it == region.store().process(), _ -> true));
+      case ABSENT_STORE -> {
+        cut(
+            Kind.STORE,
+            region.name(),
+            ms,
+            between(it -> it == region.store().process(), _ -> true));
+        if (ms % 2 == 0) {
+          world.after(ms * World.MS, region.store()::coldStart);
+        }
+      }
       case CUT_OFF_REGION -> cutOff(region, ms);
       case CUT_REGIONS ->
           cut(Kind.PARTITION, "", ms, between(in(region), in(other).and(in(region).negate())));
