@@ -130,7 +130,8 @@ final class ReadGateTest {
     scenario.west.store().slowDown(8);
     commitsUnderLoad(200);
     checksInTurn(0);
-    assertThat(commitsUnderLoad(30)).isBetween(29, 32);
+    commitsUnderLoad(2); // After calls in turn, up to three commits do not wait for the beat.
+    assertThat(commitsUnderLoad(30)).isBetween(29, 31);
 
     checksInTurn(4);
     assertThat(commitsUnderLoad(30)).isBetween(59, 66);
