@@ -16,3 +16,5 @@ Hosts that drop most of their region hand no actor over for 4.4 s.
 
 **Attacked on real processes** Only a near case, once, with PostgreSQL: the two hosts were paused, and not cut off. The third handed an actor east and was killed, the tables were put back, and the east was cut off.
 The two confirmed nothing for 20 s, and stopped once the east answered. The doubt after 4 s without the store was not tried by itself. A cluster of one region has no such doubt: see [K8](K8-postgres-goes-back.md).
+
+**Since** This fix is gone. Hosts no longer vouch for Tern's own store, which says when it has had a [cold start](../cold-start.md), and beside a database one node of three can hand nothing over. The test still passes.

@@ -23,3 +23,5 @@ Two more cases hold what must not wait.
 The region confirmed nothing, and stopped. The restarted node's `marks` could tell it that much, so this run does not single out the wait.
 
 **Found by** A reviewer who was trying to break a neighbouring fix.
+
+**Since** The wait is gone. Hosts no longer vouch for Tern's own store, which says when it has had a [cold start](../cold-start.md). Beside a database, the disks of the shard's witnesses hold the mark. The tests named above pass with both.
