@@ -76,6 +76,28 @@ final class SafeguardsTest {
     assertThat(drill.confirm("south", append("ana", 5))).containsExactly(3L, 5L);
   }
 
+  /** Both survivors have forgotten the loss in all but their shards, and the west starts again. */
+  @Test
+  void aBoundShardDoesNotAnswerALostRegionOnAHostThatHasNotHeardOfTheLoss() {
+    drill.confirm("west", append("ana", 1));
+    Topology before = drill.cluster.directory().topology();
+    byte[] east = readCharter("east");
+    byte[] south = readCharter("south");
+    drill.region("west").nodes().forEach(SimNode::losePower);
+    drill.declareLost("west");
+
+    drill.cluster.nodes().forEach(SimNode::crash);
+    drill.world.runForMs(1000);
+    writeCharter("east", east);
+    writeCharter("south", south);
+    drill.staleTopology = before;
+    drill.cluster.nodes().forEach(SimNode::start);
+    drill.world.runForMs(15_000);
+
+    assertThat(drill.cluster.nodes()).allMatch(it -> it.status().topology().equals(before));
+    assertThat(drill.call("west", append("ana", 2)).getLast()).isInstanceOf(Answer.Refused.class);
+  }
+
   @Test
   void onceItHearsThatItIsLostItSaysHowToSaveWhatItConfirmed() {
     List<SimLinks.Cut> cuts =
