@@ -114,12 +114,7 @@ final class CallForwarder {
     if (attempt.answered()) {
       return;
     }
-    if (shard.clock().longUnconfirmed()) {
-      if (mayAwaitStore(attempt)) {
-        shard.confirmClock(() -> forward(attempt, region, believed));
-      }
-      return;
-    }
+
     long ticket = shard.nextTicket();
     if (shard.send(
         region,

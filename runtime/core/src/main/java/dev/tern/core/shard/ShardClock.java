@@ -1,7 +1,6 @@
 package dev.tern.core.shard;
 
 import dev.tern.core.port.Loop;
-import dev.tern.core.state.ClientOutcomes;
 
 /**
  * Seconds for which a shard has had an owner, by which its outcomes expire. It never runs fast,
@@ -32,14 +31,6 @@ public final class ShardClock {
   /** Whether a crash now could set the clock back by more than the slack. */
   public boolean pastSlack() {
     return nowS() - confirmedS > SLACK_S;
-  }
-
-  /**
-   * Whether the host may have slept for a good part of the time that outcomes are kept. A call may
-   * then have waited as long, so it must not leave the shard before {@link Shard#confirmClock}.
-   */
-  public boolean longUnconfirmed() {
-    return nowS() - confirmedS > ClientOutcomes.KEPT_S / 4;
   }
 
   /**
