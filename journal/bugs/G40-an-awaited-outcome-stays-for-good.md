@@ -1,7 +1,6 @@
 # G40. An outcome that its task never releases stayed for good
 
-Partly fixed. One whose id bears no day that has passed still stays.
-`ForgottenDaysTest#anOutcomeWhoseIdBearsNoDayIsForgottenToo` is marked as expected to fail. It gives no wrong answer.
+**Fixed** for all that a client or a task of this release can do. It gave no wrong answer.
 
 **Showed** A task is never retried, or its release is lost, or the receiver moves before the release comes. About 130 bytes then stayed on the receiver's disk, and the key in its filter.
 **Found by** a developer, as the cost of the fix of [E30](E30-an-unheard-update-strands-its-task.md).
@@ -21,7 +20,12 @@ The receiver's wall clock only keeps it from forgetting a day that is less than 
 An awaited id has 72 bits of its own, and had 88. Such a shard's record of itself grows by 46 bytes for each year since 2026. Wire and disk format 5.
 
 **Left** The stubs of tasks that began under disk format 4, or on a clock that showed a year before 2026, stay. Those of a day to come stay until it has passed.
-A client of an open cluster can pick such ids at will, and by reading so can a player who tries 2^40 hashes. A fix for that is left to try: to refuse an awaited id from any caller but a task.
+In a cluster without tokens, a forged receipt can still leave one, since a client may rightly ask after a receipt that a task has given it.
+
+**Forged ids** A client of an open cluster could pick such ids at will, and by reading so could a player who tried 2^40 hashes. A host now takes a write under an awaited id, or with a postmark, only from a node.
+The hash of a key or a subject is never an awaited id. A task's day comes from the region's clock.
+The marked case, `ForgottenDaysTest#anOutcomeWhoseIdBearsNoDayIsForgottenToo`, wanted a client's forged outcome to be gone after nine days. As `#aClientCannotCallUnderSuchAnId` it wants it never to be kept, and fails without the check (`G40-client-awaits`).
+The other cases there, `LastRelaysTest` and `OldTaskTest` now send their task's ids from a node. No test shows the hash, for want of a preimage.
 
 **Attacked on real processes** Only the new ids were tried, since no run lasted a week. The forgetting was only read, in part, which found nothing. 40 tasks with keys, some nested and some with a keyed update,
 were left half done by the release of disk format 4. After the upgrade each was finished, and made its updates once. So did those of [E112](E112-a-half-done-task-was-invalid.md)'s attack, whose ids bore a day.

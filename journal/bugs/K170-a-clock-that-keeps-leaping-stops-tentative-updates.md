@@ -4,8 +4,8 @@
 
 **Found by** a run of 20,000 seeds.
 
-**Cause** Since [K16](K16-a-held-attempt-is-applied-again.md)'s fix a leap of over a minute counts as a suspension, and the host drains its sockets for half a second before it takes such an update. Each leap starts that again.
+**Cause** Under [K16](K16-a-held-attempt-is-applied-again.md)'s first fix a leap of over a minute counted as a suspension, and the host drained its sockets for half a second before it took such an update. Each leap started that again.
 
-**Fix** Not tried. To ignore a leap during the drain would miss a real suspension just then, and could apply an update twice. So the host refuses.
+**Fix** Calls [bear their dates](../dated-calls.md), so no host guesses at suspensions, and that code is gone.
 
-**Test** `SuspendedNodeTest#andThoughItKeepsLeaping` is expected to fail. With one leap the update is served.
+**Test** `SuspendedNodeTest#andThoughItKeepsLeaping` was marked as expected to fail. It passes as `HeldAttemptTest#aTentativeUpdateIsServedThoughTheClockKeepsLeaping`, which also wants the verdict.

@@ -13,6 +13,9 @@
  * assignment is announced before it is there.
  *
  * <p>{@code Coordinator} checks that the numbers of its assignments never fall.
+ *
+ * <p>The same messages tell the time, of which each host makes its {@code RegionClock} and {@code
+ * CallClock}. Membership itself goes by no wall clock.
  */
 @NullMarked
 package dev.tern.core.cluster;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.core.cluster.RegionClock;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.world.SimLinks;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,6 +68,26 @@ final class WrongClockTest {
     assertThat(fired(town)).isZero();
     town.world.runForMs(30_000);
     assertThat(fired(town)).isEqualTo(ACTORS.size());
+  }
+
+  /** Its store has restarted with it, so it opens no shard before it has heard from abroad. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2000})
+  void norDoesTheOnlyNodeOfARegion(int unheardMs) {
+    Town town = new Town(3, 1);
+    remindAll(town, HOUR_MS);
+    SimNode node = node(town, 0);
+    node.crash();
+    node.setClockErrorMs(2 * HOUR_MS);
+    node.region().store().coldStart();
+    SimLinks.Cut slow = town.cutOff(2);
+
+    node.start();
+    town.world.runForMs(unheardMs);
+    town.cluster.links().remove(slow);
+    town.world.runForMs(20_000);
+
+    assertThat(fired(town)).isZero();
   }
 
   @ParameterizedTest

@@ -1,0 +1,61 @@
+# Dated calls
+
+## The problem
+
+An outcome is kept for 20 minutes. An attempt that was held for longer was applied again ([K16](bugs/K16-a-held-attempt-is-applied-again.md)).
+Nodes guessed at suspensions from leaps of their clocks. That missed proxies, and refused good calls ([K170](bugs/K170-a-clock-that-keeps-leaping-stops-tentative-updates.md)).
+
+## The rule
+
+A write bears the region's time of its making. Whoever forgets an outcome saves its date plus 15 minutes, and a call that is no younger and has no outcome never runs.
+
+| option | why not |
+| --- | --- |
+| Refuse a call that is over 20 minutes old by the host's clock | It is applied twice as soon as a clock is set back. |
+| Save the date with no margin | A repeat of a key may bear a date that is 15 minutes later. A small exhaustive model applied it twice, and so does `K16-no-margin-for-repeats`. |
+| One saved date for the whole shard | Built as a planted bug, `K16-sequencer-shares-the-date`. Other outcomes raise it during a partition, and a sound update that waited in a journal ends in doubt. |
+| Date a call anew when it is told that it is too old | That is just what a caller that wakes from a suspend would do. |
+
+The other choices were reasoned, and not built.
+
+**A wrong date must not block others.** Were an outcome with a date eight days ahead forgotten after 20 minutes, its shard would turn every call away for eight days.
+To refuse all dates ahead of the host's clock would fail calls whenever clocks differ. So forgetting waits until the clock is 19 minutes past the date. Only a client's date that is over an hour ahead is refused, to bound the room.
+
+**Nor must clocks that were ahead for long.** Then the saved date is truly ahead. Hosts spread a floor that lies three minutes above it, and date by that.
+A floor that stood still would keep every outcome until the clocks caught up, and one at full speed would never be caught. It runs at a quarter.
+Meanwhile outcomes are kept four times as long, and an HTTP caller must take its dates from `/v1/time`.
+
+**Two nodes whose clocks disagree** both date by the later clock, since a late date is harmless.
+
+## Dates from outside
+
+- **A UUIDv7 key is not read as a date unasked.** An order's id may be an hour old at its first use, or come from a device whose clock is wrong. Such a call works today, and would be in doubt for ever.
+  It cannot be told from a held repeat, so the caller must say `Idempotency-Key-Date: uuid`.
+- **The header is the key's date, and not the call's.** The saved date trails the clock by only four minutes. A repeat at ten minutes whose first attempt never came would be in doubt, though the key is promised for 15.
+  So the node dates the call by its own time, held between the key's date and 15 minutes later. All repeats then lie within the margin.
+- The TypeScript client dates a key that the application gave it 15 minutes back, since it may be such a repeat.
+- Neither client uses its own wall clock for a date. After that leaps ahead, the Java client asks for the time before it sends.
+
+## Cost
+
+| where | bytes |
+| --- | --- |
+| a write on the wire | 6 |
+| each client in an actor's or a copy's header | 5 |
+| a keyed outcome | 9, and 5 in its actor's header |
+| a journal | 5 when the second changes |
+
+A client read the wall clock twice for each call, and now does so once a millisecond. A host no longer reads it to admit a call. These are counts from the code; no benchmark was run.
+
+## What is left
+
+- A key that a lost region had journaled, and that a restore hands to a sequencer over 20 minutes later, may be in doubt. The other regions stopped waiting for that journal when it was declared lost.
+- So may the keyed updates of a region that is cut off, if most of its clocks are then set back by over four minutes.
+- An update that is rejected as lost before any attempt of it has come is dated by the host. That its held attempt never runs rests on that clock being no more than 15 minutes behind the caller's date.
+- Outcomes of disk format 5 have no date, and raise nothing. No call of that release had one.
+
+## What went wrong
+
+Deleting the guess removed a timer, which moved the simulator's random numbers, and three tests failed that had passed by chance.
+`RepeatedBequestTest` needed a directory that lags. `AbsentClientTest` needed a silent connection to be closed, which the simulator did only for one in two.
+`AbsentRegionTest#everyNodeRestartsAsSoonAsTheOneBeforeIsReady` also failed on the old code, with one of eight seeds.
