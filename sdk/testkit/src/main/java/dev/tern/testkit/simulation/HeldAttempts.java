@@ -23,6 +23,7 @@ import java.util.Set;
  */
 final class HeldAttempts {
   private static final int MOST_DELIVERED = 200;
+  private static final int MOST_NODES_AWAKE = 4;
   private static final long HOUR_MS = 3_600_000;
 
   /** Longer than outcomes are kept. */
@@ -59,15 +60,21 @@ final class HeldAttempts {
    */
   void deliverLate(List<SimClient> clients, Runnable update) {
     world.trace(() -> "PHASE deliver held attempts");
+    Held last = held.getLast();
     long errorMs = world.random().nextBoolean() ? 0 : world.random().nextLong(1, 6) * HOUR_MS;
     if (errorMs > 0) {
       stepClocks(errorMs);
       update.run();
     }
     List<Held> due = List.copyOf(held);
-    // A sequencer's keys go only in the sweep after the one that asks the other regions.
-    for (int lulls = world.random().nextInt(1, 4); lulls > 0; lulls--) {
-      rest(LULL_MS);
+    // A sequencer's keys go only after several sweeps that reach the other regions. Those that are
+    // overdue do not, and only a small cluster is cheap to keep awake.
+    if (cluster.nodes().size() <= MOST_NODES_AWAKE && cluster.regions().size() > 1) {
+      world.runForMs(HOUR_MS);
+    } else {
+      for (int lulls = world.random().nextInt(1, 4); lulls > 0; lulls--) {
+        rest(LULL_MS);
+      }
     }
     update.run();
     if (errorMs > 0) {
@@ -77,6 +84,10 @@ final class HeldAttempts {
     for (int i = Math.min(due.size(), MOST_DELIVERED); i > 0; i--) {
       deliver(due.get(world.random().nextInt(due.size())), clients);
       world.runForMs(10);
+    }
+    // The last before the wait goes through every client.
+    for (SimClient client : clients) {
+      deliver(last, List.of(client));
     }
     world.runForMs(3000);
   }

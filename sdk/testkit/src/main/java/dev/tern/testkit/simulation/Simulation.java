@@ -3,6 +3,7 @@ package dev.tern.testkit.simulation;
 import static java.util.function.UnaryOperator.identity;
 
 import dev.tern.api.Identity;
+import dev.tern.api.Instances;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
@@ -288,6 +289,13 @@ public final class Simulation {
   }
 
   private void deliverHeldAttempts() {
+    // Most regions will have forgotten nothing in its shard, and leave its key to the sequencer.
+    ProbedActor unknown = new ProbedActor(Instances.MULTI, "held");
+    Intent.Append keyed = Intent.Append.plain(workload.nextTag());
+    insist(
+        List.of(
+            () ->
+                recorder.append(anyClient(), unknown, keyed, it -> it.withIdempotencyKey("held"))));
     held.deliverLate(workload.clients(), this::updateAll);
     updateAll();
     List<Supplier<Operation>> reads = new ArrayList<>();
