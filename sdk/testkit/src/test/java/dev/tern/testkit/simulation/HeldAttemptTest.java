@@ -32,7 +32,7 @@ final class HeldAttemptTest {
   private static final long MINUTE_MS = 60_000;
   private static final long HOUR_MS = 60 * MINUTE_MS;
 
-  private enum Kind {
+  enum Kind {
     SINGLE,
     MULTI,
     TASK
