@@ -109,7 +109,7 @@ async function trySeeds(/** @type {string} */ patchedClasses) {
 }
 
 async function fails(/** @type {TestClass} */ test, /** @type {string} */ work, /** @type {string[]} */ firstOnClasspath) {
-  const command = [jdkTool('java'), ...javaArguments(test, firstOnClasspath)];
+  const command = [jdkTool('java'), `-Dtern.endAtFirstFailure=${test.virtual}`, ...javaArguments(test, firstOnClasspath)];
   const job = { ...test, cwd: join(ROOT, test.module), command, freshJvm: true };
   const { failed, trouble } = await new Lane().run(job, join(work, 'test.log'));
   if (trouble) throw new Error(`${test.name} gave no verdict: ${trouble}`);

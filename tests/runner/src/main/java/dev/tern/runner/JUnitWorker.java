@@ -11,6 +11,8 @@ import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.platform.engine.DiscoverySelector;
+import org.junit.platform.engine.TestExecutionResult;
+import org.junit.platform.launcher.TestIdentifier;
 import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
 import org.junit.platform.launcher.core.LauncherFactory;
 import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
@@ -23,6 +25,9 @@ import org.junit.platform.launcher.listeners.TestExecutionSummary;
 public final class JUnitWorker {
   private static final int STACK_TRACE_LINES = 40;
 
+  /** For planted bugs, where one failure is the answer. It skips the class's cleaning up. */
+  private static final boolean END_AT_FIRST_FAILURE = Boolean.getBoolean("tern.endAtFirstFailure");
+
   private JUnitWorker() {}
 
   public static void main(String[] args) {
@@ -31,7 +36,7 @@ public final class JUnitWorker {
     try {
       new BufferedReader(new InputStreamReader(System.in, UTF_8))
           .lines()
-          .forEach(name -> report(run(name), out));
+          .forEach(name -> report(run(name, out), out));
     } catch (RuntimeException | Error failure) {
       failure.printStackTrace(out);
       System.exit(1);
@@ -40,8 +45,18 @@ public final class JUnitWorker {
     System.exit(0);
   }
 
-  private static TestExecutionSummary run(String name) {
-    var listener = new SummaryGeneratingListener();
+  private static TestExecutionSummary run(String name, PrintStream out) {
+    var listener =
+        new SummaryGeneratingListener() {
+          @Override
+          public void executionFinished(TestIdentifier test, TestExecutionResult result) {
+            super.executionFinished(test, result);
+            if (END_AT_FIRST_FAILURE && result.getStatus() == TestExecutionResult.Status.FAILED) {
+              report(getSummary(), out);
+              System.exit(1);
+            }
+          }
+        };
     LauncherFactory.create()
         .execute(
             LauncherDiscoveryRequestBuilder.request().selectors(select(name)).build(), listener);
