@@ -5,7 +5,7 @@ import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 
 /** Only so that a hang ends, and leaves its threads' stacks in the log. */
-const JOB_LIMIT_MS = 20 * 60_000;
+const JOB_LIMIT_MS = 30 * 60_000;
 const WORKER_COUNTS = /^JUnitWorker: (\d+) passed, (\d+) failed, (\d+) skipped\n/m;
 
 /**
