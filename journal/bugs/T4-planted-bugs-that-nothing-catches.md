@@ -25,7 +25,14 @@ On `5699c756` each patch that names a test was tried on that test, and 183 were 
 | `task-repeats-forgotten-update` | The updates of that test are now kept for as long as their task may repeat them. | It names `OldTaskTest`, where one still ages. |
 | `next-in-line-beats-seldom` | A coordinator's lease runs from a word that most have heard, and its successor waits that out. | Harmless. In 240 cuts with the patch, the coordinator doubted itself at least 119 ms before any fence, and 382 ms before a successor could answer. |
 
-**Left** The 111 patches that name no test were not tried again, and nor was the command of `C5-long-refused-pipeline` or the whole of `./tern mutate`. `B1-sent-out-of-turn` was caught only by seeds.
+`./tern test` now checks that every patch applies, compiles and names a test that exists. `./tern mutate` no longer builds the tree for each patch, runs tests of real processes too,
+and counts a test only if it passes without the bug ([how](../quick-tests.md)).
+
+On `5cce837b`, 146 of the 215 patches that name a unit test were tried in 21 minutes, on eight busy cores. Their tests caught 140, and three did not apply or compile.
+`A5-snapshot-not-renewed`, `B8-failing-replica-forgets` and `call-forwarded-after-long-pause` **passed their tests**. The first two name `DamagedDiskTest`, which had just lost its use of `accept-loss`.
+The seeds gave no verdict on the three, because seed 176 failed `BackupIsKept` on that commit with no patch.
+
+**Left** Those three, and a run of `./tern mutate` to its end. Before that, on `5699c756`: the 111 patches that name no test were not tried again, and nor was the command of `C5-long-refused-pipeline` or the whole of `./tern mutate`. `B1-sent-out-of-turn` was caught only by seeds.
 Later fixes can hide a patch from its test, as they did these, and only 21 of the 183 were tried again after the fixes that followed `5699c756`; all 21 were caught.
 `thePiecesOfASequencerThatCrashedDoNotJoinTheNextSave` may not test what it says: in the runs of that class that were traced, only copies staged their states.
 
