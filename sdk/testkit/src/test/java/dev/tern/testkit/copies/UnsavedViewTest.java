@@ -163,7 +163,7 @@ final class UnsavedViewTest {
     return stall;
   }
 
-  /** The shard waits for the far region, whose sequencer is active and has lost its store. */
+  /** The copy waits for its own store, and its sequencer is active and has lost the far one. */
   private List<Answer> readAfterALateMove(Consumer<SimNode> end) {
     ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
     SimNode last = ownerOf(KEY);
@@ -171,8 +171,12 @@ final class UnsavedViewTest {
     ticker.cutOff(ticker.farClient.region().store().process());
     ticker.farClient.region().nodes().getFirst().process().pause(900);
     assertThat(world.runUntil(() -> ownerOf(KEY) != last, 1000)).isTrue();
+    world.runForMs(50); // The last host's note is saved, and the shard opens.
+    SimLinks.Cut stall = ticker.cutOff(ticker.near.store().process());
     List<Answer> answers = new ArrayList<>();
     ticker.client.caller().callOnce(TickerRef.Requests.headline(KEY), false, answers::add);
+    world.runForMs(600);
+    ticker.cluster.links().remove(stall);
     world.runForMs(2000);
     return answers;
   }
