@@ -25,7 +25,7 @@ A claim wins only over nothing, so it does so again at each start. Those actors 
 **Attacked** A reader suspected that the stop hits a sound region: one node grows to three, a region joins, and the first node returns on its first disk. In the simulator it does not, if that node's `store.seeds` name the others or it hears from them as it starts.
 If neither is so, it does lead a second directory, and the region stops though its other two disks are sound. Nothing tells the region which names that granted, or to whom, so the stop stays. Three cases of `OldFounderTest` show that it goes on, and one that it stops. They also found [G150](G150-a-second-directory-was-never-told.md).
 
-**Left** A name that another region uses before the claims have arrived is granted to it, and its actor lacks the updates that the stopped region had confirmed. Before the healing the true directory cannot know better, so no fix is possible.
+**Left** Only disks from before any other region joined, since later ones [grant nothing](../directory-check.md). A name that another region uses before the claims have arrived is granted to it, and its actor lacks the updates that the stopped region had confirmed. Before the healing the true directory cannot know better, so no fix is possible.
 `OldDirectoryTest#norBeforeTheCutHasHealed` is expected to fail. After the healing the claims take a few seconds, and longer for millions of names. They are not made if the region's nodes are stopped first.
 
 By reading, the stop is also forgotten if the whole region restarts while every node that has the file is down or emptied. And if only nodes with no host have it, restarted hosts may serve until one of those has told them, which it does five times a second.

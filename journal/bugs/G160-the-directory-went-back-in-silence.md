@@ -8,21 +8,16 @@ The cut healed, and `tern status` found nothing wrong. All 20 actors were create
 **Cause** That of [S7](S7-old-disk-beside-a-bad-one.md): an empty disk, an old one, and a laggard that had not seen it hold more. A copy of the files was looked for only in a cluster of one region, since other regions keep [marks](../witnesses.md).
 But the marks are of shards. Nobody witnesses the directory, and an actor that exists never claims its name again.
 
-**Fix** In part. A copy of the directory's files counts as an empty disk in any cluster, until it has caught up. One such copy heals by itself. Beside an empty, damaged, gone or copied disk the directory waits.
-`tern accept-loss` is refused there, so [the ways out](../../docs/operating/runbooks.md#terndirectoryhasnoleader) are a newer disk, an operator's word that a copy is the latest, or a restore into a new cluster.
+**Fix** After a cold start the directory [checks itself against every shard](../directory-check.md), and is given the names and the topology that it lacks.
 
-**Test** In `DirectoryLossesTest`, `aCopyOfTheFilesBeside…` and `itWaitsBesideAMember…` fail without the fix. `freshCopiesWait…` takes the second way out, and `oneCopyBesideRestarts…` holds what must not wait.
-On real processes the directory now waits, beside the empty disk and beside the gone member, and no actor forks. 2,000 fresh store seeds passed.
+An earlier fix counted a copy of the directory's files as an empty disk in any cluster. It missed a snapshot of the volume, and made a directory wait for an operator after its members had been moved to other file systems together. It is gone.
 
-**Still open** A snapshot of the whole volume passes for the original, and so does a copy that is written over the old files. It may be of any age since the third member fell behind.
-Beside an empty, gone or second such disk, claims are then lost and actors fork. By reading, so can changes of the topology be lost, and with two regions it is enough that the one with most members goes back while the other's is behind.
-`soDoesASnapshotOfTheVolume` is marked.
+**Test** `DirectoryLossesTest#soIsASnapshotOfTheVolume` was the marked case. `DirectoryGoesBackTest` has the hosts' side, and `OldStoreIT#aDirectoryThatWentBackIsGivenItsNamesAgain` real processes.
+One seed in seven takes the directory back. The planted bugs `G160-…` each remove one part of the fix.
 
-S7's two runs show that the directory's own disks cannot tell this from one lost disk and a restart, after which it must heal by itself. That is no proof that nothing can.
+**Left** `tern vouch`, and `tern lose` of a region that has not answered, end the wait without that region's names. If the directory did go back, the actors that only that region knows of can be created again.
+So can those of a region whose join was lost, while it is cut off and no other has heard of it. Each takes two bad disks of the directory first.
 
-**Left to try** Hosts could keep the term and index of the newest claim that they acted on, and the directory could answer only once it holds those of every region. That changes the wire and the shards' records, and nothing of it has been built.
+**Cost** After most of the directory's members restart, new plain names wait for a second or two, or for as long as a region is away. Before, declaring that region's member gone was enough.
 
-**Cost** If most of the directory's members start on copies, or one does beside a lost disk, no plain name is first used, no region joins or leaves, and no new build starts, until an operator acts.
-With two regions that is so when the nodes of the one with most members are all moved to other file systems at once. Move them one at a time.
-
-**Attacked** On real processes, with two and with three regions of one node, each node in turn was moved to a copy of its files, and new names were granted after each move. With all moved at once the directory waited, and the runbook's word ended that. `tern status` then suggests `tern accept-loss`, which is refused there. The case that first showed the bug was not run again.
+**Attacked, before the check** On real processes, with two and with three regions of one node, each node in turn was moved to a copy of its files, and new names were granted after each move. With all moved at once the directory waited, and the runbook's word ended that. `tern status` then suggests `tern accept-loss`, which is refused there. The case that first showed the bug was not run again.

@@ -1,6 +1,6 @@
 # G60. Old disks of the founding region ran a second directory, which gave away other regions' names
 
-Partly fixed. What is left is [G61](G61-a-second-directory-runs-on.md).
+Partly fixed. What is left is [G61](G61-a-second-directory-runs-on.md), for disks from before any other region joined.
 
 **Showed** In the store's simulator, a region came back, cut off, on disks from before two others had joined. Its three replicas were a whole directory, and elected a leader.
 After the healing another region, whose own disks were sound, was granted a name that the third one owned. That forks an actor. In about one timing in fifteen the old directory also destroyed the true one.

@@ -25,7 +25,8 @@ The founder had been trusted because it had never restarted, and granted the nam
 **Cost** Wire format 5: a flag in each message between replicas and in each `Status`, and one more kind of message. The second region of a cluster can claim no plain name until it has its replica, a few seconds after it joins.
 A member that misses the spread may reopen once. In a cluster of two regions the first still has most of the members, so the directory waits for the newer disks or a restore.
 
-**Left** Until it hears from another, the region that went back trusts its old directory as it does [its store](../witnesses.md), and so would a region that joined it meanwhile.
+**Left** Only disks from before any other region joined. Later ones [wait for that region](../directory-check.md), which gives such a directory no answer (`disksThatKnowOfAnotherRegionGrantNothing…`).
+Until it hears from another, the region that went back trusts its old directory as it does [its store](../witnesses.md), and so would a region that joined it meanwhile.
 `OldDirectoryTest#norIsTheNameGivenToThatRegionItselfBeforeItHearsOfTheOthers` is expected to fail. No fix is possible if the disks are from before the others joined:
 they are then byte for byte those of a cluster of one region that has merely restarted, and that must serve.
 By reading, an old log is also compared by its end alone once its lineage no longer reaches back to the spread, as after 256 more terms.

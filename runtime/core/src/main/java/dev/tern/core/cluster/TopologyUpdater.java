@@ -1,7 +1,9 @@
 package dev.tern.core.cluster;
 
 import dev.tern.core.Limits;
+import dev.tern.core.directory.CheckAnswer;
 import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.DirectoryCheck;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Region;
 import dev.tern.core.directory.Topology.Standing;
@@ -18,9 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The coordinator's business with the directory: it joins the region, keeps its seeds fresh,
- * records its rollouts, ends its leave, and polls for what others did. Each step is worked out
- * afresh from the latest topology, so any of them may be cut short and taken up by another
- * coordinator.
+ * records its rollouts, ends its leave, answers its check, and polls for what others did. Each step
+ * is worked out afresh from the latest topology, so any of them may be cut short and taken up by
+ * another coordinator.
  */
 final class TopologyUpdater {
   private static final Logger LOG = LoggerFactory.getLogger(TopologyUpdater.class);
@@ -39,28 +41,27 @@ final class TopologyUpdater {
 
   private final PauseAwareClock clock;
   private final Directory directory;
+  private final DirectoryCheckPoll checks;
   private final MembershipSettings settings;
   private final ClusterView chart;
   private final FailureDetector roll;
   private final BuildGate gate;
   private final BitSet emptied = new BitSet();
   private boolean busy;
+  private boolean answering;
+  private long answerAtMs = MembershipTimeouts.NEVER;
   private long nextAtMs = MembershipTimeouts.NEVER;
   private String problem = "";
   private int stuckShard = NO_SHARD;
 
   TopologyUpdater(
-      PauseAwareClock clock,
-      Directory directory,
-      MembershipSettings settings,
-      ClusterView chart,
-      FailureDetector roll,
-      BuildGate gate) {
+      PauseAwareClock clock, MembershipContext parts, FailureDetector roll, BuildGate gate) {
     this.gate = gate;
     this.clock = clock;
-    this.directory = directory;
-    this.settings = settings;
-    this.chart = chart;
+    this.directory = parts.directory();
+    this.checks = parts.directoryCheck();
+    this.settings = parts.settings();
+    this.chart = parts.chart();
     this.roll = roll;
   }
 
@@ -95,24 +96,28 @@ final class TopologyUpdater {
 
   /** The token must be durable by now. */
   void tick(long token) {
+    Topology topology = chart.topology();
+    Region own = entryOf(topology, token);
+    if (own != null && checks.latest().awaits(own.id(), DirectoryCheck.TOPOLOGY)) {
+      answerCheck(own.id());
+    }
     if (busy || clock.nowMs() < nextAtMs) {
       return;
     }
     busy = true;
-    Topology topology = chart.topology();
     if (topology.version() == 0 && settings.formerRegions() > 0) {
       directory.propose(
           Topology.afterFormer(settings.formerRegions()), result -> answered(result, RETRY_MS));
       return;
     }
-    Region own = entryOf(topology, token);
     Region wanted = own == null ? application(topology, token) : amendment(topology, own);
     // A region that could not serve must not join, or the directory would count on its vote.
     Topology next =
         wanted != null && !gate.refused()
             ? gate.recordedIn(topology.with(wanted))
             : withRollout(topology, own);
-    if (next == null) {
+    // A proposal would teach it nothing then, and the check may await an entry that it has missed.
+    if (next == null || checks.latest().doubtsTopology()) {
       directory.topology(result -> answered(result, POLL_MS));
     } else {
       // Founding regions race for each version, and the losers should try again at once.
@@ -139,28 +144,25 @@ final class TopologyUpdater {
     busy = false;
     nextAtMs = clock.nowMs() + pauseMs;
     if (result instanceof Result.Ok<Topology>(Topology topology)) {
+      // A directory that has forgotten this region's join does not await it.
+      if (topology.lacks(chart.region())) {
+        answerCheck(chart.region());
+      }
       chart.learn(topology);
-      bringUpToDate(topology);
     }
   }
 
-  /**
-   * The only region may have accepted a loss that took topologies which it knows. No later one
-   * could then be installed. A directory that merely answered late has that version, and ignores
-   * this. If a region has joined meanwhile, this one learns of it only from a later version.
-   */
-  private void bringUpToDate(Topology standing) {
-    Topology known = chart.topology();
-    if (known.othersThan(chart.region()).length > 0) {
+  private void answerCheck(int region) {
+    if (answering || clock.nowMs() < answerAtMs) {
       return;
     }
-    if (!known.keepsRegionsOf(standing)) {
-      directory.propose(
-          standing.withSchemas(standing.schemas().afterRestoring(known.schemas())), _ -> {});
-    } else if (standing.version() < known.version()) {
-      directory.propose(
-          new Topology(standing.version() + 1, known.regions(), known.schemas()), _ -> {});
-    }
+    answering = true;
+    directory.answer(
+        new CheckAnswer.KnownTopology(checks.latest().round(), region, chart.topology()),
+        _ -> {
+          answering = false;
+          answerAtMs = clock.nowMs() + RETRY_MS;
+        });
   }
 
   private @Nullable Region application(Topology topology, long token) {

@@ -9,8 +9,11 @@ import java.util.function.Consumer;
  * bounded time. The adapter packs the requests of a short while into one message.
  */
 public interface Directory {
-  /** Linearizable put-if-absent of generation 1. Answers with the entry that then stands. */
-  void claim(ActorId actor, int region, Consumer<Result<Location>> done);
+  /**
+   * Linearizable put-if-absent of generation 1. Answers with the entry that then stands. While the
+   * name waits for the {@link DirectoryCheck}, nothing is put.
+   */
+  void claim(ActorId actor, int region, Consumer<Result<Claim>> done);
 
   /** A hint from the nearest replica that answers; {@link Location#UNKNOWN} if it has none. */
   void lookUp(ActorId actor, Consumer<Result<Location>> done);
@@ -23,7 +26,14 @@ public interface Directory {
 
   /**
    * Installs {@code next} if it {@linkplain Topology#follows follows} the latest. Answers with the
-   * one that stands.
+   * one that stands. While the {@link DirectoryCheck} doubts that, it fails, unless {@code next} is
+   * a loss or has the version that stands.
    */
   void propose(Topology next, Consumer<Result<Topology>> done);
+
+  /** How the check stands, perhaps not by now, from the nearest replica that answers. */
+  void check(Consumer<Result<DirectoryCheck>> done);
+
+  /** Gives the check an answer, and is told where the log then is. */
+  void answer(CheckAnswer answer, Consumer<Result<ClaimPosition>> done);
 }

@@ -20,6 +20,11 @@ public record Location(int region, long generation) {
     return new Location(nextRegion, Math.max(generation + 1, (long) era << ERA_SHIFT));
   }
 
+  /** Whether both are claims, and by different regions, so that at most one still stands. */
+  public boolean rivals(Location other) {
+    return generation == 1 && other.generation == 1 && region != other.region;
+  }
+
   public static Location read(Input in) {
     return new Location(in.readVarInt(), in.readVarLong());
   }

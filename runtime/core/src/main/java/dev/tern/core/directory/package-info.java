@@ -1,4 +1,7 @@
-/** The port to what all regions share: who claimed each name, and which regions there are. */
+/**
+ * The port to what all regions share, and its rules: who claimed each name, and which regions there
+ * are. After a cold start it grants no name that a region may already have used.
+ */
 @NullMarked
 package dev.tern.core.directory;
 

@@ -2,6 +2,8 @@ package dev.tern.core.ownership;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
+import dev.tern.core.directory.Claim;
+import dev.tern.core.directory.DirectoryCheck;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
@@ -17,6 +19,7 @@ final class ActorLocator {
 
   private final OwnershipRecord home;
   private final Shard shard;
+  private final ShardClaims claims;
   private final ActorId id;
   private final LocatorQueue waiting;
   private boolean asking;
@@ -24,7 +27,8 @@ final class ActorLocator {
   private boolean journalWaits;
   private long nextPullMs = Long.MIN_VALUE;
 
-  ActorLocator(OwnershipRecord home, Shard shard, ActorId id) {
+  ActorLocator(OwnershipRecord home, Shard shard, ShardClaims claims, ActorId id) {
+    this.claims = claims;
     this.home = home;
     this.shard = shard;
     this.id = id;
@@ -43,11 +47,13 @@ final class ActorLocator {
     }
   }
 
-  private static void refuseIfSilent(CircuitBreaker directory, CallAttempt attempt) {
+  private void refuseIfSilent(CircuitBreaker directory, CallAttempt attempt) {
     if (directory.isLong()) {
       attempt.refuse(
           Answer.Cause.REGION_UNREACHABLE,
-          "the directory, which a name's first use needs, cannot be reached; try again later");
+          shard.site().cluster().directoryCheck().latest().unfinished()
+              ? DirectoryCheck.UNFINISHED
+              : "the directory, which a name's first use needs, cannot be reached; try again later");
     }
   }
 
@@ -56,7 +62,7 @@ final class ActorLocator {
     waiting.add(again);
     if (home.occupied()) {
       waiting.wake();
-    } else if (orphaned() && mayCreate()) {
+    } else if (orphaned() && mayCreate() && !restsOnHintOfClaim()) {
       home.create(orphaned());
     } else if (home.region() == 0 && !lookedUp) {
       lookUp();
@@ -131,6 +137,11 @@ final class ActorLocator {
     return leadsHereThroughLoss(at.region())
         && (at.generation() == 1
             || (home.recorded() && shard.site().cluster().topology().lost(at.region())));
+  }
+
+  /** Only the directory can say whether a claim still stands. */
+  private boolean restsOnHintOfClaim() {
+    return id.birthRegion() == 0 && !home.recorded() && home.location().generation() == 1;
   }
 
   private boolean leadsHereThroughLoss(int region) {
@@ -213,19 +224,15 @@ final class ActorLocator {
     asking = true;
     shard.site().stats().add(HostStats.Event.CLAIM);
     int claimant = shard.sealed() ? shard.heir() : shard.site().cluster().region();
-    shard
-        .site()
-        .directory()
-        .claim(
-            id,
-            claimant,
-            shard.site().ofClaims().watch(home.<Result<Location>>pinned(this::claimed)));
+    claims.claim(
+        id, claimant, shard.site().ofClaims().watch(home.<Result<Claim>>pinned(this::claimed)));
   }
 
-  private void claimed(Result<Location> result) {
-    if (result instanceof Result.Ok<Location> ok) {
-      home.learn(ok.value());
-      if (ok.value().generation() == 1 && dueHere() && mayCreate()) {
+  private void claimed(Result<Claim> result) {
+    if (result instanceof Result.Ok<Claim>(Claim claim)) {
+      home.correct(claim.location());
+      if (claim.binding() && claim.location().equals(home.location()) && dueHere() && mayCreate()) {
+        claims.store(claim.position());
         home.create(orphaned());
       }
     }

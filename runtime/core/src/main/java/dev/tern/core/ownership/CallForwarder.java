@@ -93,7 +93,8 @@ final class CallForwarder {
     CallAttempt attempt = sent.attempt();
     attempt.shelter();
     shard.site().stats().add(HostStats.Event.CALL_REDIRECTED);
-    if (redirect.location().generation() <= sent.believed().generation()) {
+    if (redirect.location().generation() <= sent.believed().generation()
+        && !redirect.location().rivals(sent.believed())) {
       attempt.refuse(
           Answer.Cause.REGION_LEAVING,
           "the actor's region has left, and its heir does not know yet; try again");
@@ -102,7 +103,7 @@ final class CallForwarder {
     ownership.visit(
         attempt.call().actor(),
         home -> {
-          home.learn(redirect.location());
+          home.correct(redirect.location());
           home.call(attempt);
         });
   }

@@ -44,6 +44,7 @@ public final class Ownership {
   private final Activations<OwnershipRecord> homes;
   private final HandoverProtocol transfers;
   private final CallForwarder forwarding;
+  private final ShardClaims claims;
   private final Long2ObjectOpenHashMap<LongConsumer> bequests = new Long2ObjectOpenHashMap<>(2);
 
   public Ownership(Shard shard, Catalog catalog, Tern caller, ResidentTasks tasks) {
@@ -55,6 +56,7 @@ public final class Ownership {
             shard,
             StoreKeys.Role.HOME,
             (among, type, actor) -> new OwnershipRecord(this, among, type, actor));
+    this.claims = new ShardClaims(shard);
     this.transfers = new HandoverProtocol(shard);
     this.forwarding = new CallForwarder(shard, this, transfers);
     this.post = new EffectsContext(shard, catalog, caller, new ReminderIndex(shard, this::ring));
@@ -65,6 +67,10 @@ public final class Ownership {
 
   Catalog catalog() {
     return catalog;
+  }
+
+  public ShardClaims claims() {
+    return claims;
   }
 
   public DeadLetterIndex deadLetters() {
@@ -102,7 +108,7 @@ public final class Ownership {
       case ShardMessage.Unborn it when lacks(it.actor()) -> {}
       case ShardMessage.ToSequencer it when lacks(it.actor()) -> {}
       case Moved it when homes.active(it.actor()) == null -> {}
-      case Moved it -> visitFor(from, it.actor(), home -> home.learn(it.location()));
+      case Moved it -> visitFor(from, it.actor(), home -> home.correct(it.location()));
       case ShardMessage.Pull it ->
           visitFor(from, it.actor(), home -> transfers.receive(home, from, it));
       case ShardMessage.Handover it ->

@@ -55,7 +55,7 @@ public final class OwnershipRecord extends Activation {
     super(among, type, id);
     this.ownership = ownership;
     this.largeUpdates = new LargeUpdates(this, shard);
-    this.search = new ActorLocator(this, shard, id);
+    this.search = new ActorLocator(this, shard, ownership.claims(), id);
   }
 
   /** Runs a call here, or sees it on its way. */
@@ -145,6 +145,22 @@ public final class OwnershipRecord extends Activation {
     if (standing == Standing.RESIDENT || hint.generation() <= location.generation()) {
       return;
     }
+    adopt(hint);
+  }
+
+  /**
+   * As {@link #learn}, for the word of the directory or of the region that was asked. A claim that
+   * was never used may have been lost with the end of the directory's log, and granted to another.
+   */
+  void correct(Location word) {
+    if (!recorded && location.rivals(word)) {
+      adopt(word);
+    } else {
+      learn(word);
+    }
+  }
+
+  private void adopt(Location hint) {
     location = hint;
     if (standing == Standing.MOVING) {
       leavePointer();

@@ -1,7 +1,11 @@
 package dev.tern.core.cluster;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.directory.CheckAnswer;
+import dev.tern.core.directory.Claim;
+import dev.tern.core.directory.ClaimPosition;
 import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.DirectoryCheck;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
@@ -37,13 +41,23 @@ final class FakeDirectory {
         world.after(
             ONE_WAY_MS,
             () -> {
-              Result<Topology> result = answer(loop.address, next);
+              Result<Topology> result = install(loop.address, next);
               loop.post(ONE_WAY_MS, () -> done.accept(result));
             });
       }
 
       @Override
-      public void claim(ActorId actor, int region, Consumer<Result<Location>> done) {
+      public void check(Consumer<Result<DirectoryCheck>> done) {
+        loop.post(ONE_WAY_MS, () -> done.accept(new Result.Ok<>(DirectoryCheck.NONE)));
+      }
+
+      @Override
+      public void answer(CheckAnswer answer, Consumer<Result<ClaimPosition>> done) {
+        loop.post(2 * ONE_WAY_MS, () -> done.accept(new Result.Ok<>(ClaimPosition.NONE)));
+      }
+
+      @Override
+      public void claim(ActorId actor, int region, Consumer<Result<Claim>> done) {
         throw new AssertionError("membership knows no actors");
       }
 
@@ -59,7 +73,7 @@ final class FakeDirectory {
     };
   }
 
-  private Result<Topology> answer(Address asker, Topology next) {
+  private Result<Topology> install(Address asker, Topology next) {
     if (unreachableFrom.test(asker)) {
       return new Result.Failed<>("unreachable");
     }

@@ -3,6 +3,7 @@ package dev.tern.store.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.directory.Claim;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Region;
@@ -98,7 +99,7 @@ class DirectoryIT {
     rig.awaitReady();
     Rig.Caller caller = rig.callerBeside(nodes.getFirst());
     new Owner(caller, 5).write(3, 10);
-    Result<Location> claim =
+    Result<Claim> claim =
         caller.attempt((adapters, done) -> adapters.directory().claim(ANA, 2, done));
     assertThat(claim).isInstanceOf(Result.Failed.class);
   }
@@ -168,7 +169,12 @@ class DirectoryIT {
       CompletableFuture<Result<Location>> result = new CompletableFuture<>();
       caller
           .loop()
-          .execute(() -> caller.adapters().directory().claim(actor, region, result::complete));
+          .execute(
+              () ->
+                  caller
+                      .adapters()
+                      .directory()
+                      .claim(actor, region, it -> result.complete(locationIn(it))));
       results.add(result);
     }
     return results;
@@ -182,7 +188,16 @@ class DirectoryIT {
   }
 
   private static Location claim(Rig.Caller caller, ActorId actor, int region) {
-    return caller.call((adapters, done) -> adapters.directory().claim(actor, region, done));
+    return caller.call(
+        (adapters, done) ->
+            adapters.directory().claim(actor, region, it -> done.accept(locationIn(it))));
+  }
+
+  private static Result<Location> locationIn(Result<Claim> result) {
+    return switch (result) {
+      case Result.Ok<Claim>(Claim claim) -> new Result.Ok<>(claim.location());
+      case Result.Failed<Claim> it -> new Result.Failed<>(it.reason(), it.forGood());
+    };
   }
 
   private static Location lookUp(Rig.Caller caller, ActorId actor) {

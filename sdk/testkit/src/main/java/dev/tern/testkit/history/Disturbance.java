@@ -16,6 +16,8 @@ public record Disturbance(Kind kind, String place, long fromNanos, long toNanos)
     PARTITION,
     /** A region was joining or leaving. */
     TOPOLOGY,
+    /** New names were waiting for the check of the directory. */
+    DIRECTORY,
     /** Messages were being lost, repeated or held up, or store requests were failing. */
     MISHAPS
   }

@@ -7,6 +7,7 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.history.Disturbance;
 import dev.tern.testkit.history.Disturbance.Kind;
 import dev.tern.testkit.world.FaultRates;
+import dev.tern.testkit.world.SimDirectory;
 import dev.tern.testkit.world.SimLinks.Cut;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.SimProcess.Role;
@@ -181,6 +182,21 @@ final class Nemesis {
       case JOIN -> join();
       case LEAVE -> leave(region, other);
       case MISS_ASSIGNMENTS -> missAssignments(node, pick(region.nodes()));
+      case DIRECTORY_GOES_BACK -> takeDirectoryBack();
+    }
+  }
+
+  /** It keeps its topologies, by which the run itself tells which regions there are. */
+  private void takeDirectoryBack() {
+    long backNanos = (long) Math.pow(10, world.random().nextDouble(8, 10.5));
+    SimDirectory directory = cluster.directory();
+    directory.goBackTo(Math.max(directory.topologyChangedNanos(), world.nanos() - backNanos));
+    noteUntilChecked();
+  }
+
+  private void noteUntilChecked() {
+    if (cluster.directory().check().unfinished()) {
+      during(Kind.DIRECTORY, "", POLL_MS, this::noteUntilChecked);
     }
   }
 

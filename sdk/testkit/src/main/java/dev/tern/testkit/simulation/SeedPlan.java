@@ -40,7 +40,8 @@ record SeedPlan(
     }
     Set<SimFault> faults = EnumSet.noneOf(SimFault.class);
     double share = random.nextDouble(0.1, 0.7);
-    for (SimFault fault : EnumSet.complementOf(EnumSet.of(SimFault.MISS_ASSIGNMENTS))) {
+    for (SimFault fault :
+        EnumSet.complementOf(EnumSet.of(SimFault.MISS_ASSIGNMENTS, SimFault.DIRECTORY_GOES_BACK))) {
       if (random.nextDouble() < share) {
         faults.add(fault);
       }
@@ -66,6 +67,9 @@ record SeedPlan(
     // own, so that the other seeds, some of which tests name, run as they did without it.
     if (stormMs % 8 == 0) {
       faults.add(SimFault.MISS_ASSIGNMENTS);
+    }
+    if (stormMs % 7 == 0) {
+      faults.add(SimFault.DIRECTORY_GOES_BACK);
     }
     return new SeedPlan(regions, latecomer, faults, mishaps, stormMs, 200L << random.nextInt(4), 1);
   }

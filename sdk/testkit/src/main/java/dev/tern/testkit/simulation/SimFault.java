@@ -38,7 +38,9 @@ enum SimFault {
   /** A region leaves, and is deleted once the topology says that it has left. */
   LEAVE,
   /** A node hears nothing while its shards go to another node, which crashes, and come back. */
-  MISS_ASSIGNMENTS;
+  MISS_ASSIGNMENTS,
+  /** The directory starts cold, mostly without its latest claims. */
+  DIRECTORY_GOES_BACK;
 
   boolean strikesOneNode() {
     return switch (this) {

@@ -1,7 +1,12 @@
 package dev.tern.testkit.world;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.directory.CheckAnswer;
+import dev.tern.core.directory.Claim;
+import dev.tern.core.directory.ClaimPosition;
 import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.DirectoryCheck;
+import dev.tern.core.directory.DirectoryState;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Result;
@@ -19,6 +24,7 @@ import java.util.function.Supplier;
  */
 public final class SimDirectory {
   private static final long MAX_LAG_NANOS = 500 * World.MS;
+  private static final long CHECK_LAG_NANOS = 100 * World.MS;
 
   private record Since<T>(long nanos, T value) {}
 
@@ -26,6 +32,9 @@ public final class SimDirectory {
   private final SimLinks links;
   private final Map<ActorId, List<Since<Location>>> locations = new HashMap<>();
   private final List<Since<Topology>> topologies = new ArrayList<>();
+  private final List<Since<DirectoryCheck>> checks = new ArrayList<>();
+  private final DirectoryState state = new DirectoryState(new LatestRows());
+  private long coldStarts;
 
   /** For each replica, when it was last seen to be in touch with a majority. */
   private final Map<SimStore, Long> syncedNanos = new LinkedHashMap<>();
@@ -36,6 +45,7 @@ public final class SimDirectory {
     this.world = world;
     this.links = links;
     links.beforeChange(() -> List.copyOf(syncedNanos.keySet()).forEach(this::sync));
+    coldStart();
   }
 
   /** The latest topology, which only a simulator can know. */
@@ -43,9 +53,26 @@ public final class SimDirectory {
     return asOf(topologies, Long.MAX_VALUE, Topology.EMPTY);
   }
 
-  /** As when an operator accepts the loss of the directory's last entries. */
-  public void loseTopologiesAfter(long version) {
-    topologies.removeIf(it -> it.value().version() > version);
+  /** The latest state of the check, likewise. */
+  public DirectoryCheck check() {
+    return asOf(checks, Long.MAX_VALUE, DirectoryCheck.NONE);
+  }
+
+  public long topologyChangedNanos() {
+    return topologies.isEmpty() ? 0 : topologies.getLast().nanos();
+  }
+
+  /** Most members restart, with all that they had. */
+  public void coldStart() {
+    state.coldStart(++coldStarts);
+  }
+
+  /** Most members restart on bad disks, and the log loses all that came after a time. */
+  public void goBackTo(long nanos) {
+    locations.values().forEach(history -> history.removeIf(it -> it.nanos() > nanos));
+    topologies.removeIf(it -> it.nanos() > nanos);
+    checks.removeIf(it -> it.nanos() > nanos);
+    coldStart();
   }
 
   /** Has every replica lag by so much more than it would. */
@@ -62,8 +89,7 @@ public final class SimDirectory {
   /** The one-way time in which the replica reaches a majority, or -1 if it reaches none. */
   private long majorityNanos(SimStore replica) {
     SimProcess from = replica.process();
-    List<SimProcess> members =
-        syncedNanos.keySet().stream().map(SimStore::process).filter(SimProcess::alive).toList();
+    List<SimProcess> members = members();
     long[] distances =
         members.stream()
             .filter(member -> links.passesBothWays(from, member))
@@ -71,6 +97,17 @@ public final class SimDirectory {
             .sorted()
             .toArray();
     return distances.length > members.size() / 2 ? distances[members.size() / 2] : -1;
+  }
+
+  /** Unlike {@link #majorityNanos}, it draws no distance. */
+  private boolean reachesMajority(SimStore replica) {
+    List<SimProcess> members = members();
+    return members.stream().filter(it -> links.passesBothWays(replica.process(), it)).count()
+        > members.size() / 2;
+  }
+
+  private List<SimProcess> members() {
+    return syncedNanos.keySet().stream().map(SimStore::process).filter(SimProcess::alive).toList();
   }
 
   /** Returns the time up to which the replica knows of changes. */
@@ -87,22 +124,6 @@ public final class SimDirectory {
     return asOf(locations.getOrDefault(actor, List.of()), nanos, Location.UNKNOWN);
   }
 
-  private Location raise(ActorId actor, Location location) {
-    if (location.generation() > location(actor, Long.MAX_VALUE).generation()) {
-      locations
-          .computeIfAbsent(actor, _ -> new ArrayList<>())
-          .add(new Since<>(world.nanos(), location));
-    }
-    return location(actor, Long.MAX_VALUE);
-  }
-
-  private Topology install(Topology next) {
-    if (next.follows(topology())) {
-      topologies.add(new Since<>(world.nanos(), next));
-    }
-    return topology();
-  }
-
   private static <T> T asOf(List<Since<T>> history, long nanos, T initial) {
     for (Since<T> entry : history.reversed()) {
       if (entry.nanos() <= nanos) {
@@ -112,20 +133,59 @@ public final class SimDirectory {
     return initial;
   }
 
+  private final class LatestRows implements DirectoryState.Rows {
+    @Override
+    public Location location(ActorId actor) {
+      return SimDirectory.this.location(actor, Long.MAX_VALUE);
+    }
+
+    @Override
+    public Topology topology() {
+      return SimDirectory.this.topology();
+    }
+
+    @Override
+    public DirectoryCheck check() {
+      return SimDirectory.this.check();
+    }
+
+    @Override
+    public void put(ActorId actor, Location location) {
+      locations
+          .computeIfAbsent(actor, _ -> new ArrayList<>())
+          .add(new Since<>(world.nanos(), location));
+    }
+
+    @Override
+    public void put(Topology topology) {
+      topologies.add(new Since<>(world.nanos(), topology));
+    }
+
+    @Override
+    public void put(DirectoryCheck check) {
+      if (!checks.isEmpty() && checks.getLast().nanos() == world.nanos()) {
+        checks.removeLast();
+      }
+      checks.add(new Since<>(world.nanos(), check));
+    }
+  }
+
   private final class Adapter implements Directory {
+    private final SimProcess caller;
     private final SimStore replica;
     private final SimStoreRequests changes;
     private final SimStoreRequests hints;
 
     Adapter(SimProcess caller, SimStore replica) {
+      this.caller = caller;
       this.replica = replica;
       this.changes = new SimStoreRequests(world, links, caller, replica);
       this.hints = new SimStoreRequests(world, links, caller, replica);
     }
 
     @Override
-    public void claim(ActorId actor, int region, Consumer<Result<Location>> done) {
-      change(() -> "claim " + actor, () -> raise(actor, new Location(region, 1)), done);
+    public void claim(ActorId actor, int region, Consumer<Result<Claim>> done) {
+      change(() -> "claim " + actor, () -> state.claim(actor, region).asResult(), done);
     }
 
     @Override
@@ -136,7 +196,7 @@ public final class SimDirectory {
 
     @Override
     public void follow(ActorId actor, Location location) {
-      change(() -> "follow " + actor, () -> raise(actor, location), _ -> {});
+      change(() -> "follow " + actor, () -> new Result.Ok<>(state.raise(actor, location)), _ -> {});
     }
 
     @Override
@@ -150,15 +210,35 @@ public final class SimDirectory {
 
     @Override
     public void propose(Topology next, Consumer<Result<Topology>> done) {
-      change(() -> "propose", () -> install(next), done);
+      change(() -> "propose", () -> state.propose(next).asResult(), done);
     }
 
-    private <T> void change(Supplier<String> what, Supplier<T> effect, Consumer<Result<T>> done) {
+    /** Every host polls this, so it draws nothing at random, and leaves no trace. */
+    @Override
+    public void check(Consumer<Result<DirectoryCheck>> done) {
+      long knownNanos =
+          reachesMajority(replica)
+              ? world.nanos() - CHECK_LAG_NANOS
+              : syncedNanos.getOrDefault(replica, 0L);
+      Result<DirectoryCheck> result =
+          replica.reachableFrom(caller)
+              ? new Result.Ok<>(asOf(checks, knownNanos, DirectoryCheck.NONE))
+              : new Result.Failed<>("the replica is out of reach");
+      caller.at(world.nanos() + World.MS, () -> done.accept(result));
+    }
+
+    @Override
+    public void answer(CheckAnswer answer, Consumer<Result<ClaimPosition>> done) {
+      change(() -> "answer " + answer, () -> new Result.Ok<>(state.take(answer)), done);
+    }
+
+    private <T> void change(
+        Supplier<String> what, Supplier<Result<T>> effect, Consumer<Result<T>> done) {
       long majorityNanos = majorityNanos(replica);
       if (majorityNanos < 0) {
         changes.fail("directory: no majority", what, done);
       } else {
-        changes.run(what, majorityNanos, () -> new Result.Ok<>(effect.get()), done);
+        changes.run(what, majorityNanos, effect, done);
       }
     }
   }

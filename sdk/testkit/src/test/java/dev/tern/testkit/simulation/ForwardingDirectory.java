@@ -1,7 +1,11 @@
 package dev.tern.testkit.simulation;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.directory.CheckAnswer;
+import dev.tern.core.directory.Claim;
+import dev.tern.core.directory.ClaimPosition;
 import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.DirectoryCheck;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Result;
@@ -16,7 +20,7 @@ class ForwardingDirectory implements Directory {
   }
 
   @Override
-  public void claim(ActorId actor, int region, Consumer<Result<Location>> done) {
+  public void claim(ActorId actor, int region, Consumer<Result<Claim>> done) {
     directory.claim(actor, region, done);
   }
 
@@ -38,5 +42,15 @@ class ForwardingDirectory implements Directory {
   @Override
   public void propose(Topology next, Consumer<Result<Topology>> done) {
     directory.propose(next, done);
+  }
+
+  @Override
+  public void check(Consumer<Result<DirectoryCheck>> done) {
+    directory.check(done);
+  }
+
+  @Override
+  public void answer(CheckAnswer answer, Consumer<Result<ClaimPosition>> done) {
+    directory.answer(answer, done);
   }
 }

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The only region has accepted a loss, which took the directory's last topologies. */
+/** The directory of the only region has gone back, and lacks its last topologies. */
 final class LostTopologyTest {
   private final World world = new World(1);
   private final SimCluster cluster = new SimCluster(world, Simulation.PROBES, Wiring.DIRECT);
@@ -23,11 +23,11 @@ final class LostTopologyTest {
   @Test
   void aNewBuildCanStillBeDeployed() {
     assertThat(cluster.awaitReady(20_000)).isTrue();
-    long kept = cluster.directory().topology().version();
+    long keptNanos = world.nanos();
     assertThat(deploys(1)).isTrue();
     assertThat(deploys(2)).isTrue();
 
-    cluster.directory().loseTopologiesAfter(kept);
+    cluster.directory().goBackTo(keptNanos);
 
     assertThat(deploys(3)).isTrue();
     assertThat(cluster.directory().topology().schemas().builds()).hasSize(4);
@@ -37,16 +37,16 @@ final class LostTopologyTest {
   @ValueSource(ints = {1, 2, 3})
   void aRegionThatJoinsJustThenStaysAMember(int lost) {
     assertThat(cluster.awaitReady(20_000)).isTrue();
-    assertThat(deploys(1)).isTrue();
-    assertThat(deploys(2)).isTrue();
-    assertThat(deploys(3)).isTrue();
-    long kept = cluster.directory().topology().version() - lost;
-
-    cluster.start(new RegionShape("east", 1, 1, 1, 1 << 20));
-    for (int ms = 0; ms < 20_000 && regions() == 1; ms++) {
-      cluster.directory().loseTopologiesAfter(kept); // So that it comes before the mending.
-      world.runForMs(1);
+    long keptNanos = 0;
+    for (int digest = 1; digest <= 3; digest++) {
+      keptNanos = digest == 4 - lost ? world.nanos() : keptNanos;
+      assertThat(deploys(digest)).isTrue();
     }
+
+    cluster.nodes().forEach(it -> it.process().pause(3000)); // So that it asks before the mending.
+    cluster.directory().goBackTo(keptNanos);
+    cluster.start(new RegionShape("east", 1, 1, 1, 1 << 20));
+    assertThat(world.runUntil(() -> regions() == 2, 20_000)).isTrue();
     assertThat(world.runUntil(() -> regions() < 2, 10_000)).as("it is dropped").isFalse();
     assertThat(cluster.directory().topology().schemas().builds()).hasSize(4);
 

@@ -1,6 +1,8 @@
 package dev.tern.testkit.simulation;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.directory.Claim;
+import dev.tern.core.directory.ClaimPosition;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Location;
 import dev.tern.core.port.Loop;
@@ -75,7 +77,7 @@ enum PlantedBug implements Wiring {
     public Directory directory(Directory directory, Loop loop) {
       return new ForwardingDirectory(directory) {
         @Override
-        public void claim(ActorId actor, int region, Consumer<Result<Location>> done) {
+        public void claim(ActorId actor, int region, Consumer<Result<Claim>> done) {
           super.claim(
               actor,
               region,
@@ -83,7 +85,8 @@ enum PlantedBug implements Wiring {
                   done.accept(
                       result instanceof Result.Ok
                           ? result
-                          : new Result.Ok<>(new Location(region, 1))));
+                          : new Result.Ok<>(
+                              new Claim(new Location(region, 1), new ClaimPosition(1, 1)))));
         }
       };
     }

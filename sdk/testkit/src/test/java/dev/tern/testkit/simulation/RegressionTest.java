@@ -7,8 +7,8 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
+import dev.tern.core.directory.Claim;
 import dev.tern.core.directory.Directory;
-import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
@@ -41,7 +41,7 @@ final class RegressionTest {
               public Directory directory(Directory directory, Loop loop) {
                 return new ForwardingDirectory(directory) {
                   @Override
-                  public void claim(ActorId actor, int region, Consumer<Result<Location>> done) {
+                  public void claim(ActorId actor, int region, Consumer<Result<Claim>> done) {
                     super.claim(
                         actor,
                         region,

@@ -98,6 +98,29 @@ class OldStoreIT {
     assertThat(at("oregon-1").entries("log")).matches(it -> !it.served(), "not served");
   }
 
+  @Test
+  void aDirectoryThatWentBackIsGivenItsNamesAgain(@TempDir Path spare) throws IOException {
+    cluster.run(
+        "up --regions 3 --nodes 1 --heap-mib 384 --base-port " + ClusterSpec.freeBasePort());
+    List<String> nodes = List.of("virginia-1", "oregon-1", "frankfurt-1");
+    cluster.run("down");
+    nodes.forEach(it -> FileTrees.copy(directoryOf(it), spare.resolve(it)));
+    cluster.run("up");
+    until("an append", () -> at("virginia-1").append("log", "first"), Reply::served);
+
+    cluster.run("down");
+    for (String node : nodes) {
+      revertInPlace(directoryOf(node), spare.resolve(node));
+    }
+    cluster.run("up");
+    assertThat(until("a read", () -> at("oregon-1").entries("log"), Reply::served).entries())
+        .contains("first");
+  }
+
+  private Path directoryOf(String node) {
+    return cluster.local().node(node).dataDir().resolve("store/directory");
+  }
+
   /** Returns the disk of virginia's only node, once that has stopped the region. */
   private Path runASecondDirectory(Path spare) throws IOException {
     cluster.run(

@@ -2,8 +2,8 @@ package dev.tern.simulator.store;
 
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.directory.Claim;
 import dev.tern.core.directory.Directory;
-import dev.tern.core.directory.Location;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
@@ -234,8 +234,8 @@ final class StoreClient {
         ActorId.of(1, "name-" + number),
         (int) cluster.history.newWrite(),
         result -> {
-          if (result instanceof Result.Ok<Location>(Location owner)) {
-            long[] winner = {owner.region()};
+          if (result instanceof Result.Ok<Claim>(Claim claim)) {
+            long[] winner = {claim.location().region()};
             world.trace(() -> name + " is told that claim " + winner[0] + " won " + subject);
             cluster.history.add(
                 new StoreHistory.View(subject, name, askedNanos, world.nanos(), winner));

@@ -1,5 +1,7 @@
 package dev.tern.simulator.store;
 
+import dev.tern.core.ActorId;
+import dev.tern.core.directory.Claim;
 import dev.tern.core.port.Address;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.StoreSettings;
@@ -50,6 +52,9 @@ final class StoreCluster {
   int regionLife;
 
   int directoryLife;
+
+  /** By region, the names that a script has been granted, as its shards would hold them. */
+  final Map<String, Map<ActorId, Claim>> granted = new HashMap<>();
 
   /** Whether the clients are holding still. */
   boolean quiet;

@@ -139,6 +139,8 @@ final class StoreMachine {
     node.identity().mismatch().thenAccept(reason -> refuse(started, reason));
     if (started.alive()) {
       running = new Running(started, loop, node, adapters);
+      new DirectoryCheckClient(cluster, self.address().region(), hostLoop, adapters.directory())
+          .poll();
       if (self.address().region().equals(StoreCluster.REGION)) {
         for (int shard : cluster.shape.shards()) {
           new StoreClient(cluster, self.name(), hostLoop, adapters, shard).start();

@@ -5,16 +5,15 @@ import static dev.tern.simulator.store.OldDirectoryTest.join;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Result;
 import dev.tern.simulator.disk.SimDisk;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The directory has a member in each of three regions, and some of their disks are bad. */
 final class DirectoryLossesTest {
@@ -29,37 +28,32 @@ final class DirectoryLossesTest {
   }
 
   @Test
-  void aCopyOfTheFilesBesideAnEmptyDiskAndALaggardWaitsUntilTheNewerDiskIsBack() {
+  void aCopyOfTheFilesBesideAnEmptyDiskAndALaggardIsGivenItsNamesAgain() {
     play(
         (cluster, members) -> {
-          SimDisk newer = claimAndGoBack(cluster, members, SimDisk::copyOfFiles);
+          claimAndGoBack(cluster, members, SimDisk::copyOfFiles);
           startEmpty(members.europe());
-          assertThat(claims(cluster, members.america(), AMERICA.region())).isEmpty();
-
-          OldDirectoryTest.putBack(List.of(members.asia()), List.of(newer));
-          cluster.world.runForMs(20_000);
           assertThat(claims(cluster, members.america(), AMERICA.region())).containsOnly(ASIA);
         });
   }
 
   @Test
-  void itWaitsBesideAMemberThatIsDeclaredGoneToo() {
+  void soIsOneBesideAMemberThatIsDeclaredGone() {
     play(
         (cluster, members) -> {
           claimAndGoBack(cluster, members, SimDisk::copyOfFiles);
           declareGone(cluster, members.europe());
-          assertThat(claims(cluster, members.america(), AMERICA.region())).isEmpty();
+          assertThat(claims(cluster, members.america(), AMERICA.region())).containsOnly(ASIA);
         });
   }
 
   @Test
-  @ExpectedToFail("G160")
-  void soDoesASnapshotOfTheVolume() {
+  void soIsASnapshotOfTheVolume() {
     play(
         (cluster, members) -> {
           claimAndGoBack(cluster, members, SimDisk::copy);
           startEmpty(members.europe());
-          assertThat(claims(cluster, members.america(), AMERICA.region())).doesNotContain(AMERICA);
+          assertThat(claims(cluster, members.america(), AMERICA.region())).containsOnly(ASIA);
         });
   }
 
@@ -77,23 +71,19 @@ final class DirectoryLossesTest {
 
   /** As when the folders are moved to other file systems while the cluster is stopped. */
   @Test
-  void freshCopiesWaitUntilAnOperatorTakesTheirMarksOff() {
+  void freshCopiesOfEveryMemberNeedNoOperator() {
     play(
         (cluster, members) -> {
           assertThat(claims(cluster, members.asia(), ASIA.region())).containsOnly(ASIA);
           members.all().forEach(it -> it.halt(false));
           members.all().forEach(it -> it.disk = it.disk.copyOfFiles());
           members.all().forEach(StoreMachine::start);
-          assertThat(claims(cluster, members.america(), AMERICA.region())).isEmpty();
-
-          members.all().forEach(DirectoryLossesTest::restartWithoutMark);
-          cluster.world.runForMs(20_000);
           assertThat(claims(cluster, members.america(), AMERICA.region())).containsOnly(ASIA);
         });
   }
 
   @Test
-  void aNewNameGoesToWhoeverAsksAfterAMemberWasDeclaredGoneBesideSoundDisks() {
+  void aNewNameGoesToWhoeverAsksOnceTheRegionOfAGoneMemberIsDeclaredLost() {
     play(
         (cluster, members) -> {
           assertThat(claims(cluster, members.asia(), ASIA.region())).containsOnly(ASIA);
@@ -101,24 +91,35 @@ final class DirectoryLossesTest {
           members.europe().start();
           members.america().start();
           declareGone(cluster, members.asia());
+          ActorId bo = ActorId.of(1, "bo");
+          assertThat(claims(cluster, members.america(), bo, AMERICA.region())).isEmpty();
 
-          assertThat(claims(cluster, members.america(), ActorId.of(1, "bo"), AMERICA.region()))
+          members.america().askAdapters(it -> lose(it.directory(), ASIA.region()));
+          assertThat(claims(cluster, members.america(), bo, AMERICA.region()))
               .containsOnly(AMERICA);
+          assertThat(claims(cluster, members.america(), AMERICA.region())).containsOnly(ASIA);
         });
   }
 
-  /** Asia claims a name without America, and goes back to before. Returns the disk that it had. */
-  private static SimDisk claimAndGoBack(
+  /** Asia claims a name without America, and goes back to before. */
+  private static void claimAndGoBack(
       StoreCluster cluster, Members members, UnaryOperator<SimDisk> copier) {
     members.america().halt(false);
     cluster.world.runForMs(10_000);
     SimDisk copy = copier.apply(members.asia().disk);
     assertThat(claims(cluster, members.asia(), ASIA.region())).containsOnly(ASIA);
     members.europe().halt(false);
-    SimDisk newer = members.asia().disk;
     OldDirectoryTest.putBack(List.of(members.asia()), List.of(copy));
     members.america().start();
-    return newer;
+  }
+
+  private static void lose(Directory directory, int id) {
+    directory.topology(
+        result -> {
+          Topology now = ((Result.Ok<Topology>) result).value();
+          Topology.Region lost = now.regions().get(id - 1).with(Topology.Standing.LOST, 0);
+          directory.propose(now.with(lost), _ -> {});
+        });
   }
 
   private static void startEmpty(StoreMachine machine) {
@@ -131,17 +132,6 @@ final class DirectoryLossesTest {
       cluster.everyone().forEach(it -> it.ask(node -> node.declareGone(dead.self.address())));
       cluster.world.runForMs(1_000);
     }
-  }
-
-  private static void restartWithoutMark(StoreMachine machine) {
-    machine.halt(false);
-    try {
-      Files.delete(machine.disk.mount().resolve("store/directory/emptied"));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    machine.disk.unmount();
-    machine.start();
   }
 
   private static void play(BiConsumer<StoreCluster, Members> script) {

@@ -3,6 +3,7 @@ package dev.tern.simulator.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.directory.Claim;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
@@ -16,6 +17,7 @@ import dev.tern.testkit.world.SimLinks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -144,6 +146,20 @@ final class OldDirectoryTest {
           List<Location> told = new ArrayList<>();
           goBack(cluster, episodes, () -> {}, () -> told.addAll(claims(cluster, own, 1)));
           assertThat(told).doesNotContain(new Location(1, 1));
+        });
+  }
+
+  @Test
+  void disksThatKnowOfAnotherRegionGrantNothingEvenWhileItIsCutOff() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          cluster.quiet = true;
+          episodes.operator.setStanding("as", Topology.Standing.ACTIVE);
+          episodes.operator.setStanding("us", Topology.Standing.ACTIVE);
+          StoreMachine own = cluster.machines.getFirst();
+          List<Location> told = new ArrayList<>();
+          goBack(cluster, episodes, () -> {}, () -> told.addAll(claims(cluster, own, 1)));
+          assertThat(told).isEmpty();
         });
   }
 
@@ -414,8 +430,15 @@ final class OldDirectoryTest {
                       actor,
                       region,
                       result -> {
-                        if (result instanceof Result.Ok<Location>(Location owner)) {
-                          told.add(owner);
+                        if (result instanceof Result.Ok<Claim>(Claim claim)) {
+                          told.add(claim.location());
+                          if (claim.binding() && claim.location().region() == region) {
+                            cluster
+                                .granted
+                                .computeIfAbsent(
+                                    machine.self.address().region(), _ -> new LinkedHashMap<>())
+                                .put(actor, claim);
+                          }
                         }
                       }));
       cluster.world.runForMs(500);

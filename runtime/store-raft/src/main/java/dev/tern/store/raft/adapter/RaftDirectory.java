@@ -2,7 +2,12 @@ package dev.tern.store.raft.adapter;
 
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.directory.CheckAnswer;
+import dev.tern.core.directory.Claim;
+import dev.tern.core.directory.ClaimPosition;
 import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.DirectoryCheck;
+import dev.tern.core.directory.DirectoryState;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
@@ -26,13 +31,15 @@ public final class RaftDirectory implements Directory {
       "the directory that answered has all its replicas in another region, so this one has only just joined, or that runs on old disks; try again";
 
   /** What stands in the directory, and how many regions that knew of. */
-  private record Standing<T>(T value, int regions) {}
+  private record Standing<T>(Result<T> value, int regions) {}
 
+  private final Loop loop;
   private final GroupClient group;
   private final PackedEntry changes;
   private IntSupplier knownRegions = () -> 0;
 
   public RaftDirectory(Loop loop, GroupClient group) {
+    this.loop = loop;
     this.group = group;
     changes = new PackedEntry(loop, group, LINGER_MS, Output::new);
   }
@@ -43,16 +50,16 @@ public final class RaftDirectory implements Directory {
   }
 
   @Override
-  public void claim(ActorId actor, int region, Consumer<Result<Location>> done) {
+  public void claim(ActorId actor, int region, Consumer<Result<Claim>> done) {
     changes.add(
         entry -> DirectoryRequests.addClaim(entry, actor, region),
-        in -> new Standing<>(Location.read(in), in.readVarInt()),
+        in -> new Standing<>(Claim.read(in).asResult(), in.readVarInt()),
         unlessGoneBack(result -> done.accept(unlessOutgrown(result))));
   }
 
   /** Disks from just after this region joined lack no region, but only its replica. */
-  private Result<Location> unlessOutgrown(Result<Location> result) {
-    return result instanceof Result.Ok<Location> && group.mayBeOutgrown()
+  private Result<Claim> unlessOutgrown(Result<Claim> result) {
+    return result instanceof Result.Ok<Claim> && group.mayBeOutgrown()
         ? new Result.Failed<>(NO_MEMBER)
         : result;
   }
@@ -92,10 +99,30 @@ public final class RaftDirectory implements Directory {
     changes.add(
         entry -> DirectoryRequests.addTopology(entry, next),
         in -> {
+          boolean answered = in.readBoolean();
           Topology topology = Topology.read(in);
-          return new Standing<>(topology, topology.regions().size());
+          return new Standing<>(
+              new DirectoryState.Proposal(topology, answered).asResult(),
+              topology.regions().size());
         },
         unlessGoneBack(done));
+  }
+
+  @Override
+  public void check(Consumer<Result<DirectoryCheck>> done) {
+    group.ask(
+        DirectoryRequests.check(), ReplicaReads.READ_WEIGHT, false, DirectoryCheck::read, done);
+  }
+
+  /** A second directory gets no answer, and so grants nothing if it knows of this region. */
+  @Override
+  public void answer(CheckAnswer answer, Consumer<Result<ClaimPosition>> done) {
+    if (group.mayBeOutgrown()) {
+      group.refresh();
+      GroupClient.failSoon(loop, NO_MEMBER, done);
+    } else {
+      changes.add(entry -> DirectoryRequests.addAnswer(entry, answer), ClaimPosition::read, done);
+    }
   }
 
   /**
@@ -109,9 +136,7 @@ public final class RaftDirectory implements Directory {
         done.accept(
             switch (result) {
               case Result.Ok<Standing<T>>(Standing<T> it) ->
-                  known > 1 && it.regions() < known
-                      ? new Result.Failed<>(GONE_BACK)
-                      : new Result.Ok<>(it.value());
+                  known > 1 && it.regions() < known ? new Result.Failed<>(GONE_BACK) : it.value();
               case Result.Failed<Standing<T>>(String reason, boolean forGood) ->
                   new Result.Failed<>(reason, forGood);
             });

@@ -27,7 +27,7 @@ public interface ReplicaOwner {
         }
 
         @Override
-        public boolean isUnwitnessed(String group) {
+        public boolean isUnwitnessed() {
           return false;
         }
 
@@ -53,7 +53,7 @@ public interface ReplicaOwner {
   List<Address> holders(String group);
 
   /** Whether it is known that no other region could tell if the group went back in time. */
-  boolean isUnwitnessed(String group);
+  boolean isUnwitnessed();
 
   /**
    * A group that has no leader counts this node among its members, and it has no open replica.

@@ -69,7 +69,7 @@ final class ReplicaRun {
 
   void open(ReplicatedStateMachine.Opener opener, ReplicaStorage.Doubt doubt, boolean firstDisk) {
     wire.coldStart().require();
-    boolean unwitnessed = wire.owner().isUnwitnessed(name());
+    boolean unwitnessed = wire.owner().isUnwitnessed();
     then(
         () -> {
           ReplicaStorage disk = new ReplicaStorage(wire, opener, doubt, this::fail);

@@ -2,13 +2,15 @@ package dev.tern.store.raft.machine;
 
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.directory.CheckAnswer;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 
 /**
  * The caller's half of the format that {@link DirectoryRules} reads. An entry is a run of changes,
  * and is answered with what then stands for each claim and each topology, in order. A claim is also
- * told how many regions the directory knows.
+ * told how many regions the directory knows, and a topology whether it must wait. An answer to the
+ * check is told where the log is.
  */
 public final class DirectoryRequests {
   /** A change's first byte. Ordinals are on disk. */
@@ -18,15 +20,19 @@ public final class DirectoryRequests {
     FOLLOW,
     TOPOLOGY,
     SPREAD,
+    /** A claim in a log of disk format 5, likewise. */
+    UNCHECKED_CLAIM,
+    COLD_START,
     CLAIM,
-    COLD_START
+    CHECK_ANSWER
   }
 
   /** A question's first byte. */
   enum Question {
     LOOK_UP,
     TOPOLOGY,
-    SPREAD_AND_TOPOLOGY
+    SPREAD_AND_TOPOLOGY,
+    CHECK
   }
 
   private DirectoryRequests() {}
@@ -43,6 +49,14 @@ public final class DirectoryRequests {
 
   public static void addTopology(Output entry, Topology next) {
     next.write(entry.writeByte(Kind.TOPOLOGY.ordinal()));
+  }
+
+  public static void addAnswer(Output entry, CheckAnswer answer) {
+    answer.write(entry.writeByte(Kind.CHECK_ANSWER.ordinal()));
+  }
+
+  public static byte[] check() {
+    return new byte[] {(byte) Question.CHECK.ordinal()};
   }
 
   /** An entry that records an index at which the members were in several regions. */

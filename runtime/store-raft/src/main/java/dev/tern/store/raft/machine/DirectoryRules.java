@@ -5,30 +5,20 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
+import dev.tern.core.directory.CheckAnswer;
+import dev.tern.core.directory.DirectoryState;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.store.Commit.Operation;
 import dev.tern.core.store.Store;
 import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.machine.DirectoryRequests.Kind;
 import dev.tern.store.raft.machine.DirectoryRequests.Question;
 import dev.tern.store.raft.table.Tables;
 import java.io.IOException;
-import java.util.function.Consumer;
+import java.io.UncheckedIOException;
 
-/**
- * Claims and the topology. An actor's location is kept in the table of its shard, and the topology
- * in that of the system shard. It needs tables that show a writer its own writes.
- *
- * @param onInstalled is told each new topology, on the thread that applies it
- */
-public record DirectoryRules(Consumer<Topology> onInstalled) implements GroupRules {
-  private static final byte[] TOPOLOGY_KEY = {'t'};
-  private static final byte[] SPREAD_KEY = {'s'};
-
-  /** Set while the cluster has had several regions since before any loss. */
-  private static final byte[] SHARED_KEY = {'r'};
-
+/** The entries of the directory's log, applied to its {@link DirectoryRows}. */
+public record DirectoryRules() implements GroupRules {
   private static final Kind[] KINDS = Kind.values();
   private static final Question[] QUESTIONS = Question.values();
 
@@ -36,11 +26,16 @@ public record DirectoryRules(Consumer<Topology> onInstalled) implements GroupRul
   public void validate(Input entry) {
     while (entry.remaining() > 0) {
       switch (entry.readEnum(KINDS)) {
-        case CLAIM, OLD_CLAIM -> validate(ActorId.read(entry), claimed(entry));
+        case CLAIM, UNCHECKED_CLAIM, OLD_CLAIM -> validate(ActorId.read(entry), claimed(entry));
         case FOLLOW -> validate(ActorId.read(entry), Location.read(entry));
         case TOPOLOGY -> Topology.read(entry);
         case SPREAD -> entry.readVarLong();
         case COLD_START -> throw new Malformed("only a group's leader records a cold start");
+        case CHECK_ANSWER -> {
+          if (CheckAnswer.read(entry) instanceof CheckAnswer.Names it) {
+            it.names().forEach(name -> validate(name.actor(), name.location()));
+          }
+        }
       }
     }
   }
@@ -63,33 +58,40 @@ public record DirectoryRules(Consumer<Topology> onInstalled) implements GroupRul
   public byte[] apply(long term, Input entry, Tables tables, Tables.Writer writer)
       throws IOException {
     Output answer = new Output();
-    int regions = -1;
-    while (entry.remaining() > 0) {
-      Kind kind = entry.readEnum(KINDS);
-      switch (kind) {
-        case CLAIM, OLD_CLAIM -> {
-          ActorId actor = ActorId.read(entry);
-          Location asked = claimed(entry);
-          if (regions < 0) {
-            regions = countRegions(tables);
-            if (kind == Kind.CLAIM && regions > 1) {
-              noteShared(term, tables, writer);
-            }
-          }
-          raise(actor, kind == Kind.CLAIM ? grantable(asked, term, tables) : asked, tables, writer)
-              .write(answer);
-          answer.writeVarLong(regions);
-        }
-        case FOLLOW -> raise(ActorId.read(entry), Location.read(entry), tables, writer);
-        case TOPOLOGY -> install(Topology.read(entry), tables, writer).write(answer);
-        case COLD_START -> ColdStartRow.write(entry.readLong(), tables, writer);
-        case SPREAD -> {
-          long index = Math.max(entry.readVarLong(), spreadIndex(tables));
-          put(Store.SYSTEM_SHARD, SPREAD_KEY, out -> out.writeVarLong(index), tables, writer);
+    DirectoryRows rows = new DirectoryRows(tables, writer);
+    try {
+      while (entry.remaining() > 0) {
+        apply(term, entry, rows, answer);
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    rows.finish();
+    return answer.toBytes();
+  }
+
+  private static void apply(long term, Input entry, DirectoryRows rows, Output answer) {
+    DirectoryState state = new DirectoryState(rows);
+    switch (entry.readEnum(KINDS)) {
+      case CLAIM -> {
+        state.claim(ActorId.read(entry), entry.readVarInt()).write(answer);
+        answer.writeVarLong(rows.regions());
+      }
+      case OLD_CLAIM -> state.raise(ActorId.read(entry), claimed(entry));
+      case UNCHECKED_CLAIM ->
+          state.raise(ActorId.read(entry), asGranted(claimed(entry), term, rows));
+      case FOLLOW -> state.raise(ActorId.read(entry), Location.read(entry));
+      case TOPOLOGY -> {
+        DirectoryState.Proposal result = state.propose(Topology.read(entry));
+        result.standing().write(answer.writeBoolean(result.answered()));
+        if (rows.isShared() && !hasSeveralRegions(result.standing())) {
+          rows.setShared(false);
         }
       }
+      case SPREAD -> rows.raiseSpreadIndex(entry.readVarLong());
+      case COLD_START -> state.coldStart(entry.readLong());
+      case CHECK_ANSWER -> state.take(CheckAnswer.read(entry)).write(answer);
     }
-    return answer.toBytes();
   }
 
   private static Location claimed(Input entry) {
@@ -97,61 +99,22 @@ public record DirectoryRules(Consumer<Topology> onInstalled) implements GroupRul
   }
 
   /**
-   * A loss may have taken the claims of actors that live on. It is accepted only in a cluster of
-   * one region, which is the first or its heir, so from then on only that can tell if a name is
-   * new. Among several regions the term tells only that a member was declared gone.
+   * Disk format 5 had no check. Once a cluster of one region had accepted a loss, it gave every
+   * name that it lacked to that region, and its log must be replayed so.
    */
-  private static Location grantable(Location asked, long term, Tables tables) throws IOException {
-    return RejoinGuard.lossesBefore(term) == 0 || isShared(tables)
-        ? asked
-        : new Location(Topology.FIRST_REGION, 1);
-  }
-
-  /**
-   * Only a claim of the new kind may do this, or replicas of an older release's log would differ.
-   */
-  private static void noteShared(long term, Tables tables, Tables.Writer writer)
-      throws IOException {
-    if (RejoinGuard.lossesBefore(term) == 0
-        && !isShared(tables)
-        && hasSeveralRegions(topology(tables))) {
-      put(Store.SYSTEM_SHARD, SHARED_KEY, out -> out.writeBoolean(true), tables, writer);
+  private static Location asGranted(Location asked, long term, DirectoryRows rows) {
+    boolean afterLoss = RejoinGuard.lossesBefore(term) > 0;
+    if (rows.isFirstClaim()
+        && !afterLoss
+        && !rows.isShared()
+        && hasSeveralRegions(rows.topology())) {
+      rows.setShared(true);
     }
-  }
-
-  private static boolean isShared(Tables tables) throws IOException {
-    byte[] value = tables.get(Store.SYSTEM_SHARD, SHARED_KEY);
-    return value != null && new Input(value).readBoolean();
+    return afterLoss && !rows.isShared() ? new Location(Topology.FIRST_REGION, 1) : asked;
   }
 
   private static boolean hasSeveralRegions(Topology topology) {
     return topology.regions().stream().filter(it -> !it.standing().gone()).count() > 1;
-  }
-
-  /**
-   * Keeps the higher generation, or else the first to come. A claim thus wins only over nothing.
-   */
-  private static Location raise(ActorId actor, Location next, Tables tables, Tables.Writer writer)
-      throws IOException {
-    Location standing = locate(actor, tables);
-    if (next.generation() <= standing.generation()) {
-      return standing;
-    }
-    put(actor.shard(), actor.bytes(), next::write, tables, writer);
-    return next;
-  }
-
-  private Topology install(Topology next, Tables tables, Tables.Writer writer) throws IOException {
-    Topology standing = topology(tables);
-    if (!next.follows(standing)) {
-      return standing;
-    }
-    put(Store.SYSTEM_SHARD, TOPOLOGY_KEY, next::write, tables, writer);
-    if (isShared(tables) && !hasSeveralRegions(next)) {
-      put(Store.SYSTEM_SHARD, SHARED_KEY, out -> out.writeBoolean(false), tables, writer);
-    }
-    onInstalled.accept(next);
-    return next;
   }
 
   @Override
@@ -162,45 +125,24 @@ public record DirectoryRules(Consumer<Topology> onInstalled) implements GroupRul
   @Override
   public Standing answer(Input question, Tables tables, Output answer) throws IOException {
     switch (question.readEnum(QUESTIONS)) {
-      case LOOK_UP -> locate(ActorId.read(question), tables).write(answer);
-      case TOPOLOGY -> topology(tables).write(answer);
-      case SPREAD_AND_TOPOLOGY -> topology(tables).write(answer.writeVarLong(spreadIndex(tables)));
+      case LOOK_UP -> DirectoryRows.locationIn(tables, ActorId.read(question)).write(answer);
+      case TOPOLOGY -> DirectoryRows.topologyIn(tables).write(answer);
+      case SPREAD_AND_TOPOLOGY -> {
+        answer.writeVarLong(DirectoryRows.spreadIndexIn(tables));
+        DirectoryRows.topologyIn(tables).write(answer);
+      }
+      case CHECK -> DirectoryRows.checkIn(tables).write(answer);
     }
     return Standing.ANSWERED;
   }
 
-  /** Adds to an entry a claim of the name in a row of a shard's table, for the region there. */
+  /**
+   * Adds to an entry the name in a row of a shard's table, for the region there. Unlike a claim, it
+   * does not wait for the check.
+   */
   public static void addClaimOf(Store.Entry row, Output entry) {
     ActorId actor = ActorId.read(new Input(new Output().writeBytes(row.key()).toBytes()));
-    DirectoryRequests.addClaim(entry, actor, Location.read(new Input(row.value())).region());
-  }
-
-  private static Location locate(ActorId actor, Tables tables) throws IOException {
-    byte[] value = tables.get(actor.shard(), actor.bytes());
-    return value == null ? Location.UNKNOWN : Location.read(new Input(value));
-  }
-
-  private static Topology topology(Tables tables) throws IOException {
-    byte[] value = tables.get(Store.SYSTEM_SHARD, TOPOLOGY_KEY);
-    return value == null ? Topology.EMPTY : Topology.read(new Input(value));
-  }
-
-  private static long spreadIndex(Tables tables) throws IOException {
-    byte[] value = tables.get(Store.SYSTEM_SHARD, SPREAD_KEY);
-    return value == null ? 0 : new Input(value).readVarLong();
-  }
-
-  private static int countRegions(Tables tables) throws IOException {
-    byte[] value = tables.get(Store.SYSTEM_SHARD, TOPOLOGY_KEY);
-    return value == null ? 0 : Topology.countRegions(new Input(value));
-  }
-
-  private static void put(
-      int shard, byte[] key, Consumer<Output> value, Tables tables, Tables.Writer writer) {
-    Output row = new Output().writeRaw(key);
-    value.accept(row);
-    writer.batch(shard, tables.state(shard));
-    writer.write(Operation.PUT, row.array(), 0, key.length, key.length, row.size() - key.length);
-    writer.endBatch();
+    Location claim = new Location(Location.read(new Input(row.value())).region(), 1);
+    DirectoryRequests.addFollow(entry, actor, claim);
   }
 }

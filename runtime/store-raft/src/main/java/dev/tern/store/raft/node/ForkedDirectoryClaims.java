@@ -108,7 +108,7 @@ final class ForkedDirectoryClaims {
         scratch.resolve("copy"),
         self,
         platform.background(),
-        path -> new TableMachine(path, new DirectoryRules(_ -> {}), storage));
+        path -> new TableMachine(path, new DirectoryRules(), storage));
   }
 
   private void propose(RaftDirectory directory, List<Path> kept, int left) {

@@ -231,10 +231,9 @@ public final class LocalReplicas implements ReplicaOwner {
     return identity.holders(numberOf(group).orElseThrow());
   }
 
-  /** The regions keep marks of each other's shards, and none of the directory. */
   @Override
-  public boolean isUnwitnessed(String group) {
-    return group.equals(GroupView.nameOf(DIRECTORY)) || isOnlyRegion();
+  public boolean isUnwitnessed() {
+    return isOnlyRegion();
   }
 
   private boolean isOnlyRegion() {
@@ -426,9 +425,7 @@ public final class LocalReplicas implements ReplicaOwner {
     GroupSettings sized =
         base.withSnapshotLogBytes(settings.snapshotLogBytes()).withScrub(settings.scrub());
     GroupRules rules =
-        group == DIRECTORY
-            ? new DirectoryRules(_ -> {})
-            : new RegionRules(group, settings.groups());
+        group == DIRECTORY ? new DirectoryRules() : new RegionRules(group, settings.groups());
     GroupSettings paced =
         group == DIRECTORY ? sized.wideArea() : sized.withBatchGapUs(settings.batchGapUs());
     LocalReplica opened =

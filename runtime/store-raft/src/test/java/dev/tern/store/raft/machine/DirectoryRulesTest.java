@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.directory.CheckAnswer;
+import dev.tern.core.directory.Claim;
+import dev.tern.core.directory.ClaimPosition;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.store.raft.table.BlockCache;
@@ -20,6 +23,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DirectoryRulesTest {
   private static final long TERM_AFTER_LOSS = 1_000_000_001;
+  private static final int FORMAT_4_CLAIM = 0;
+  private static final int FORMAT_5_CLAIM = 4;
+  private static final long ROUND = 77;
+  private static final ActorId ANA = ActorId.of(7, "ana");
 
   @TempDir Path folder;
   private BlockCache cache;
@@ -31,7 +38,7 @@ class DirectoryRulesTest {
     machine =
         new TableMachine(
             folder,
-            new DirectoryRules(_ -> {}),
+            new DirectoryRules(),
             it -> new BufferedTables(it, cache, 1 << 20, Compaction.LEVELED));
   }
 
@@ -110,28 +117,55 @@ class DirectoryRulesTest {
 
   @Test
   void aClaimInTheLogOfAnOlderReleaseIsAppliedAsItWasThen() throws IOException {
-    Output entry = new Output();
-    DirectoryRequests.addClaim(entry, ActorId.of(7, "ana"), 2);
-    byte[] older = entry.toBytes();
-    older[0] = 0;
-
-    byte[] answer = machine.apply(1, TERM_AFTER_LOSS, new Input(older));
-
-    assertThat(Location.read(new Input(answer)).region()).isEqualTo(2);
+    assertThat(claim(1, TERM_AFTER_LOSS, "ana", FORMAT_4_CLAIM)).isEqualTo(2);
   }
 
-  /** The region that has the name once the second has claimed it. */
-  private int claim(long index, long term, String name) throws IOException {
+  @Test
+  void aNameWaitsAfterAColdStartForItsShardAndForTheTopology() throws IOException {
+    Topology first = propose(1, Topology.EMPTY.with(region(1, "eu")));
+    machine.apply(2, 1, new Input(new Output().writeByte(5).writeLong(ROUND).toBytes()));
+    answer(3, new CheckAnswer.ShardChecked(ROUND, 1, ANA.shard()));
+    assertThat(claimAna(4)).isEqualTo(new Claim(Location.UNKNOWN, ClaimPosition.NONE));
+
+    answer(5, new CheckAnswer.KnownTopology(ROUND + 1, 1, first));
+    assertThat(claimAna(6).binding()).as("after an answer to another round").isFalse();
+
+    answer(7, new CheckAnswer.KnownTopology(ROUND, 1, first));
+    assertThat(claimAna(8)).isEqualTo(new Claim(new Location(2, 1), new ClaimPosition(ROUND, 1)));
+  }
+
+  private void answer(long index, CheckAnswer answer) throws IOException {
     Output entry = new Output();
-    DirectoryRequests.addClaim(entry, ActorId.of(7, name), 2);
-    byte[] answer = machine.apply(index, term, new Input(entry.toBytes()));
-    return Location.read(new Input(answer)).region();
+    DirectoryRequests.addAnswer(entry, answer);
+    machine.apply(index, 1, new Input(entry.toBytes()));
+  }
+
+  private Claim claimAna(long index) throws IOException {
+    Output entry = new Output();
+    DirectoryRequests.addClaim(entry, ANA, 2);
+    return Claim.read(new Input(machine.apply(index, TERM_AFTER_LOSS, new Input(entry.toBytes()))));
+  }
+
+  /** The region that has the name once the second has claimed it, in a log of disk format 5. */
+  private int claim(long index, long term, String name) throws IOException {
+    return claim(index, term, name, FORMAT_5_CLAIM);
+  }
+
+  private int claim(long index, long term, String name, int kind) throws IOException {
+    Output entry = new Output().writeByte(kind);
+    ActorId.of(7, name).write(entry);
+    machine.apply(index, term, new Input(entry.writeVarLong(2).toBytes()));
+    Output found = new Output();
+    machine.answer(new Input(DirectoryRequests.lookUp(ActorId.of(7, name))), found);
+    return Location.read(new Input(found.toBytes())).region();
   }
 
   private Topology propose(long index, Topology next) throws IOException {
     Output entry = new Output();
     DirectoryRequests.addTopology(entry, next);
-    return Topology.read(new Input(machine.apply(index, 1, new Input(entry.toBytes()))));
+    Input answer = new Input(machine.apply(index, 1, new Input(entry.toBytes())));
+    assertThat(answer.readBoolean()).as("it is answered").isTrue();
+    return Topology.read(answer);
   }
 
   private static Topology.Region region(int id, String name) {

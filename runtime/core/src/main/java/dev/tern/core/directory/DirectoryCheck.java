@@ -1,0 +1,174 @@
+package dev.tern.core.directory;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.Limits;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The directory's check of its own past. After a cold start its log may have gone back, so a round
+ * begins in which each region says what it knows: its coordinator the topology, and each shard the
+ * names. A name belongs to one shard number, so it waits for only that shard of each region.
+ * journal/directory-check.md has the argument.
+ *
+ * @param position where the log is now. Its round is 0 until the first cold start.
+ * @param earlier where each of the latest rounds before this one ended, in this log
+ * @param awaited the regions that have yet to answer in full
+ * @param vouched whether an operator has said that the log has not gone back
+ */
+public record DirectoryCheck(
+    ClaimPosition position, List<ClaimPosition> earlier, List<Awaited> awaited, boolean vouched) {
+  public static final DirectoryCheck NONE =
+      new DirectoryCheck(ClaimPosition.NONE, List.of(), List.of(), false);
+
+  public static final String UNFINISHED =
+      "the directory has restarted, and waits to hear from every region; see 'tern status'";
+
+  /** Stands for a region's topology, among the numbers of its shards. */
+  public static final int TOPOLOGY = Limits.SHARDS;
+
+  /** A shard whose last claim is from an older round gives its names again. */
+  private static final int MOST_ROUNDS = 64;
+
+  /**
+   * @param parts shards and {@link #TOPOLOGY}; never changed
+   */
+  public record Awaited(int region, BitSet parts) {
+    private static Awaited whole(Topology.Region region) {
+      BitSet parts = new BitSet();
+      parts.set(0, TOPOLOGY + 1);
+      return new Awaited(region.id(), parts);
+    }
+
+    private Awaited without(int part) {
+      BitSet rest = (BitSet) parts.clone();
+      rest.clear(part);
+      return new Awaited(region, rest);
+    }
+
+    private static Awaited read(Input in) {
+      return new Awaited(in.readVarInt(), BitSet.valueOf(in.readBytes()));
+    }
+
+    private void write(Output out) {
+      out.writeVarLong(region).writeBytes(parts.toByteArray());
+    }
+  }
+
+  public long round() {
+    return position.round();
+  }
+
+  /** Whether some name or change of the topology may have to wait. */
+  public boolean unfinished() {
+    return !vouched && !awaited.isEmpty();
+  }
+
+  public boolean awaits(int region) {
+    return awaited.stream().anyMatch(it -> it.region == region);
+  }
+
+  public boolean awaits(int region, int part) {
+    return awaited.stream().anyMatch(it -> it.region == region && it.parts.get(part));
+  }
+
+  /** Whether some region may know a later topology than the directory does. */
+  public boolean doubtsTopology() {
+    return !vouched && awaited.stream().anyMatch(it -> it.parts.get(TOPOLOGY));
+  }
+
+  /** Whether the log has every claim up to a position. */
+  public boolean holds(ClaimPosition claimed) {
+    return claimed.round() != 0
+        && (claimed.round() == round()
+            || earlier.stream()
+                .anyMatch(end -> end.round() == claimed.round() && !end.precedes(claimed)));
+  }
+
+  /**
+   * Even on an operator's word the claimant itself must have answered, since a grant replaces the
+   * position that would show what is missing.
+   */
+  boolean grants(int region, int shard) {
+    if (awaited.isEmpty()) {
+      return true;
+    }
+    return vouched
+        ? !awaits(region, shard)
+        : !doubtsTopology() && awaited.stream().noneMatch(it -> it.parts.get(shard));
+  }
+
+  DirectoryCheck afterColdStart(long id, Topology topology) {
+    List<ClaimPosition> ended = Stream.concat(earlier.stream(), Stream.of(position)).toList();
+    return new DirectoryCheck(
+        new ClaimPosition(id, 0),
+        ended.subList(Math.max(0, ended.size() - MOST_ROUNDS), ended.size()),
+        everyone(topology),
+        false);
+  }
+
+  DirectoryCheck afterClaim() {
+    return new DirectoryCheck(
+        new ClaimPosition(round(), position.claims() + 1), earlier, awaited, vouched);
+  }
+
+  DirectoryCheck afterAnswer(int region, int part) {
+    List<Awaited> rest =
+        awaited.stream()
+            .map(it -> it.region == region ? it.without(part) : it)
+            .filter(it -> !it.parts.isEmpty())
+            .toList();
+    return new DirectoryCheck(position, earlier, rest, vouched);
+  }
+
+  DirectoryCheck afterVouching() {
+    return new DirectoryCheck(position, earlier, awaited, true);
+  }
+
+  /** Awaits the regions that the log had forgotten, now that their topology has been put back. */
+  DirectoryCheck afterRecalling(Topology before, Topology after) {
+    Stream<Awaited> recalled = whole(after, it -> before.lacks(it.id()));
+    return new DirectoryCheck(
+        position, earlier, Stream.concat(awaited.stream(), recalled).toList(), vouched);
+  }
+
+  /**
+   * A region that goes before it has answered takes its positions with it, and the actors that it
+   * claimed may live anywhere. So a round begins that holds no position, and all shards give their
+   * names. If it goes after it has answered, every log that knows it to be gone has its claims.
+   */
+  DirectoryCheck afterInstalling(Topology next) {
+    if (awaited.stream().noneMatch(it -> next.gone(it.region))) {
+      return this;
+    }
+    // Every replica must derive the same id, and the last one was drawn at random.
+    long id = (round() * 0x9E3779B97F4A7C15L + next.version()) | 1;
+    return new DirectoryCheck(new ClaimPosition(id, 0), List.of(), everyone(next), vouched);
+  }
+
+  private static List<Awaited> everyone(Topology topology) {
+    return whole(topology, it -> !it.standing().gone()).toList();
+  }
+
+  private static Stream<Awaited> whole(Topology topology, Predicate<Topology.Region> which) {
+    return topology.regions().stream().filter(which).map(Awaited::whole);
+  }
+
+  public static DirectoryCheck read(Input in) {
+    return new DirectoryCheck(
+        ClaimPosition.read(in),
+        in.readList(ClaimPosition::read),
+        in.readList(Awaited::read),
+        in.readBoolean());
+  }
+
+  public void write(Output out) {
+    position.write(out);
+    out.writeList(earlier, ClaimPosition::write)
+        .writeList(awaited, Awaited::write)
+        .writeBoolean(vouched);
+  }
+}

@@ -1,0 +1,146 @@
+package dev.tern.core.directory;
+
+import dev.tern.core.ActorId;
+import dev.tern.core.port.Result;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What each change does to the directory, over the rows of a replica or of the simulator. Logs are
+ * replayed through it, so a change of its rules needs a new kind of entry.
+ */
+public record DirectoryState(Rows rows) {
+  /** A read shows the writes before it. */
+  public interface Rows {
+    Location location(ActorId actor);
+
+    void put(ActorId actor, Location location);
+
+    Topology topology();
+
+    void put(Topology topology);
+
+    DirectoryCheck check();
+
+    void put(DirectoryCheck check);
+  }
+
+  /**
+   * The answer to a proposal.
+   *
+   * @param answered false if the proposer must wait, since a region may know a later topology
+   */
+  public record Proposal(Topology standing, boolean answered) {
+    public Result<Topology> asResult() {
+      return answered ? new Result.Ok<>(standing) : new Result.Failed<>(DirectoryCheck.UNFINISHED);
+    }
+  }
+
+  public void coldStart(long id) {
+    rows.put(rows.check().afterColdStart(id, rows.topology()));
+  }
+
+  public Claim claim(ActorId actor, int region) {
+    if (!rows.check().grants(region, actor.shard())) {
+      return new Claim(rows.location(actor), ClaimPosition.NONE);
+    }
+    rows.put(rows.check().afterClaim());
+    return new Claim(raise(actor, new Location(region, 1)), rows.check().position());
+  }
+
+  /**
+   * Keeps the higher generation, or else the first to come. A claim thus wins only over nothing.
+   */
+  public Location raise(ActorId actor, Location next) {
+    Location standing = rows.location(actor);
+    if (next.generation() <= standing.generation()) {
+      return standing;
+    }
+    rows.put(actor, next);
+    return next;
+  }
+
+  /**
+   * While the topology is in doubt only a loss is installed, since that may end the doubt. A
+   * command that is about to declare one may also make sure that it has the version that stands.
+   */
+  public Proposal propose(Topology next) {
+    Topology standing = rows.topology();
+    boolean doubted = rows.check().doubtsTopology();
+    if (!next.follows(standing) || (doubted && !onlyLoses(standing, next))) {
+      return new Proposal(standing, !doubted || next.version() == standing.version());
+    }
+    install(next);
+    return new Proposal(next, true);
+  }
+
+  private static boolean onlyLoses(Topology standing, Topology next) {
+    List<Topology.Region> changed =
+        next.regions().stream().filter(it -> !it.equals(standing.region(it.id()))).toList();
+    return !changed.isEmpty()
+        && changed.stream().allMatch(it -> it.standing().lost())
+        && next.era() == standing.era();
+  }
+
+  /** Returns where the log then is, which shows whether the answer was to the current round. */
+  public ClaimPosition take(CheckAnswer answer) {
+    DirectoryCheck check = rows.check();
+    if (answer.round() == check.round()) {
+      switch (answer) {
+        case CheckAnswer.ShardChecked it -> rows.put(check.afterAnswer(it.region(), it.shard()));
+        case CheckAnswer.Names it -> {
+          it.names().forEach(name -> raise(name.actor(), name.location()));
+          rows.put(check.afterClaim());
+        }
+        case CheckAnswer.KnownTopology it -> putBack(it);
+        case CheckAnswer.Vouched _ -> rows.put(check.afterVouching());
+      }
+    }
+    return rows.check().position();
+  }
+
+  private void putBack(CheckAnswer.KnownTopology answer) {
+    Topology standing = rows.topology();
+    Topology next = merged(standing, answer.topology());
+    rows.put(
+        rows.check()
+            .afterRecalling(standing, next)
+            .afterAnswer(answer.region(), DirectoryCheck.TOPOLOGY));
+    if (next.version() != standing.version()) {
+      install(next);
+    }
+  }
+
+  private void install(Topology next) {
+    rows.put(next);
+    rows.put(rows.check().afterInstalling(next));
+  }
+
+  /**
+   * The later of two topologies. A loss or an operator's word may have let the directory go on from
+   * an old one, and then they are joined in a version that every host will take.
+   */
+  private static Topology merged(Topology standing, Topology known) {
+    boolean later = known.version() >= standing.version() && known.keepsRegionsOf(standing);
+    Topology base = later ? known : standing;
+    Topology other = later ? standing : known;
+    List<Topology.Region> regions = new ArrayList<>(base.regions());
+    for (Topology.Region region : other.regions()) {
+      if (base.lacks(region.id())) {
+        regions.add(region);
+      } else if (regions.get(region.id() - 1).token() != region.token()) {
+        return standing; // One id was given to two regions, and nothing can join those.
+      } else if (region.standing().gone() && !base.gone(region.id())) {
+        regions.set(region.id() - 1, region);
+      }
+    }
+    if (regions.equals(base.regions())
+        && (base.version() > other.version() || base.equals(other))) {
+      return base;
+    }
+    return new Topology(
+        Math.max(base.version(), other.version()) + 1,
+        List.copyOf(regions),
+        base.schemas().afterRestoring(other.schemas()));
+  }
+}

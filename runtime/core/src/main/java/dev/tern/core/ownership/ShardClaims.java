@@ -1,0 +1,118 @@
+package dev.tern.core.ownership;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.directory.CheckAnswer;
+import dev.tern.core.directory.Claim;
+import dev.tern.core.directory.ClaimPosition;
+import dev.tern.core.directory.DirectoryCheck;
+import dev.tern.core.port.Result;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoreKeys;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * One shard's claims of names. It stores the position of the last that it acted on, by which it can
+ * tell the {@link DirectoryCheck} whether the log has them all.
+ */
+public final class ShardClaims {
+  private final Shard shard;
+
+  /** The latest that this epoch has stored. */
+  private ClaimPosition stored = ClaimPosition.NONE;
+
+  private int answersBegun;
+  private boolean answering;
+  private long answeredRound;
+
+  ShardClaims(Shard shard) {
+    this.shard = shard;
+  }
+
+  /**
+   * A grant that was asked for before an answer to the check is dropped: it may be from the part of
+   * the log that was lost, and the answer did not count it.
+   */
+  public void claim(ActorId actor, int region, Consumer<Result<Claim>> done) {
+    int begunBefore = answersBegun;
+    shard
+        .site()
+        .directory()
+        .claim(
+            actor,
+            region,
+            result -> {
+              if (answersBegun == begunBefore) {
+                done.accept(result);
+              } else {
+                shard.site().stats().add(HostStats.Event.CLAIM_DROPPED);
+                done.accept(new Result.Failed<>(DirectoryCheck.UNFINISHED));
+              }
+            });
+  }
+
+  /** Call this in the turn that writes what rests on the position. */
+  public void store(ClaimPosition position) {
+    if (!position.precedes(stored)) {
+      stored = position;
+      Output value = new Output();
+      position.write(value);
+      shard.put(StoreKeys.claimPosition(), value.toBytes());
+    }
+  }
+
+  /**
+   * Answers a check that awaits this shard, unless that is under way. A shard whose own store may
+   * have gone back cannot speak for its names.
+   */
+  public void answer(DirectoryCheck check, NameRefills refills) {
+    if (answering
+        || answeredRound == check.round()
+        || !check.awaits(shard.site().cluster().region(), shard.number())
+        || !shard.witnesses().trusted()) {
+      return;
+    }
+    answering = true;
+    answersBegun++;
+    shard.afterCommit(
+        () -> shard.read(StoreKeys.claimPosition(), value -> compare(value, check, refills)));
+  }
+
+  /** A shard with no position may have names from an older format, or from a region that went. */
+  private void compare(Optional<byte[]> value, DirectoryCheck check, NameRefills refills) {
+    if (value.isPresent() && check.holds(ClaimPosition.read(new Input(value.get())))) {
+      report(check.round());
+      return;
+    }
+    refills.add(
+        shard,
+        check.round(),
+        end -> {
+          if (end.round() != check.round()) {
+            answering = false;
+            return;
+          }
+          if (end.claims() > 0) {
+            store(end);
+          }
+          report(check.round());
+        });
+  }
+
+  private void report(long round) {
+    CheckAnswer answer =
+        new CheckAnswer.ShardChecked(round, shard.site().cluster().region(), shard.number());
+    shard
+        .site()
+        .directory()
+        .answer(
+            answer,
+            result -> {
+              answering = false;
+              answeredRound = result instanceof Result.Ok ? round : answeredRound;
+            });
+  }
+}
