@@ -241,6 +241,14 @@ record NodeComponents(
         .findFirst();
   }
 
+  /** What the directory's check has long been waiting for, and what to do about it. */
+  Optional<String> directoryWait() {
+    return hosts.stream()
+        .map(it -> it.membership().directoryCheck().problem())
+        .filter(it -> !it.isEmpty())
+        .findFirst();
+  }
+
   DiskStatus disk() {
     return store == null ? DiskStatus.WELL : store.disk();
   }

@@ -153,7 +153,8 @@ final class NodeOperations implements OperatorApi {
             .filter(it -> !it.getValue().serves())
             .map(it -> describe(it.getKey(), it.getValue()));
     List<String> ofStore = parts.store() instanceof StoreNode store ? store.warnings() : List.of();
-    return Stream.of(unwell, ofStore.stream(), parts.storeDoubt().stream())
+    return Stream.of(
+            unwell, ofStore.stream(), parts.storeDoubt().stream(), parts.directoryWait().stream())
         .flatMap(it -> it)
         .toList();
   }

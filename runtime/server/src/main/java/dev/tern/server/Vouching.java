@@ -62,8 +62,10 @@ final class Vouching {
     if (latest instanceof Result.Failed && !notLost) {
       return new Progress(false, MAY_BE_LOST);
     }
-    host.storeTrust().vouch();
-    return new Progress(true, "the region confirms again");
+    host.vouch();
+    return latest instanceof Result.Ok && host.directoryCheck().vouching()
+        ? new Progress(false, "the region confirms again; the directory has yet to take the word")
+        : new Progress(true, "the region confirms again");
   }
 
   private void refuseIfEnded(Topology topology) {

@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "vouch",
     description =
-        "Have a region that has restarted, and cannot reach every other, confirm again. Give this only if you know that none of its disks, nor its database, was put back to an earlier time. With PostgreSQL, nodes that are away must then never start on their old disks.",
+        "Have a region that has restarted, and cannot reach every other, confirm again. Give this only if you know that none of its disks, nor its database, was put back to an earlier time. If the directory has restarted and waits for a region, this ends that wait too, and you must know the same of every region's disks. With PostgreSQL, nodes that are away must then never start on their old disks.",
     sortOptions = false)
 final class VouchCommand implements Callable<Integer> {
   @ArgGroup(multiplicity = "1")

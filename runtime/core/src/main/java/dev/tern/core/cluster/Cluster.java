@@ -49,4 +49,6 @@ public interface Cluster extends Routes {
   RollbackState storeTrust();
 
   RegionClock clock();
+
+  DirectoryCheckPoll directoryCheck();
 }

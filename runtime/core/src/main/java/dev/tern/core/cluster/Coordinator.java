@@ -88,7 +88,7 @@ final class Coordinator {
     this.systemShard = new SystemShard(loop, clock, parts.store());
     this.roll = new FailureDetector(clock);
     this.stallJudge = new StallDetector(clock, parts.store(), roll);
-    this.registrar = new TopologyUpdater(clock, parts.directory(), settings, chart, roll, gate);
+    this.registrar = new TopologyUpdater(clock, parts, roll, gate);
     this.startedAtMs = clock.nowMs();
     this.epochHeardOf = epochHeardOf;
   }

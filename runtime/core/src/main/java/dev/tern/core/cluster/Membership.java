@@ -66,7 +66,17 @@ public final class Membership extends ViewRoutes implements Cluster {
     LeaseBarrier clearance = new LeaseBarrier(loop, chart, this::cleared);
     this.parts =
         new MembershipContext(
-            loop, network, store, directory, settings, self, chart, clearance, abroad, clock);
+            loop,
+            network,
+            store,
+            directory,
+            settings,
+            self,
+            chart,
+            clearance,
+            abroad,
+            clock,
+            new DirectoryCheckPoll(loop, directory, chart));
   }
 
   /** As {@link #start(ShardHost, NodeBuild)}, in a process that remembers no build. */
@@ -96,6 +106,7 @@ public final class Membership extends ViewRoutes implements Cluster {
     parts.network().listen(Protocol.CLUSTER, (from, in) -> receive(started, from, in));
     parts.network().onDisconnect(started.attendance()::disconnected);
     started.attendance().tickSoon();
+    directoryCheck().poll();
   }
 
   /**
@@ -143,7 +154,8 @@ public final class Membership extends ViewRoutes implements Cluster {
         running != null && running.attendance().draining(),
         isolated(),
         left ? Limits.SHARDS : office == null ? 0 : office.emptiedShards(),
-        problem(office));
+        problem(office),
+        directoryCheck().problem());
   }
 
   private @Nullable String problem(@Nullable CoordinatorInfo office) {
@@ -255,6 +267,17 @@ public final class Membership extends ViewRoutes implements Cluster {
   @Override
   public RollbackState storeTrust() {
     return storeTrust;
+  }
+
+  @Override
+  public DirectoryCheckPoll directoryCheck() {
+    return parts.directoryCheck();
+  }
+
+  /** Takes an operator's word that neither this region's store nor the directory has gone back. */
+  public void vouch() {
+    storeTrust.vouch();
+    directoryCheck().vouch();
   }
 
   private void releaseAll() {

@@ -16,4 +16,5 @@ record MembershipContext(
     ClusterView chart,
     LeaseBarrier clearance,
     RemoteRegions abroad,
-    RegionClock regionClock) {}
+    RegionClock regionClock,
+    DirectoryCheckPoll directoryCheck) {}

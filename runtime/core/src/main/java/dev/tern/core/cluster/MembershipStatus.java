@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param emptiedShards while the region is leaving: how many of its shards are wholly with the heir
  * @param problem what keeps the region from joining, leaving or serving, and how to mend it, or
  *     null
+ * @param directoryWait whom the check of the directory has long been waiting for, or nothing
  */
 public record MembershipStatus(
     int region,
@@ -24,7 +25,8 @@ public record MembershipStatus(
     boolean draining,
     boolean isolated,
     int emptiedShards,
-    @Nullable String problem) {
+    @Nullable String problem,
+    String directoryWait) {
 
   /** A host of this region, and how many shards are assigned to it. */
   public record Host(Address address, String node, String zone, int shards) {}

@@ -110,7 +110,8 @@ final class Subscription {
   /** Returns whether the hint was news. */
   boolean learn(Location location) {
     notHere |= location.region() == 0;
-    boolean news = location.generation() > sequencer.generation();
+    boolean news =
+        location.generation() > sequencer.generation() || (!current && location.rivals(sequencer));
     if (news && current && receivedStaleMs() > 0) {
       // The link to its new region may never have been down, and says nothing of what was missed.
       missedPush = shard.nextTicket();

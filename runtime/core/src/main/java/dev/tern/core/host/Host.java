@@ -11,10 +11,12 @@ import dev.tern.core.cluster.Cluster;
 import dev.tern.core.cluster.Headroom;
 import dev.tern.core.cluster.ShardHost;
 import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.DirectoryCheck;
 import dev.tern.core.directory.RegionCheck;
 import dev.tern.core.link.RegionLinks;
 import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.ownership.EvacuationPacer;
+import dev.tern.core.ownership.NameRefills;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Protocol;
@@ -73,6 +75,7 @@ public final class Host implements ShardHost {
   private final HostDispatcher door;
   private final EvacuationPacer exodus;
   private final HeadroomGauge strain;
+  private final NameRefills refills = new NameRefills();
 
   public Host(
       Loop loop,
@@ -148,6 +151,7 @@ public final class Host implements ShardHost {
     network.listen(
         Protocol.RECOVERY, (from, message) -> desk.receive(from, RecoveryMessage.read(message)));
     cluster.onChange(this::clusterChanged);
+    cluster.directoryCheck().whileAwaited(this::answer);
     slots.startTidying();
   }
 
@@ -330,6 +334,11 @@ public final class Host implements ShardHost {
   /** Takes what one of this host's shards has sent to its own region. */
   private void receiveOwn(ShardEnvelope envelope) {
     door.receive(_ -> false, envelope);
+  }
+
+  private void answer(DirectoryCheck check) {
+    refills.advance();
+    slots.serving().forEach(it -> it.contents().ownership().claims().answer(check, refills));
   }
 
   private void clusterChanged() {

@@ -9,10 +9,13 @@ import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.Check;
 import dev.tern.core.copy.Copy;
+import dev.tern.core.directory.Claim;
+import dev.tern.core.directory.DirectoryCheck;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.ownership.OwnershipRecord;
+import dev.tern.core.ownership.ShardClaims;
 import dev.tern.core.port.Result;
 import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.sequencer.VerdictPage;
@@ -172,19 +175,20 @@ final class RestoreParticipant extends ShardReader {
       then.run();
       return;
     }
-    shard
-        .site()
-        .directory()
-        .claim(
-            pointer.actor(),
-            Topology.FIRST_REGION,
-            result -> {
-              switch (result) {
-                case Result.Ok<Location> _ -> shard.run(then);
-                case Result.Failed<Location> it ->
-                    answer.accept(new RecoveryResponse.Trouble(it.reason(), false));
-              }
-            });
+    ShardClaims claims = contents.ownership().claims();
+    claims.claim(
+        pointer.actor(),
+        Topology.FIRST_REGION,
+        result -> {
+          if (result instanceof Result.Ok<Claim>(Claim claim) && claim.binding()) {
+            shard.run(() -> claims.store(claim.position()));
+            shard.run(then);
+          } else {
+            String reason =
+                result instanceof Result.Failed<Claim> it ? it.reason() : DirectoryCheck.UNFINISHED;
+            answer.accept(new RecoveryResponse.Trouble(reason, false));
+          }
+        });
   }
 
   private void inherit(ShardMessage.Bequest bequest, Consumer<RecoveryResponse> answer) {

@@ -70,6 +70,11 @@ public final class StoreKeys {
     return new byte[] {'!'};
   }
 
+  /** Where the directory's log was at the shard's last claim. A backup leaves it out. */
+  public static byte[] claimPosition() {
+    return new byte[] {'n'};
+  }
+
   /** In one shard, the key of the region's bans. A backup leaves it out. */
   public static byte[] quarantine() {
     return new byte[] {'q'};

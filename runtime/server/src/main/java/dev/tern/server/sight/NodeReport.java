@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What one node tells the node that is surveying their region. */
 record NodeReport(
@@ -36,11 +37,14 @@ record NodeReport(
   }
 
   private static List<String> problemsOf(List<MetricsHistory.Reading> loops) {
-    return loops.stream()
-        .map(it -> it.view().problem())
-        .filter(it -> RollbackState.UNVOUCHED.equals(it) || DatabaseWitnesses.TOO_FEW.equals(it))
-        .distinct()
-        .toList();
+    Stream<String> ofStore =
+        loops.stream()
+            .map(it -> it.view().problem())
+            .filter(
+                it -> RollbackState.UNVOUCHED.equals(it) || DatabaseWitnesses.TOO_FEW.equals(it));
+    Stream<String> ofDirectory =
+        loops.stream().map(it -> it.view().directoryWait()).filter(it -> !it.isEmpty()).limit(1);
+    return Stream.concat(ofStore, ofDirectory).distinct().toList();
   }
 
   static NodeReport of(

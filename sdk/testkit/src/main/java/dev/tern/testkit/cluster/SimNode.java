@@ -221,7 +221,7 @@ public final class SimNode {
   /** Gives an operator's word that the region's store is no old copy. */
   public void vouch() {
     Run first = loops.getFirst();
-    first.loop().execute(first.membership().storeTrust()::vouch);
+    first.loop().execute(first.membership()::vouch);
   }
 
   /** Makes a call as the node does for an operator. If the node is down or dies, nobody answers. */
