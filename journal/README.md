@@ -25,6 +25,12 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Keys of regions that never joined](unknown-regions.md)
 - [Effects: letters, reminders and deletion live in the header](effects.md)
 - [Watching: a standing query, and a mark that the watcher keeps](watching.md)
+- [Dated calls](dated-calls.md)
+- [The region's clock](region-clock.md)
+- [Checking the directory after a cold start](directory-check.md)
+- [Fencing a region before it is replaced](fence.md)
+- [One way back in time](one-way-back.md)
+- [Unfinished tasks: the shard sees them to their end](unfinished-tasks.md)
 
 ## Storage
 
@@ -38,6 +44,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [PostgreSQL as a second store](postgres.md)
 - [Backup, restore and upgrades](recovery.md)
 - [What a restore must not believe](restore-eras.md)
+- [Cold starts](cold-start.md)
 
 ## Speed, and speed under faults
 
@@ -77,6 +84,9 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Sight: sampling on the host, gathering on demand](sight.md)
 - [Quarantine: whom to ban when runs keep being stopped](quarantine.md)
 - [The launcher and the build](build.md)
+- [Objects that are held twice, and collections that a load replaces](shared-objects.md)
+- [Values that stored bytes lack](missing-values.md)
+- [Tying each token key to an issuer and its roles](token-keys.md)
 
 ## Finding out what is wrong
 
@@ -91,3 +101,4 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Checking every answer at two million calls a second](checker.md)
 - [Why a call was late: stalls and a control](late-calls.md)
 - [The four workloads on one large machine](one-machine.md)
+- [Quick tests](quick-tests.md)

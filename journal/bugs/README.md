@@ -1,10 +1,10 @@
 # The bugs, worst first
 
 These are the bugs that were known in `675720e5`, and those that were found while they were being mended. [Earlier ones](../bugs.md) are in one table.
-Each page says how its bug showed, its cause, its fix and its test. [The README](../../README.md#known-issues) says what to do about those that are open,
+Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) say what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 357 bugs, 295 are fixed and 50 are partly fixed. The other 12 are open: for 5 a fix was tried, and 7 have not been tried.
+Of 370 bugs, 332 are fixed, 34 are partly fixed and 4 are open. What is left of the other 0 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -79,6 +79,10 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [U150](U150-invalid-of-an-applied-update.md) | Both clients said `Invalid` of an applied update if its repeat met an expired token. | fixed | |
 | [U14](U14-query-became-an-update.md) | Once a query had become an update, old Java clients were confirmed an old answer. | fixed | |
 | [W8](W8-voucher-paid-twice.md) | The sample paid a voucher twice, and lost a closed account's share. | fixed | |
+| [D200](D200-a-library-map-was-saved-empty.md) | A library's map was confirmed, and came back empty. | fixed | |
+| [D201](D201-an-object-held-twice-came-back-as-two.md) | An object that was held twice came back as two. | fixed | |
+| [D202](D202-a-collection-differed-until-it-was-loaded.md) | A collection behaved in one way until it was loaded, and in another afterwards. | fixed | |
+| [E180](E180-a-task-refunded-what-it-could-not-read.md) | A task took a result that it could not decode for a failure, and refunded an applied update. | fixed | |
 
 ## 2. One player, or an ordinary partition, takes a region down
 
@@ -109,7 +113,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
 | [S7](S7-old-disk-beside-a-bad-one.md) | An old disk beside an empty, damaged or old one lost in silence what the laggard lacked. | **partly fixed** | `SilentLossesTest` |
-| [G160](G160-the-directory-went-back-in-silence.md) | With several regions, an old disk beside a bad one took the directory back in silence, and actors lived twice. A snapshot of a volume still does. | **partly fixed** | `DirectoryLossesTest` |
+| [G160](G160-the-directory-went-back-in-silence.md) | With several regions, an old disk beside a bad one took the directory back in silence, and actors lived twice. | fixed | |
 | [S6](S6-gone-beside-an-old-disk.md) | Declaring a node gone could put a single-instance actor in two regions. | fixed | |
 | [S5](S5-old-disks-and-a-move.md) | Disks from before a move went on without the node that the group moved to, and deleted its replica. | **partly fixed** | `SilentLossesTest` |
 | [S20](S20-sighting-beyond-every-log.md) | A group went on without an entry that one of its members knew to be committed. | fixed | |
@@ -117,8 +121,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S121](S121-letters-after-an-accepted-loss-were-dropped.md) | After an accepted loss, the letters of new confirmed updates were dropped in silence. | fixed | |
 | [S122](S122-a-task-ran-again-after-an-accepted-loss.md) | After an accepted loss, the repeat of a task updated an intact actor twice. | fixed | |
 | [S150](S150-an-awaited-task-ran-again-after-a-loss.md) | After an accepted loss, a task that another awaited ran again, and paid twice. | fixed | |
-| [S181](S181-a-letter-gets-a-second-turn-after-a-loss.md) | After an accepted loss, a reminder or letter gets a second turn at an actor that lost nothing. | **open, tried** | `EffectsAfterALossTest` |
-| [S123](S123-a-loss-was-accepted-beside-a-leaver.md) | A loss was accepted while the only other region was leaving, and actors forked. It still is if every disk that is left is from before that region joined. | **partly fixed** | `KnownRegionsTest`, of which no fix is possible |
+| [S181](S181-a-letter-gets-a-second-turn-after-a-loss.md) | After an accepted loss, a reminder or letter got a second turn at an actor that lost nothing. | fixed | |
+| [S123](S123-a-loss-was-accepted-beside-a-leaver.md) | A loss was accepted while the only other region was leaving, and actors forked. | fixed | |
 | [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart on old disks too. | **partly fixed** | `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState`, of which no fix is possible, and `OnlyRegionGoesBackTest` |
 | [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. | fixed | |
 | [S130](S130-a-lone-node-spoke-for-the-database.md) | One node of three counted as most, and a late standby went unnoticed. | fixed | |
@@ -139,8 +143,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S81](S81-a-sleeper-called-the-wrong-roll.md) | A host that woke to a new assignment called the roll of the wrong nodes. | fixed | |
 | [S4](S4-two-nodes-at-one-address.md) | A node that was replaced at its address while it still ran made two majorities. | fixed | |
 | [S50](S50-a-late-acknowledgement-under-a-new-number.md) | A replaced node's late acknowledgement was counted under its new number. | fixed | |
-| [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that was put back after an unnoticed loss was overwritten, or served another history. That can still be so where the terms of a log are unknown. | **partly fixed** | `UnknownTermsTest` |
-| [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md) | A disk of another history won the election, and two sound replicas were kept aside. That can still be so where the terms of a log are unknown. | **partly fixed** | `UnknownTermsTest` |
+| [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that was put back after an unnoticed loss was overwritten, or served another history. | fixed | |
+| [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md) | A disk of another history won the election, and two sound replicas were kept aside. | fixed | |
 | [S9](S9-the-third-disk-is-useless.md) | With several regions, two lost disks made the sound third one useless. | fixed | |
 | [O40](O40-a-stopped-backup-dropped-the-newer-disk.md) | A backup of stopped disks dropped the newer disk for old ones of a later term, and ended early if every log was damaged at one entry. After a crash it still ends early if no table has that entry. | **partly fixed** | `StoppedReplicaTest` |
 | [U7](U7-letter-between-two-reads-of-a-backup.md) | A letter that was delivered between two reads of a backup was lost by a restore. | fixed | |
@@ -183,14 +187,14 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D6](D6-loading-changed-a-record.md) | A record whose constructor changed its components was changed again by every load. | fixed | |
 | [W10](W10-a-watch-shows-a-lost-value.md) | After an accepted loss, a watch went on showing the lost value. | fixed | |
 | [E14](E14-a-stop-breaks-a-class.md) | A stop in a static initializer had sound calls rejected until a restart. | fixed | |
-| [K11](K11-old-caller-erased-a-component.md) | An old caller that passed a record back erased its new component. It still can by way of another actor. | **partly fixed** | `OlderCallTest` |
-| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes is applied again. | **partly fixed** | `RepeatedKeyTest`, `SuspendedNodeTest` |
+| [K11](K11-old-caller-erased-a-component.md) | An old caller that passed a record back erased its new component. | fixed | |
+| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes was applied again. | fixed | |
 | [W20](W20-timely-repeat-sent-too-late.md) | A key that was repeated in time was sent too late, and applied twice. | fixed | |
 | [E31](E31-an-outage-makes-an-update-look-young.md) | After its region was long down, a task repeated an update that its receiver had forgotten. | fixed | |
 | [E30](E30-an-unheard-update-strands-its-task.md) | A task whose update may have been applied unheard could not be finished after 16 minutes. | fixed | |
 | [U70](U70-a-late-attempt-follows-a-release.md) | An attempt that came just after a task had let go of its key was applied again. | fixed | |
 | [U72](U72-a-closed-copy-took-a-tasks-update.md) | A task's update that a leaving region took in its last seconds could be applied twice. | fixed | |
-| [K10](K10-a-lost-region-goes-on-confirming.md) | A region that was declared lost, but is only cut off, goes on confirming. | **open, tried** | `SafeguardsTest` |
+| [K10](K10-a-lost-region-goes-on-confirming.md) | A region that was declared lost, but was only cut off, went on confirming. | fixed | |
 | [G9](G9-an-unmodifiable-map-lost-its-order.md) | An unmodifiable view of an ordered map arrived in another order. | fixed | |
 | [W9](W9-values-changed-on-the-way.md) | Some values changed between the TypeScript client and an actor. | fixed | |
 | [W4](W4-socket-ignored-min-version.md) | A WebSocket took `minVersion`, and ignored it. | fixed | |
@@ -202,7 +206,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D111](D111-an-accessor-changed-what-was-saved.md) | A record whose accessor clamps a component was saved with another value. | fixed | |
 | [D163](D163-a-final-field-of-a-library-stopped-sorting.md) | A sorted map in a final field that was inherited, or a library's, stopped sorting. | fixed | |
 | [D112](D112-a-sorted-map-stopped-sorting.md) | A sorted map or set that was declared as a plain one stopped sorting once it was loaded. | fixed | |
-| [D113](D113-a-new-initial-value-changed-stored-actors.md) | A new initial value of an added field changed the actors that were stored without it. | **partly fixed** | `ChangedByABuildTest` |
+| [D113](D113-a-new-initial-value-changed-stored-actors.md) | A new initial value of an added field changed the actors that were stored without it. | fixed | |
 | [D162](D162-nullable-changed-an-added-component.md) | A build that only added or removed `@Nullable` changed the actors that were stored without that component. | fixed | |
 | [D120](D120-an-initial-value-hid-the-build-before-a-drop.md) | A changed initial value hid which build came before a drop, and a confirmed update was lost. | fixed | |
 | [D122](D122-a-build-that-moves-a-value-has-an-earlier-schema.md) | If the build that moves a value has an earlier schema, the wrong build outlasts the drop. | fixed | |
@@ -270,7 +274,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [L8](L8-waking-large-actors-fills-the-heap.md) | Waking many large actors at once ended a node. | fixed | |
 | [G7](G7-timed-out-calls-stay-in-memory.md) | Forwarded calls that had timed out stayed in memory while the store was away. | fixed | |
 | [L23](L23-keys-pile-up-while-a-region-is-away.md) | Sequencers' keys pile up without bound while a region is away. They also did while one kept restarting. | **partly fixed** | `KeyHorizonTest` |
-| [G40](G40-an-awaited-outcome-stays-for-good.md) | An outcome that its task never releases stayed for good. One whose id bears no day that has passed still does. | **partly fixed** | `ForgottenDaysTest` |
+| [G40](G40-an-awaited-outcome-stays-for-good.md) | An outcome that its task never releases stayed for good. One of a task that began under disk format 4 still does. | **partly fixed** | `ForgottenDaysTest` |
 | [L24](L24-an-update-of-seconds-is-never-decided.md) | An update that took seconds was never decided. | fixed | |
 | [G4](G4-a-node-without-its-store-keeps-shards.md) | A node that started without its store kept its shards. | fixed | |
 | [L42](L42-a-node-without-its-store-is-given-shards-again.md) | A node that had started without its store was given shards again and again. | fixed | |
@@ -281,7 +285,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [O63](O63-a-power-cut-after-an-accepted-loss.md) | A power cut just after an accepted loss left a group waiting for good. | fixed | |
 | [O64](O64-a-mended-log-counted-as-another-history.md) | A backup of stopped disks took a log that it had mended for another history, and held the same data twice. | fixed | |
 | [S70](S70-a-client-outlives-an-old-store.md) | A Java client never found some shards again after its region's store had been put back. | fixed | |
-| [S66](S66-one-loss-was-counted-twice.md) | One accepted loss was counted twice. It still is if a member restarts just then. | **partly fixed** | `CountedLossesTest` |
+| [S66](S66-one-loss-was-counted-twice.md) | One accepted loss was counted twice. | fixed | |
 | [S85](S85-a-node-that-rejoined-was-taken-for-an-old-disk.md) | A node that had rejoined a group was taken for an old disk, and the group waited. | fixed | |
 | [S65](S65-an-unlisted-node-held-up-a-repair.md) | A node that nobody listed kept a dead member from being replaced. | fixed | |
 | [S80](S80-a-directory-that-came-home-was-never-trusted.md) | A region whose replica of the directory had moved away was refused new plain names for good. | fixed | |
@@ -303,6 +307,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E24](E24-a-static-leak-names-nobody.md) | A leak into a static field ended a node, and no log named it. The log now does, and the node still ends. | **partly fixed** | `FullHeapTest` |
 | [K47](K47-an-unknown-type-blocks-a-leave.md) | A region could not finish leaving while it stored a type that a build lacked. | fixed | |
 | [O41](O41-a-dead-letter-of-an-unknown-type.md) | A dead letter of a type that the build lacked crashed its shard. | fixed | |
+| [X200](X200-a-login-key-made-operators.md) | A login service's key could make an operator. | fixed | |
 
 ## 5. Other broken promises
 
@@ -310,15 +315,15 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | --- | --- | --- | --- |
 | [M11](M11-no-store-no-cold-copies.md) | A region whose own store was away refused every copy that was not in memory. It still refuses new actors if it cannot tell that they are new. | **partly fixed** | `StandInTest` |
 | [M120](M120-large-repeats-got-no-verdict.md) | Repeats of keys with large results got no verdict in another region. Some can still be confirmed there without their results. | **partly fixed** | `LargeRepeatsTest` |
-| [M121](M121-a-receipt-after-two-leaves.md) | A receipt was invalid once its region had left and joined twice. That of a lost update still is. | **partly fixed** | `RejoinTest` |
-| [M170](M170-a-receipt-at-the-heirs-namesake.md) | A receipt was invalid at its heir, once that had left and joined again. That of a lost update still is. | **partly fixed** | `RejoinTest` |
-| [S180](S180-a-gone-member-counts-as-a-loss.md) | A member that was declared gone tied new names to one region, and still leaves tasks in doubt. | **partly fixed** | `AcceptedLossTest` |
+| [M121](M121-a-receipt-after-two-leaves.md) | A receipt was invalid once its region had left and joined twice. | fixed | |
+| [M170](M170-a-receipt-at-the-heirs-namesake.md) | A receipt was invalid at its heir, once that had left and joined again. | fixed | |
+| [S180](S180-a-gone-member-counts-as-a-loss.md) | A member that was declared gone tied new names to one region, and left tasks in doubt. | fixed | |
 | [M73](M73-a-copy-falls-dormant-without-its-store.md) | A copy fell dormant while its store was known to be away, and was then refused. | fixed | |
 | [M74](M74-a-stand-in-refuses-a-recent-client.md) | Without its store, a cold copy refused a client that had lately updated it. It still does just after its shard has moved. | **partly fixed** | `StandInTest` |
 | [M171](M171-two-nodes-and-no-store.md) | Without its store, a region of two nodes refuses its copies once either has restarted. | **open, not tried** | `RestartWithoutStoreTest` |
 | [M38](M38-a-cut-off-region-misses-a-few-calls.md) | A cut-off region failed a few calls that it should have served. | fixed | |
-| [S74](S74-a-restart-waits-for-every-region.md) | A region that restarts while any one other is down confirms nothing. | **open, not tried** | `UnheardWitnessTest` |
-| [S190](S190-two-nodes-restart-in-turn.md) | While another region is out of reach, a region of two nodes confirms nothing once they have restarted in turn. | **open, not tried** | `AbsentRegionTest` |
+| [S74](S74-a-restart-waits-for-every-region.md) | A region that restarted while any one other was down confirmed nothing. With two or three regions that is a limit. | fixed | |
+| [S190](S190-two-nodes-restart-in-turn.md) | While another region was out of reach, a region of two nodes confirmed nothing once they had restarted in turn. | fixed | |
 | [S73](S73-a-short-outage-counted-as-a-restart.md) | Two seconds without its own network stopped a region for as long as another was down. | fixed | |
 | [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refused every multi-instance update. In its last seconds they now wait for their verdicts, and a few are refused. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [M13](M13-a-rejoined-region-refuses-updates.md) | A region that had joined again refused updates while its heir was out of reach. | fixed | |
@@ -355,19 +360,19 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M37](M37-a-backlog-outruns-the-next-delivery.md) | After a partition, a backlog was rejected if its letters were for a receiver that had been failing. | fixed | |
 | [M19](M19-a-receipt-goes-back-to-tentative.md) | A receipt said `tentative` after `confirmed`. | fixed | |
 | [P-6](P-6-a-replaced-host-says-tentative.md) | A replaced host said `tentative` of a receipt whose verdict its region had given. | fixed | |
-| [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never heard its verdict. That is still so for an update with a key whose host restarts. | **partly fixed** | `AbsentClientTest` |
+| [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never heard its verdict. | fixed | |
 | [M71](M71-a-stopped-decoding-bans-a-query.md) | A stopped decoding was held against a query, and its ban ended a watch. | fixed | |
 | [M7](M7-a-watch-falls-silent-after-a-leave.md) | A watch in a region that had left fell silent. | fixed | |
-| [E131](E131-a-slow-task-cut-off-its-caller.md) | A task with no key stopped half-way if a task that it called took over 1.5 s. It still does after 55 s. | **partly fixed** | `SlowTaskTest` |
-| [E151](E151-a-failed-http-call-stranded-its-task.md) | A task that caught a failure of an asynchronous client stayed half done. It still can with a client that is not the JDK's. | **partly fixed** | `BlockingReplayTest` |
-| [E152](E152-two-caught-failures-stop-a-task.md) | A task that catches two failures side by side stays in doubt. | **open, not tried** | `HalfDoneTaskTest` |
-| [E153](E153-a-made-up-key-stops-a-task.md) | A task that updates a key of a region which never joined stays in doubt. | **open, not tried** | `HalfDoneTaskTest` |
-| [E154](E154-a-deleted-actors-task-runs.md) | A task of a deleted actor still runs. | **open, not tried** | None. |
+| [E131](E131-a-slow-task-cut-off-its-caller.md) | A task with no key stopped half-way if a task that it called took over 1.5 s. | fixed | |
+| [E151](E151-a-failed-http-call-stranded-its-task.md) | A task that caught a failure of an asynchronous client stayed half done. | fixed | |
+| [E152](E152-two-caught-failures-stop-a-task.md) | A task that caught two failures side by side stayed in doubt. | fixed | |
+| [E153](E153-a-made-up-key-stops-a-task.md) | A task that updated a key of a region which never joined stayed in doubt. | fixed | |
+| [E154](E154-a-deleted-actors-task-runs.md) | A task of a deleted actor still ran. | fixed | |
 | [E19](E19-waiting-letters-close-their-sender.md) | Letters that must wait close their sender to all other receivers. They still do if they are for many receivers, or multiply. | **partly fixed** | `CloggedSenderTest` |
 | [E20](E20-letters-starve-behind-a-cut.md) | A letter to a neighbour did not leave while thousands waited for a cut-off region. | fixed | |
-| [E25](E25-a-fast-clock-fires-reminders.md) | A clock that was ahead for a minute fired reminders days early, and those set meanwhile late. | **partly fixed** | What is left is [E60](E60-a-clock-that-stays-wrong.md). |
-| [E60](E60-a-clock-that-stays-wrong.md) | A clock that stays wrong moves reminders. | **open, tried** | `SteppedClockTest` |
-| [K170](K170-a-clock-that-keeps-leaping-stops-tentative-updates.md) | A wall clock that leaps ahead several times within two seconds has tentative updates refused. | **open, not tried** | `SuspendedNodeTest` |
+| [E25](E25-a-fast-clock-fires-reminders.md) | A clock that was ahead for a minute fired reminders days early, and those set meanwhile late. | fixed | |
+| [E60](E60-a-clock-that-stays-wrong.md) | A clock that stayed wrong moved reminders. | fixed | |
+| [K170](K170-a-clock-that-keeps-leaping-stops-tentative-updates.md) | A wall clock that leapt ahead several times within two seconds had tentative updates refused. | fixed | |
 | [K49](K49-ready-with-hung-disks.md) | `/readyz` passed a node whose store's disks all hung. | fixed | |
 | [M21](M21-staged-pieces-stay-on-disk.md) | The pieces of a staged state stayed on disk after a crash. | fixed | |
 | [U16](U16-the-test-kit-misses-randomness.md) | The test kit missed randomness in hooks and letters. | fixed | |
@@ -378,6 +383,11 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S15](S15-marks-and-a-signal.md) | A failed write of the sync mark went unreported, and a flight recording flooded the log. | fixed | |
 | [U18](U18-untrue-statements.md) | Statements in the documents were not true. | fixed | |
 | [D121](D121-records-that-loading-makes-again-were-rejected.md) | Actors that hold a record which loading makes again took no more updates. | fixed | |
+| [D204](D204-check-said-that-a-drop-keeps-all.md) | `tern check` said that a build which drops a field keeps all that is stored. | fixed | |
+| [X201](X201-all-was-well-without-a-replica.md) | "All is well" was said of a group that lacked a replica. | fixed | |
+| [X202](X202-a-projects-libraries-were-left-out.md) | `tern up --app PROJECT` left out the project's libraries. | fixed | |
+| [X203](X203-a-counted-catch-got-away.md) | The sample game said that a catch got away, and then counted it. | fixed | |
+| [D203](D203-a-later-update-hides-what-cannot-be-saved.md) | An update that leaves what cannot be saved is confirmed if a later one of its batch removes that. | **open, not tried** | `BatchingPropertyTest` |
 
 ## 6. Faults of the checks
 
@@ -392,10 +402,13 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [T7](T7-a-full-disk-was-only-slow-at-first.md) | The test of full disks sometimes gave them slow ones first. | fixed | |
 | [T11](T11-a-test-damaged-a-snapshot-that-was-being-written.md) | `DiskFaultsIT` looked for a file to damage while a snapshot was still being written. | fixed | |
 | [E26](E26-the-audits-bad-code-miscounts.md) | The audit's `bad-code` miscounted, and never ran half of its poisons. The scenario then showed [E34](E34-a-leak-costs-a-second-node.md). It has since passed once. | fixed | |
-| [T5](T5-the-audit-passes-broken-promises.md) | The audit passed runs that break promises 2 and 3, and forgot crashes at a restart. The quick audit still enforces no bound of time. | **partly fixed** | `audit/check/rare.test.mjs` |
+| [T5](T5-the-audit-passes-broken-promises.md) | The audit passed runs that break promises 2 and 3, and forgot crashes at a restart. | fixed | |
 | [T6](T6-the-seeds-skip-promise-5.md) | The seeds never judged promise 5 while a region's own store was away. | fixed | |
 | [T4](T4-planted-bugs-that-nothing-catches.md) | Planted bugs were caught by nothing. Those have tests now, but `./tern mutate` has not been seen to pass. | **partly fixed** | `./tern mutate` |
 | [M72](M72-the-seeds-took-a-dormant-copy-for-one-in-memory.md) | The seeds took a dormant copy for one that is surely in memory. | fixed | |
+| [T16](T16-tests-could-take-each-others-ports.md) | Tests that ran side by side could take each other's ports. | fixed | |
+| [T17](T17-a-late-pong-passed-for-the-next.md) | A transport test took a late answer for the next one. | fixed | |
+| [T200](T200-a-stalled-link-was-judged-healthy.md) | The seeds judged a link healthy that was ten seconds late. | fixed | |
 
 ## Other names of the same bugs
 
