@@ -69,6 +69,11 @@ public final class SimRegion {
         .findFirst();
   }
 
+  /** A key as this region would mint it. Regions that start together race for their ids. */
+  public String mintedKey(Object name) {
+    return "~" + entry().orElseThrow().id() + "~" + name;
+  }
+
   public boolean is(Topology.Standing standing) {
     return entry().filter(it -> it.standing() == standing).isPresent();
   }

@@ -80,9 +80,9 @@ public abstract class StoreContract {
 
     if (!startCold()) {
       assertEquals(Store.NO_COLD_START, id);
-      boolean witnessed =
-          ok(call((store, done) -> done.accept(new Result.Ok<>(store.mayFailOverToALateCopy()))));
-      assertTrue(witnessed, "a store that knows of no cold starts needs witnesses");
+      CompletableFuture<Boolean> witnessed = new CompletableFuture<>();
+      drive(store -> witnessed.complete(store.mayFailOverToALateCopy()), witnessed);
+      assertTrue(witnessed.join(), "a store that knows of no cold starts needs witnesses");
       return;
     }
     assertArrayEquals(new int[] {shard}, ok(commit(new Batch(shard, 2, 2).put("k", "w"))));

@@ -159,9 +159,8 @@ final class CopyMemoryTest {
     return VaultRef.Requests.enter(key(vault));
   }
 
-  /** It names the home region, as a minted key does. */
-  private static String key(int vault) {
-    return "~1~" + vault;
+  private String key(int vault) {
+    return vaults.home.mintedKey(vault);
   }
 
   private long count(HostStats.Event event) {

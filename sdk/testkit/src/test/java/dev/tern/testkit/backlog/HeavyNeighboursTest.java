@@ -19,7 +19,8 @@ final class HeavyNeighboursTest {
     vaults.partition();
     List<Answer> small = new ArrayList<>();
     for (int i = 0; i < 300; i++) {
-      vaults.submit(vaults.away, VaultRef.Requests.keep("~1~" + i % 8, new byte[100_000]));
+      vaults.submit(
+          vaults.away, VaultRef.Requests.keep(vaults.home.mintedKey(i % 8), new byte[100_000]));
       vaults.world.runForMs(20);
       small.add(vaults.ask(VaultRef.Requests.enter(KEY)));
     }

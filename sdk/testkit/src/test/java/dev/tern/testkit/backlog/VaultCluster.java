@@ -34,6 +34,7 @@ final class VaultCluster {
 
   final World world = new World(1);
   final SimCluster cluster;
+  final SimRegion home;
   final SimClient atHome;
   final SimClient away;
   private final SimNode awayNode;
@@ -49,7 +50,7 @@ final class VaultCluster {
           }
         };
     cluster = new SimCluster(world, new Catalog(List.of(VaultType.INSTANCE)), wiring);
-    SimRegion home = cluster.start(new RegionShape("home", 1, 1, 1, 1 << 30));
+    home = cluster.start(new RegionShape("home", 1, 1, 1, 1 << 30));
     SimRegion far = cluster.start(new RegionShape("away", 1, 1, 1, awayMemoryBytes));
     atHome = home.connect(CallerSettings.defaults());
     away = far.connect(CallerSettings.defaults());

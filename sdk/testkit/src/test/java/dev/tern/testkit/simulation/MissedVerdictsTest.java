@@ -36,7 +36,7 @@ final class MissedVerdictsTest {
     List<Answer> answers = new ArrayList<>();
     for (int client = 0; client < CLIENTS; client++) {
       for (int i = 0; i < UPDATES_EACH; i++) {
-        Request update = MultiProbeRef.Requests.append("~1~" + client, i, 0);
+        Request update = MultiProbeRef.Requests.append(scenario.west.mintedKey(client), i, 0);
         clients
             .get(client)
             .caller()

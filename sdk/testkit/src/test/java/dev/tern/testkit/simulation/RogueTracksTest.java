@@ -64,7 +64,7 @@ final class RogueTracksTest {
   void theSweepLeavesCopiesDormantThatAreCutOffAndSweepsThemAfterHealing() {
     scenario.partition();
     scenario.world.runForMs(2000);
-    List<String> keys = IntStream.range(0, 300).mapToObj(i -> "~1~" + i).toList();
+    List<String> keys = IntStream.range(0, 300).mapToObj(scenario.west::mintedKey).toList();
     for (String key : keys) {
       rogue.send(track(copy(key), 7, 0, 100, List.of()));
       scenario.inEast.caller().callOnce(MultiProbeRef.Requests.append(key, 1, 0), false, _ -> {});

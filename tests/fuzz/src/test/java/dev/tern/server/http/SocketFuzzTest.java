@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class SocketFuzzTest {
   private static final int HANG_MS = 10_000;
   private static final int LARGEST_MESSAGE_BYTES = 60_000;
-  private static final String PONG = "{\"id\":-7357,\"status\":\"ok\"}";
+  private static final String PONG = "{\"id\":-7357,\"status\":\"ok\",\"timeMs\":";
   private static ScriptedNode node;
 
   @BeforeAll
