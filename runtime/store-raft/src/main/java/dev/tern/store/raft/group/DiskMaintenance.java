@@ -66,6 +66,7 @@ final class DiskMaintenance {
       scrubber.tick();
     }
     if (wire.nowMs() < nextRoundMs) {
+      saveSightings();
       return;
     }
     nextRoundMs = wire.nowMs() + ROUND_MS;
@@ -141,6 +142,13 @@ final class DiskMaintenance {
     long index = member.engine.appliedIndex();
     LogPosition ofThisTerm = new LogPosition(disk.ballot.getTerm(), index);
     return disk.log.holds(ofThisTerm) ? disk.applied().max(ofThisTerm) : disk.applied();
+  }
+
+  /** A copy of a disk passes for sound until a later sighting is saved, so none awaits a round. */
+  private void saveSightings() {
+    if (marking.isDone() && marking.join().isEmpty() && !disk.sightings.areSaved()) {
+      marking = CompletableFuture.supplyAsync(disk::saveSightings, wire.background());
+    }
   }
 
   private void markLog(LogPosition committed) {

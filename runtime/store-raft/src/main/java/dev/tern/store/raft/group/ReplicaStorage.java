@@ -333,9 +333,17 @@ final class ReplicaStorage {
    * @return why one could not be written, or empty
    */
   String markLog(LogPosition committed) {
+    return write(log::markSynced, () -> commitMark.advanceTo(committed), sightings::save);
+  }
+
+  /** As {@link #markLog}, for that one mark. */
+  String saveSightings() {
+    return write(sightings::save);
+  }
+
+  private static String write(Mark... marks) {
     String failure = "";
-    for (Mark mark :
-        List.<Mark>of(log::markSynced, () -> commitMark.advanceTo(committed), sightings::save)) {
+    for (Mark mark : marks) {
       try {
         mark.write();
       } catch (IOException e) {
