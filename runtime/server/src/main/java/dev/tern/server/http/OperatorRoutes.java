@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * The paths that an operator uses. Each future completes, normally, on any thread, within 2 s, or 5
- * s if it asks other regions.
+ * s if it asks other regions or gathers the metrics, whose first scrape builds every meter.
  */
 final class OperatorRoutes {
   private static final long DEADLINE_MS = 1500;
@@ -121,7 +121,8 @@ final class OperatorRoutes {
   CompletableFuture<Response> metrics() {
     return respond(
         operations.metrics(),
-        text -> Response.text(200, "text/plain; version=0.0.4; charset=utf-8", text));
+        text -> Response.text(200, "text/plain; version=0.0.4; charset=utf-8", text),
+        SURVEY_DEADLINE_MS);
   }
 
   CompletableFuture<Response> leaveRegion(RequestTarget target) {
