@@ -271,7 +271,9 @@ final class TypeReader {
         type,
         ClassName.get(owner),
         isFinal,
-        trees != null && FrozenComponents.includes(field, trees, elements),
+        trees != null
+            && type.bare() instanceof ValueType.Container
+            && FrozenComponents.includes(field, trees, elements),
         trees != null && trees.getTree(field) != null);
   }
 

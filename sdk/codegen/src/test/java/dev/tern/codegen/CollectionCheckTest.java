@@ -52,6 +52,47 @@ class CollectionCheckTest {
     assertThat(verdictOf(hero.load().type())).isEqualTo(verdict);
   }
 
+  /** A record that is never mutable must not cost its actor a save and a load for each update. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Tags { all = List.copyOf(all); }                                        | NOT_WALKED
+          Tags { all = List.copyOf(Objects.requireNonNull(all)); }                | NOT_WALKED
+          Tags { all = all == null ? List.of() : List.copyOf(all); }              | NOT_WALKED
+          Tags { all = (all == null ? null : List.copyOf(all)); }                 | NOT_WALKED
+          Tags { if (all == null) all = List.of(); all = List.copyOf(all); }      | NOT_WALKED
+          Tags { if (id < 0) { all = List.of(); } else { all = List.copyOf(all); } } | NOT_WALKED
+          Tags { all = all.stream().sorted().toList(); }                          | NOT_WALKED
+          Tags { all = Collections.unmodifiableList(new ArrayList<>(all)); }      | NOT_WALKED
+          Tags { all = List.copyOf(all); for (long it : all) if (it < 0) throw new Rejected(""); } | NOT_WALKED
+          Tags(long id, List<Long> all) { this.id = id; this.all = List.copyOf(all); } | NOT_WALKED
+          Tags(long id, List<Long> all) { this.id = id; this.all = all; all = List.copyOf(all); } | RELOADED
+          Tags { Objects.requireNonNull(all); }                                   | RELOADED
+          Tags { if (id < 0) all = List.copyOf(all); }                            | RELOADED
+          Tags { all = id < 0 ? List.copyOf(all) : all; }                         | RELOADED
+          Tags { all = id >= 0 ? all : List.copyOf(all); }                        | RELOADED
+          Tags { var given = all; all = List.copyOf(all); if (id > 0) all = given; } | RELOADED
+          Tags { var given = all; all = List.copyOf(all); if ((all = given).isEmpty()) id++; } | RELOADED
+          Tags { try { all = List.copyOf(all); } catch (RuntimeException e) { id++; } } | RELOADED
+          Tags { while (id < 0) { all = List.copyOf(all); id++; } }               | RELOADED
+          Tags { all = Collections.unmodifiableList(all); }                       | RELOADED
+          """)
+  void withARecordOfTheSourcesOrOfALibrary(String constructor, Verdict verdict) {
+    String record = "record Tags(long id, List<Long> all) { %s }".formatted(constructor);
+    String actor =
+        """
+        @Actor(Instances.SINGLE) class Hero {
+          final List<Tags> a = new ArrayList<>();
+          @Update void act() { a.add(new Tags(1, List.of(1L))); }
+        }
+        """;
+
+    assertThat(verdictOf(Compilation.of(record + actor).load().type())).isEqualTo(verdict);
+    assertThat(verdictOf(Compilation.of(record).then(actor).load().type())).isEqualTo(verdict);
+  }
+
   @SuppressWarnings("unchecked")
   private static <A> Verdict verdictOf(ActorType<A> type) {
     A actor = type.create();

@@ -29,9 +29,10 @@ import javax.tools.ToolProvider;
 /**
  * A run of the real compiler with the processor, over one source file.
  *
+ * @param library the classes of the earlier run that it was compiled against, or else its own
  * @param complaints its errors and warnings
  */
-record Compilation(Path classes, List<String> complaints) {
+record Compilation(Path classes, Path library, List<String> complaints) {
   private static final String HEADER =
       """
       package game;
@@ -54,7 +55,9 @@ record Compilation(Path classes, List<String> complaints) {
   /** Compiles more, to which this compilation is a library. */
   Compilation then(String declarations) {
     assertThat(complaints).isEmpty();
-    return of(declarations, classes + File.pathSeparator + System.getProperty("java.class.path"));
+    Compilation next =
+        of(declarations, classes + File.pathSeparator + System.getProperty("java.class.path"));
+    return new Compilation(next.classes, classes, next.complaints);
   }
 
   private static Compilation of(String declarations, String classPath) {
@@ -80,6 +83,7 @@ record Compilation(Path classes, List<String> complaints) {
       }
       return new Compilation(
           classes,
+          classes,
           complaints.getDiagnostics().stream().map(each -> each.getMessage(Locale.ROOT)).toList());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -91,7 +95,9 @@ record Compilation(Path classes, List<String> complaints) {
     assertThat(complaints).isEmpty();
     try {
       ClassLoader loader =
-          new URLClassLoader(new URL[] {classes.toUri().toURL()}, getClass().getClassLoader());
+          new URLClassLoader(
+              new URL[] {classes.toUri().toURL(), library.toUri().toURL()},
+              getClass().getClassLoader());
       ActorType<?> type =
           ServiceLoader.load(ActorType.class, loader).stream()
               .filter(each -> each.type().getClassLoader() == loader)
