@@ -56,14 +56,16 @@ public record SchemaHistory(
 
   /**
    * Whether a build of this schema has been admitted before, perhaps by a release that had fewer
-   * marks. Such a build counts as new only if it is the latest, so that its marks get recorded.
+   * marks. Such a build counts as new only if that release could not tell it from the latest, so
+   * that its marks and its tasks get recorded.
    */
   public boolean includes(Schema build) {
     if (deployed.contains(build.fingerprint())) {
       return true;
     }
     List<Long> known = build.fingerprints();
-    return !known.contains(latest.fingerprint()) && known.stream().anyMatch(deployed::contains);
+    return known.stream().anyMatch(deployed::contains)
+        && latest.fingerprints().stream().noneMatch(known::contains);
   }
 
   /** Whether this very build has been admitted before, and not only one that stores the same. */

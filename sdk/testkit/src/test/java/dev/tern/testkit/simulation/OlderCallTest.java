@@ -100,6 +100,21 @@ final class OlderCallTest {
     assertThat(recordedByTheLastRelease(OLDER).objection(schema(GROWN))).contains("Sword.runes");
   }
 
+  /** The last release recorded no tasks, so to it all these builds were the same. */
+  @Test
+  void soItIsInATaskThatWasAddedSince() {
+    String task =
+        "record Order(long size%s) {} @Task static %s fill(TaskContext context, Order it) { return null; }";
+    SchemaHistory history =
+        recordedByTheLastRelease(OLDER)
+            .with(schema(OLDER))
+            .with(schema(OLDER + task.formatted("", FUTURE)));
+
+    assertThat(history.objection(schema(OLDER + task.formatted(", long tip", FUTURE))))
+        .contains("Order.tip")
+        .doesNotContain("deployed before");
+  }
+
   @Test
   void onlyTheBackupOfAReleaseThatAllowedItCanBeRestoredAcrossIt() {
     assertThat(after(GROWN).objectionToRestoring(recordedByTheLastRelease(OLDER))).isEmpty();
