@@ -4,6 +4,8 @@ Fixed. The schema check now refuses a new field anywhere in the parameters of an
 `OlderCallTest#aNewFieldAnywhereInAParameterIsRefused` fails without that. The guards below, and their tests, are gone. The two marked cases began with a build that is now refused.
 
 A letter or journaled update that an earlier release stored may lack a field which that release let a parameter gain. It is read as zero, and no longer tried first. So let those drain before the upgrade.
+On real processes, a reminder to wield `Sword(5)` that was set before the record grew replaced `Sword(6, 9)` with `Sword(5, 0)`, where the last release would have rejected it.
+That is the sword as it was when the reminder was set, and as a state from then is read. To reject every such letter would strand the many that erase nothing.
 
 The rest of this page is the history of the earlier fixes.
 
