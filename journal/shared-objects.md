@@ -51,10 +51,30 @@ The rule is that every call sees the actor as a load would leave it. That is wha
 | Prove of each update that it stores only plain collections | It would spare large actors the walk. Bodies have no types yet when the processor runs, so it would be a second `QueryProof`. Not built. |
 
 So generated code walks the collections that an update could have replaced, and compares their classes. It leaves out final fields, and components that a record's constructor always copies with `copyOf`.
-Without the second, an actor with one such record would have been loaded again for every update. A set or map whose keys can change in place is always loaded again, since to find a stale hash would run the application's code outside the watchdog.
+Without the second, an actor with one such record would have been loaded again for every update. Where keys can change in place, the walk looks each one up, under the watchdog.
 
 The walk takes 9 ns for a map of 10 lists, and 34 µs for one of 10,000, which takes 463 µs to save. So a batch of 14 updates of such an actor walks for as long as it saves.
 That is the case for the proof above, should such an actor be hot.
+
+### Actors that were loaded again for every update
+
+At first a record counted as copying only in two spellings, and only with its source at hand, and a set or map with changeable keys was never trusted.
+Both are ordinary code, and an actor with either paid a save and a load for each update ([D220](bugs/D220-a-library-record-cost-a-load-for-each-update.md), [D221](bugs/D221-a-class-as-key-cost-a-load-for-each-update.md)).
+
+These are confirmed updates a second of one multi-instance actor, whose update only counts. One node with one loop and 200 HTTP callers shared three cores of a busy machine, and each figure is one cold run of 6 s.
+
+| the actor holds | the last release | at first | now |
+| --- | --- | --- | --- |
+| 5,000 records of a library, each with a `List.copyOf` | 916 | 46, and 607 calls were refused, in doubt or left tentative | 998 |
+| a map with 5,000 keys of a class that has `equals` | 1,483 | 221, and 49 were left tentative | 1,029 |
+
+A first version of the lookups, with streams, and looking into every value for more sets, reached only 770.
+
+| option for records | result |
+| --- | --- |
+| Remember which records came from the load | An update that adds one would still load again, and every update would walk them all. |
+| Note at a load that the constructor gave back an immutable list | It would see through helpers, but a constructor may copy only sometimes. |
+| Follow the constructor's paths, in its source or its bytecode | Chosen. Such a record is then a plain value, and is not walked at all. |
 
 ## What went wrong
 

@@ -148,15 +148,16 @@ final class StructWriter {
   }
 
   private CodeBlock check(Member member) {
-    if (mutability.hasChangeableKeys(member.type())) {
-      return CodeBlock.of("$T.isEmpty($L)", CollectionCheck.class, field(member));
-    }
     boolean classComesBack = struct.keepsClassOf(member) || member.frozen();
-    return CodeBlock.of(
-        "$L.$L($L, check, depth + 1)",
-        classComesBack ? constants.codec(member.type().bare()) : codec(member),
-        classComesBack ? "holdsAsLoaded" : "isAsLoaded",
-        field(member));
+    CodeBlock classes =
+        CodeBlock.of(
+            "$L.$L($L, check, depth + 1)",
+            classComesBack ? constants.codec(member.type().bare()) : codec(member),
+            classComesBack ? "holdsAsLoaded" : "isAsLoaded",
+            field(member));
+    return mutability.hasChangeableKeys(member.type())
+        ? CodeBlock.of("$L$W&& $T.findsKeys($L)", classes, CollectionCheck.class, field(member))
+        : classes;
   }
 
   private MethodSpec readMethod() {

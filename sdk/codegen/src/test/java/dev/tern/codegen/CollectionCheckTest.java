@@ -7,7 +7,6 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.codec.Codec;
-import dev.tern.api.spi.codec.CollectionCheck;
 import dev.tern.api.spi.codec.Names;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +20,13 @@ class CollectionCheckTest {
       record Deep(List<List<Long>> all) { Deep { all = List.copyOf(all); } }
       static class Rack { final List<Long> all = new ArrayList<>(); }
       static class Node { Node next; List<Long> all; }
+      static class Spot implements Comparable<Spot> {
+        int x;
+        public int hashCode() { return x; }
+        public boolean equals(Object other) { return other instanceof Spot it && it.x == x; }
+        public int compareTo(Spot other) { return x - other.x; }
+      }
+      static Spot spot(int x) { Spot it = new Spot(); it.x = x; return it; }
       """;
 
   enum Verdict {
@@ -43,7 +49,17 @@ class CollectionCheckTest {
           Optional<Lax> a;                              | a = Optional.of(new Lax(List.of()))     | RELOADED
           Deep a;                                       | a = new Deep(List.of(List.of()))        | RELOADED
           @Nullable Deque<Long> a;                      | a = new LinkedList<>()                  | RELOADED
-          final Set<Lax> a = new LinkedHashSet<>();     | a.add(new Lax(new ArrayList<>()))       | RELOADED
+          final Set<Lax> a = new LinkedHashSet<>();     | a.add(new Lax(new ArrayList<>()))       | KEPT
+          final Set<Lax> a = new LinkedHashSet<>();     | a.add(new Lax(List.of()))               | RELOADED
+          final Set<Lax> a = new LinkedHashSet<>();     | var l = new Lax(new ArrayList<>()); a.add(l); l.all().add(1L) | RELOADED
+          final Map<Spot, Long> a = new LinkedHashMap<>(); | a.put(spot(1), 1L); a.put(null, 2L)  | KEPT
+          final Map<Spot, Long> a = new LinkedHashMap<>(); | var s = spot(1); a.put(s, 1L); s.x = 17 | RELOADED
+          final Set<Spot> a = new LinkedHashSet<>();    | var s = spot(1); a.add(s); a.add(spot(2)); s.x = 2 | RELOADED
+          final SortedSet<Spot> a = new TreeSet<>();    | var s = spot(1); a.add(s); a.add(spot(3)); s.x = 2 | KEPT
+          final SortedSet<Spot> a = new TreeSet<>();    | var s = spot(1); a.add(s); a.add(spot(3)); s.x = 3 | RELOADED
+          final SortedMap<Spot, Long> a = new TreeMap<>(); | var s = spot(1); a.put(s, 1L); a.put(spot(3), 1L); s.x = 4 | RELOADED
+          Optional<List<Set<Spot>>> a;                  | var s = spot(1); a = Optional.of(new ArrayList<>()); a.get().add(new LinkedHashSet<>(Set.of(s))); s.x = 2 | RELOADED
+          final Map<Long, Set<Spot>> a = new LinkedHashMap<>(); | var s = spot(1); a.put(1L, new LinkedHashSet<>(Set.of(s))); s.x = 2 | RELOADED
           Node a;                                       | a = new Node(); a.next = a              | RELOADED
           """)
   void afterAnUpdate(String field, String act, Verdict verdict) {
@@ -98,7 +114,7 @@ class CollectionCheckTest {
     A actor = type.create();
     type.invoke(actor, Names.hash("act"), new Input(new byte[0]), null, new Output());
     Codec<A> codec = (Codec<A>) requireNonNull(type.state().codec());
-    if (!CollectionCheck.passes(codec, actor)) {
+    if (!type.isAsLoaded(actor)) {
       return Verdict.RELOADED;
     }
     return codec.isAlwaysAsLoaded() ? Verdict.NOT_WALKED : Verdict.KEPT;

@@ -11,7 +11,6 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.api.spi.codec.Codec;
-import dev.tern.api.spi.codec.CollectionCheck;
 import dev.tern.api.spi.codec.HalfCharacters;
 import dev.tern.api.spi.codec.StateWriting;
 import dev.tern.api.spi.codec.UnknownFields;
@@ -411,20 +410,34 @@ public final class LiveState {
    * Goes before every call. So of the updates since a checkpoint only the last can have left a
    * collection that a load would replace, and a redo need not look.
    */
-  @SuppressWarnings("unchecked") // The codec of the state is that of the type's actors.
   private void reloadIfItWouldShow() {
     if (!unchecked || actor == null || deleted || reloadFailed) {
       return;
     }
     unchecked = false;
-    if (type.state().codec() instanceof Codec<?> codec
-        && !CollectionCheck.passes((Codec<Object>) codec, actor)) {
+    if (!isAsLoaded(actor) && stop == null) {
       if (checkpoint(Integer.MAX_VALUE)) {
         actor = null;
       } else {
         diverged = true;
         reloadFailed = true;
       }
+    }
+  }
+
+  private boolean isAsLoaded(Object whole) {
+    try {
+      return !(type.state().codec() instanceof Codec<?> codec)
+          || codec.isAlwaysAsLoaded()
+          || type.isAsLoaded(whole);
+    } catch (RunStopped e) {
+      spoil(e, StopCause.During.SAVING, null);
+      return false;
+    } catch (OutOfMemoryError e) {
+      throw e;
+    } catch (Throwable _) {
+      // The save meets the same, and answers for it.
+      return false;
     }
   }
 

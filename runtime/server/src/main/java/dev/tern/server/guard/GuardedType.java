@@ -167,6 +167,19 @@ public final class GuardedType<A> implements ActorType<A> {
   }
 
   @Override
+  public boolean isAsLoaded(A actor) {
+    ActorThread thread = ActorThread.enter(coding, 0, null);
+    try {
+      return type.isAsLoaded(actor);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      thread.threw(e);
+      throw e;
+    } finally {
+      thread.exit();
+    }
+  }
+
+  @Override
   public void rewrite(Shape.Struct stored, Input in, Output out) {
     ActorThread thread = ActorThread.enter(coding, 0, null);
     try {

@@ -59,6 +59,8 @@ class WrappedMemoryErrorTest {
             60_000);
 
     assertThatThrownBy(type::create).matches(WrappedMemoryErrorTest::isStopForMemory);
+    assertThatThrownBy(() -> type.isAsLoaded(null))
+        .matches(WrappedMemoryErrorTest::isStopForMemory);
   }
 
   @Test

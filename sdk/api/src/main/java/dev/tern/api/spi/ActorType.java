@@ -7,6 +7,7 @@ import dev.tern.api.Services;
 import dev.tern.api.TaskContext;
 import dev.tern.api.UpdateContext;
 import dev.tern.api.spi.codec.Codec;
+import dev.tern.api.spi.codec.CollectionCheck;
 import dev.tern.api.spi.codec.Names;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Structs;
@@ -101,6 +102,12 @@ public interface ActorType<A> {
     } else {
       Structs.rewrite(codec, in, out);
     }
+  }
+
+  /** Whether the actor passes a {@link CollectionCheck}, which may run the code of its keys. */
+  @SuppressWarnings("unchecked") // The codec of the state is that of the type's actors.
+  default boolean isAsLoaded(A actor) {
+    return CollectionCheck.passes((Codec<A>) Objects.requireNonNull(state().codec()), actor);
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One walk over an actor, to see that its collections are as a load would make them. A {@code
  * HashMap}, a {@code List.of} or a view is not, and the next call must not be able to tell whether
- * the actor was loaded in between. The walk runs none of the application's code.
+ * the actor was loaded in between. Nor is a set that has lost track of a key.
  */
 public final class CollectionCheck {
   private static final Set<Class<?>> PLAIN =
@@ -35,13 +36,11 @@ public final class CollectionCheck {
 
   private CollectionCheck() {}
 
-  /** False if the actor must be saved and loaded before it is used again. */
+  /**
+   * False if the actor must be saved and loaded before it is used again. So it must if this throws.
+   */
   public static <A> boolean passes(Codec<A> codec, A actor) {
-    try {
-      return codec.isAsLoaded(actor, new CollectionCheck(), 0);
-    } catch (ClassCastException rawTypesWereMisused) {
-      return false;
-    }
+    return codec.isAsLoaded(actor, new CollectionCheck(), 0);
   }
 
   /** Counts a visit. False if the state is too deep or too large to be walked, or to be saved. */
@@ -49,14 +48,33 @@ public final class CollectionCheck {
     return depth <= Codec.MAX_DEPTH && ++visits <= MOST_VISITS;
   }
 
-  /** For a value in which a key may have been changed in place, which only a load puts right. */
-  public static boolean isEmpty(@Nullable Object value) {
+  /**
+   * Whether each set and map in the value, outside any struct, would still find its keys, which may
+   * have been changed in place. This runs their {@code hashCode}, {@code equals} or {@code
+   * compareTo}.
+   */
+  public static boolean findsKeys(@Nullable Object value) {
     return switch (value) {
-      case null -> true;
-      case Collection<?> items -> isPlain(items) && !isRange(items) && items.isEmpty();
-      case Map<?, ?> map -> isPlain(map) && map.isEmpty();
-      default -> false;
+      case Optional<?> maybe -> findsKeys(maybe.orElse(null));
+      case Map<?, ?> map -> findsKeys(map.keySet()) && findKeysInEach(map.values());
+      case Set<?> set -> Keys.areInPlace(set) && findKeysInEach(set);
+      case Collection<?> items -> findKeysInEach(items);
+      case null, default -> true;
     };
+  }
+
+  private static boolean findKeysInEach(Collection<?> items) {
+    for (Object item : items) {
+      if (item instanceof Collection || item instanceof Map || item instanceof Optional) {
+        if (!findsKeys(item)) {
+          return false;
+        }
+      } else if (item != null) {
+        // The others are of its type, so they hold no keys either.
+        return true;
+      }
+    }
+    return true;
   }
 
   /** The views that {@code headSet} and its like give are of the very class of their set. */

@@ -1,6 +1,8 @@
 package dev.tern.api.spi.codec;
 
 import dev.tern.api.spi.Malformed;
+import java.util.Set;
+import java.util.SortedSet;
 
 /** Keeps the elements of a set, and the keys of a map, apart. */
 final class Keys {
@@ -16,6 +18,46 @@ final class Keys {
       throw new Malformed(
           "%d different values of %s are read as %d; keep what tells them apart in its equals"
               .formatted(written, key.shape().describe(), read));
+    }
+  }
+
+  /** Whether each element lies where it would be put now. */
+  static boolean areInPlace(Set<?> keys) {
+    if (keys instanceof SortedSet<?> sorted) {
+      return ascend(sorted);
+    }
+    for (Object key : keys) {
+      // The first lookup may find another key, to which this one has become equal.
+      if (key != null && !(keys.contains(key) && keys.contains(new SameObject(key)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @SuppressWarnings("unchecked") // The compiler has seen that sorted keys are comparable.
+  private static boolean ascend(SortedSet<?> sorted) {
+    Object previous = null;
+    for (Object key : sorted) {
+      if (previous != null && ((Comparable<Object>) previous).compareTo(key) >= 0) {
+        return false;
+      }
+      previous = key;
+    }
+    return true;
+  }
+
+  /** Is found only where a set holds this very key under its present hash. */
+  private record SameObject(Object key) {
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean equals(Object other) {
+      return other == key;
+    }
+
+    @Override
+    public int hashCode() {
+      return key.hashCode();
     }
   }
 
