@@ -9,13 +9,14 @@ The guards grew to 840 lines, and still left [K11](bugs/K11-old-caller-erased-a-
 | --- | --- |
 | Read a zero, and reject the call if it could erase a value | This was built. It ran an update up to three times, rejected JSON callers who left out an `Optional`, and missed a zero that was stored first and sent on later. |
 | Reject every call that lacks a field | Old clients, and letters that are waiting, would fail at each such deploy. |
-| Refuse the build | Chosen. The author keeps the old shape for the old method, and his code says what becomes of the new component. No call fails, and nothing is checked at run time. |
+| Refuse the build | Chosen. The author keeps the old shape for the old method, and his code says what becomes of the new component. No call fails. |
 
 - Tasks were not in the schema. They are now, so every fingerprint changed once, as when classes were first marked. A task may still be removed.
 - An old client used to keep a result's unknown components beside the object, and send them along with it. Under the new rule that sends runes to a parameter which has no place for them,
   and the host would refuse the call for ever, as one from a newer build. So arguments no longer carry them. A task's result still does.
 - A backup of an earlier release may be restored across a parameter that grew, since that release allowed it. Otherwise no later build could take it.
-- A component may still be dropped from a parameter. While that rolls out, an old host reads a zero for it.
+- A component may still be dropped from a parameter. While that rolls out, an old host refuses the calls that lack it.
+- What an earlier release stored may still lack a field. To read a zero erased a value, so such a call is now rejected, unless the field is optional.
 
 ## States: the value is made once
 

@@ -3,9 +3,15 @@
 Fixed. The schema check now refuses a new field anywhere in the parameters of an update or a task, so no value is made up: see [the design](../missing-values.md).
 `OlderCallTest#aNewFieldAnywhereInAParameterIsRefused` fails without that. The guards below, and their tests, are gone. The two marked cases began with a build that is now refused.
 
-A letter or journaled update that an earlier release stored may lack a field which that release let a parameter gain. It is read as zero, and no longer tried first. So let those drain before the upgrade.
-On real processes, a reminder to wield `Sword(5)` that was set before the record grew replaced `Sword(6, 9)` with `Sword(5, 0)`, where the last release would have rejected it.
-That is the sword as it was when the reminder was set, and as a state from then is read. To reject every such letter would strand the many that erase nothing.
+A letter, reminder, journaled update or task call that an earlier release stored may lack a field which that release let a parameter gain. At first it was read as zero:
+on real processes, a reminder to wield `Sword(5)` replaced `Sword(6, 9)` with `Sword(5, 0)`, where the last release would have rejected it.
+Now such a call is not run, even if it would erase nothing. Generated code already counts the fields that it reads, so only a call that lacks one pays for finding which.
+If the latest build has dropped a field that the host still uses, the call is refused for now, or waits.
+
+`OlderCallTest` has the reminder, the call, the task and the tentative update, and `NewComponentTest` has the drop. The planted bug `K11-lacking-field-is-invented` removes the check.
+
+**Left** A lacking `Optional` or `@Nullable` field cannot be told from one that JSON left out, so it is read as empty, and may replace a value.
+A dead letter stores only its kind of cause, so it is the receiver's log that names the field. A host that has yet to hear of a drop rejects the call.
 
 The rest of this page is the history of the earlier fixes.
 

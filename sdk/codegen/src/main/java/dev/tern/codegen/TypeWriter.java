@@ -274,7 +274,7 @@ final class TypeWriter {
     }
     dispatch.addStatement("arguments.expectEnd()");
     if (method.kind() != ActorMethod.Kind.QUERY && !method.parameters().isEmpty()) {
-      dispatch.addStatement("$T.requireNoNewer(arguments)", UnknownFields.class);
+      dispatch.addStatement("$T.requireSameFields(arguments)", UnknownFields.class);
     }
     return CodeBlock.join(arguments, ", ");
   }

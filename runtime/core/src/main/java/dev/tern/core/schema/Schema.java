@@ -13,6 +13,8 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * All of one build that stored bytes depend on, under the names that it is stored by: each type's
@@ -41,6 +43,8 @@ public final class Schema {
 
   private final long fingerprint;
 
+  private final Map<ActorType<?>, Boolean> outdated = new ConcurrentHashMap<>();
+
   private Schema(byte[] bytes, long fingerprint) {
     this.bytes = bytes;
     this.fingerprint = fingerprint;
@@ -51,6 +55,15 @@ public final class Schema {
         types.stream().anyMatch(ActorType::hasEffects),
         types.stream().map(Schema::stored).sorted(Comparator.comparing(StoredType::name)).toList(),
         TypeQualifiers.ALL);
+  }
+
+  /** Whether this schema has dropped a field that another build's type still uses. */
+  public boolean dropsFieldOf(ActorType<?> type) {
+    return outdated.computeIfAbsent(
+        type,
+        _ ->
+            SchemaComparison.between(this, of(List.of(type))).conflicts().stream()
+                .anyMatch(SchemaComparison.Conflict::outdated));
   }
 
   private static StoredType stored(ActorType<?> type) {

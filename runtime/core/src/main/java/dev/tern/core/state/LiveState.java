@@ -4,6 +4,7 @@ import dev.tern.api.Rejected;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.IncompleteArgument;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.NewerArgument;
@@ -53,7 +54,7 @@ public final class LiveState {
   public static final Answer NEWER_ARGUMENT =
       new Answer.Refused(
           Answer.Cause.STORE_UNAVAILABLE,
-          "this node's build lacks a field of an argument; try again once every node has the caller's build");
+          "this node's build lacks a field of an argument, or needs one that has been dropped; try again once every node has the caller's build");
 
   /** Bounds the turn that {@link #applyAndEncode} takes, over all its calls on one object. */
   private static final long MAX_CAREFUL_BYTES = 128 << 20;
@@ -256,14 +257,20 @@ public final class LiveState {
     } catch (RunStopped e) {
       spoil(e, StopCause.During.METHOD, update);
       return StopCause.REFUSAL;
-    } catch (NewerArgument _) {
-      return NEWER_ARGUMENT;
+    } catch (Malformed e) {
+      return awaitsBuild(e, type, deployed.get()) ? NEWER_ARGUMENT : null;
     } catch (OutOfMemoryError e) {
       throw e;
     } catch (Throwable _) {
       // The run meets the same, here or at the sequencer, and answers for it.
       return null;
     }
+  }
+
+  /** Whether a later build may take the arguments that this one could not. */
+  public static boolean awaitsBuild(Malformed problem, ActorType<?> type, SchemaHistory deployed) {
+    return problem instanceof NewerArgument
+        || (problem instanceof IncompleteArgument && deployed.latest().dropsFieldOf(type));
   }
 
   public ActorId id() {
@@ -644,11 +651,16 @@ public final class LiveState {
     } catch (RunStopped e) {
       context.tainted = false;
       return spoil(e, StopCause.During.METHOD, turn).verdict();
-    } catch (NewerArgument _) {
-      return NEWER_ARGUMENT;
     } catch (Malformed e) {
+      if (awaitsBuild(e, type, deployed.get())) {
+        return NEWER_ARGUMENT;
+      }
       if (e.getCause() != null) {
         report(turn, e, counts(updating));
+      } else if (e instanceof IncompleteArgument) {
+        // A dead letter keeps only its kind of cause.
+        failures.warn(
+            type.name(), "incomplete", "an update's arguments do not fit: " + e.getMessage());
       }
       return new Answer.Invalid(
           Answer.Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage());

@@ -10,7 +10,6 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
-import dev.tern.api.spi.NewerArgument;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.core.Catalog;
 import dev.tern.core.Check;
@@ -214,10 +213,11 @@ final class TaskRun {
     CompletableFuture<byte[]> running;
     try {
       running = type.start(method(), new Input(first.call().arguments()), code);
-    } catch (NewerArgument _) {
-      refuse(LiveState.NEWER_ARGUMENT);
-      return;
     } catch (Malformed e) {
+      if (LiveState.awaitsBuild(e, type, shard.site().deployed())) {
+        refuse(LiveState.NEWER_ARGUMENT);
+        return;
+      }
       if (e.getCause() != null) {
         failures.report(e, true);
       }

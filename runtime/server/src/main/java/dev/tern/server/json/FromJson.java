@@ -201,12 +201,10 @@ final class FromJson {
     Sizes.write(value.size(), out);
     for (Field field : fields) {
       JsonNode given = value.get(field.name());
-      boolean optional =
-          field.shape() instanceof Shape.OrNull || field.shape() instanceof Shape.OptionalOf;
       if (given != null) {
         field.writeHeader(out);
         writeAt(field.name(), field.shape(), given);
-      } else if (!optional) {
+      } else if (!field.isOptional()) {
         throw problem("lacks its field " + field.shape().describe() + " " + field.name());
       }
     }

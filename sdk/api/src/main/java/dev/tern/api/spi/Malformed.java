@@ -1,7 +1,7 @@
 package dev.tern.api.spi;
 
 /** Bytes that do not follow their format. */
-public sealed class Malformed extends RuntimeException permits NewerArgument {
+public sealed class Malformed extends RuntimeException permits IncompleteArgument, NewerArgument {
   private static final long serialVersionUID = 1;
 
   public Malformed(String problem) {

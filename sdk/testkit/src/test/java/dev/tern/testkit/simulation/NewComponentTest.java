@@ -147,7 +147,7 @@ final class NewComponentTest {
 
   @ParameterizedTest
   @EnumSource
-  void norIsACallerThatHasDroppedItTakenForAnOlderOne(Instances instances) {
+  void aCallerThatHasDroppedItIsRefusedOnlyUntilTheHostHasToo(Instances instances) {
     kind = instances;
     World world = new World(1);
     SimCluster cluster = new SimCluster(world, new Catalog(List.of(type(NEWER))), Wiring.DIRECT);
@@ -165,6 +165,13 @@ final class NewComponentTest {
     assertThat(cluster.nodes()).allMatch(SimNode::ready);
 
     List<Answer> answers = new ArrayList<>();
+    client.caller().call(withOlderSword("wield"), answers::add);
+    world.runForMs(3000);
+    assertRefused(answers.getLast());
+
+    west.nodes().forEach(SimNode::crash);
+    west.nodes().forEach(SimNode::start);
+    world.runForMs(15_000);
     client.caller().call(withOlderSword("wield"), answers::add);
     world.runForMs(3000);
 

@@ -147,6 +147,68 @@ final class OlderCallTest {
     assertThat(shown()).isEqualTo("0 1");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aReminderFromBeforeTheRecordGrewGetsItsFallbackOrIsADeadLetter(Instances kind) {
+    String reminding =
+        """
+        long returned;
+        @Update void takeBack() { returned++; }
+        @Update void later(UpdateContext context, Sword it) {
+          Letter wield = KnightRef.self().wield(it);
+          context.remind("alone", Duration.ofSeconds(60), wield);
+          context.remind("backed", Duration.ofSeconds(60), wield.orElse(KnightRef.self().takeBack()));
+        }
+        """;
+    deployAndCarve(kind, OLDER + reminding + "@Update void carve() {}");
+    assertThat(call(withOlderSword("ana", "later"))).isInstanceOf(Answer.Confirmed.class);
+    deployAndCarve(
+        kind, GROWN.replace("sword.runes(); }", "sword.runes() + \" \" + returned; }") + reminding);
+
+    scenario.world.runForMs(120_000);
+
+    assertThat(shown()).isEqualTo("0 1 1");
+    assertThat(scenario.cluster.nodes().stream().mapToLong(SimNode::deadLetters).sum()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SINGLE, wield", "MULTI, wield", "SINGLE, fetch"})
+  void aCallThatLacksTheComponentIsInvalid(Instances kind, String method) {
+    deployAndCarve(
+        kind,
+        GROWN
+            + """
+            @Task static %s fetch(TaskContext context, Sword it) {
+              return KnightRef.of(context, "ana").wield(it).thenApply(_ -> 0L);
+            }
+            """
+                .formatted(FUTURE));
+
+    assertThat(call(withOlderSword("ana", method)))
+        .isInstanceOfSatisfying(
+            Answer.Invalid.class, it -> assertThat(it.reason()).contains("lack Sword.runes"));
+    assertThat(shown()).isEqualTo("0 1");
+  }
+
+  @Test
+  void aTentativeUpdateThatLacksItIsRejectedByItsSequencer() {
+    deployAndCarve(Instances.MULTI, GROWN);
+    scenario.cluster.deployUnchecked(
+        new Catalog(List.of(CompiledActors.type("Knight", Instances.MULTI, OLDER))));
+    scenario.east.nodes().forEach(SimNode::crash);
+    scenario.east.nodes().forEach(SimNode::start);
+    scenario.world.runForMs(15_000);
+
+    List<Answer> answers = scenario.call(scenario.inEast, withOlderSword("ana", "wield"));
+    scenario.world.runForMs(5000);
+
+    assertThat(answers.getFirst()).isInstanceOf(Answer.Tentative.class);
+    assertThat(answers.getLast())
+        .isInstanceOfSatisfying(
+            Answer.Rejected.class, it -> assertThat(it.reason()).contains("lack Sword.runes"));
+    assertThat(shown()).isEqualTo("0 1");
+  }
+
   /** JSON may leave out an optional field. So may a letter that an earlier release stored. */
   @ParameterizedTest
   @EnumSource

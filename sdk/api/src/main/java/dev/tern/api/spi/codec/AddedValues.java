@@ -21,17 +21,21 @@ public final class AddedValues {
 
   /**
    * The added fields that a struct lacks, as if they were one: a count, and the fields. Null if the
-   * input knows of none.
+   * input knows of none, as with arguments; what is lacking is then noted with it.
    *
    * @param in has just been read to the struct's end
    * @param start where its fields begin, of which it has {@code count}
    */
   public static @Nullable Input lackingFrom(Codec<?> struct, Input in, int start, int count) {
-    if (!(in.addedValues() instanceof AddedValues all) || !all.byStruct.containsKey(struct)) {
+    Input stored = new Input(in.array(), start, in.position() - start);
+    if (!(in.addedValues() instanceof AddedValues all)) {
+      UnknownFields.noteLacking(struct, stored, count, in);
+      return null;
+    }
+    if (!all.byStruct.containsKey(struct)) {
       return null;
     }
     List<byte[]> lacking = new ArrayList<>(all.byStruct.get(struct));
-    Input stored = new Input(in.array(), start, in.position() - start);
     for (int left = count; left > 0; left--) {
       int tag = stored.readInt();
       lacking.removeIf(it -> Field.idIn(new Input(it).readInt()) == Field.idIn(tag));

@@ -49,6 +49,11 @@ public record Field(
     Signatures.skip(Signatures.read(tag & 0xFF, in, 0), in, 0);
   }
 
+  /** Whether a call may leave it out. */
+  public boolean isOptional() {
+    return shape instanceof Shape.OrNull || shape instanceof Shape.OptionalOf;
+  }
+
   public void writeHeader(Output out) {
     out.writeInt(tag);
     for (byte code : typeArguments) {

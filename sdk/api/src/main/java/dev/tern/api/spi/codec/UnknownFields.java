@@ -1,9 +1,12 @@
 package dev.tern.api.spi.codec;
 
+import dev.tern.api.spi.IncompleteArgument;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.NewerArgument;
 import dev.tern.api.spi.Output;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,9 @@ public final class UnknownFields {
   /** Whether a newer field holds an object that is also held elsewhere. */
   private boolean sharesWithNewerField;
 
+  /** The first field that this build declares and the input lacked, unless it is optional. */
+  private @Nullable Field lacking;
+
   private UnknownFields() {}
 
   /** Passes over a field whose tag has been read, and adds it to the struct's earlier ones. */
@@ -76,10 +82,35 @@ public final class UnknownFields {
     return struct;
   }
 
-  /** Throws {@link NewerArgument} if the arguments that were read had a newer field. */
-  public static void requireNoNewer(Input arguments) {
-    if (arguments.unknownFields() instanceof UnknownFields all && all.structsWithNewerFields > 0) {
-      throw new NewerArgument();
+  /** Notes with the input what a struct lacks. Its {@code count} fields are in {@code stored}. */
+  static void noteLacking(Codec<?> struct, Input stored, int count, Input in) {
+    if (in.unknownFields() instanceof UnknownFields all && all.lacking != null) {
+      return;
+    }
+    List<Field> needed = new ArrayList<>(((Shape.Struct) struct.shape()).fields().get());
+    needed.removeIf(Field::isOptional);
+    for (int left = count; left > 0; left--) {
+      int tag = stored.readInt();
+      needed.removeIf(it -> Field.idIn(it.tag()) == Field.idIn(tag));
+      Field.skip(tag, stored);
+    }
+    if (!needed.isEmpty()) {
+      keptWith(in).lacking = needed.getFirst();
+    }
+  }
+
+  /**
+   * Throws {@link NewerArgument} if the arguments that were read had a newer field, or else {@link
+   * IncompleteArgument} if they lacked one.
+   */
+  public static void requireSameFields(Input arguments) {
+    if (arguments.unknownFields() instanceof UnknownFields all) {
+      if (all.structsWithNewerFields > 0) {
+        throw new NewerArgument();
+      }
+      if (all.lacking != null) {
+        throw new IncompleteArgument(all.lacking);
+      }
     }
   }
 
