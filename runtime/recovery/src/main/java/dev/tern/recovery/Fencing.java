@@ -56,8 +56,14 @@ final class Fencing {
         .thenCompose(_ -> powerOff());
   }
 
+  /** A fence goes by name, and once another command has ended this region, a namesake may join. */
   private CompletableFuture<Void> powerOff() {
-    return fence.powerOff(region.name()).thenRunAsync(() -> {}, envoy.loop()::execute);
+    return RetryPolicy.retry(envoy.loop(), "read the topology", envoy::latest)
+        .thenCompose(
+            latest ->
+                latest.gone(region.id()) && !latest.is(region.id(), Topology.Standing.FENCING)
+                    ? completedFuture(null)
+                    : fence.powerOff(region.name()).thenRunAsync(() -> {}, envoy.loop()::execute));
   }
 
   /** Whether every shard of a region has durably bound itself to the topology. */

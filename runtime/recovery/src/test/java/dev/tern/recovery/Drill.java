@@ -160,8 +160,12 @@ final class Drill {
   }
 
   void declareLost(String region, RegionFence fence) {
-    await(LostRegions.declare(envoy, region, fence));
+    await(beginLoss(region, fence));
     world.runForMs(2000);
+  }
+
+  CompletableFuture<Topology> beginLoss(String region, RegionFence fence) {
+    return LostRegions.declare(envoy, region, fence);
   }
 
   /** With a fence that lies, which no promise covers. The other regions must still be safe. */

@@ -134,6 +134,25 @@ final class FencingTest {
     assertThat(drill.region("west").is(Standing.LOST)).isTrue();
   }
 
+  @Test
+  void aCommandThatAnotherHasOvertakenDoesNotPowerOffTheNamesake() {
+    BackupFolder backup = cutOffWest();
+    CompletableFuture<Void> slow = new CompletableFuture<>();
+    CompletableFuture<Topology> overtaken =
+        drill.beginLoss("west", name -> drill.powerOff(name).thenCompose(_ -> slow));
+    drill.world.runForMs(30_000);
+
+    drill.declareLost("west");
+    drill.region("west").destroy();
+    drill.cluster.links().remove(WEST_AWAY);
+    drill.rejoin("west");
+    drill.restore("west", backup);
+    slow.complete(null);
+    drill.await(overtaken);
+
+    assertThat(drill.confirm("west", append(2))).containsExactly(1L, 2L);
+  }
+
   private BackupFolder cutOffWest() {
     drill.confirm("west", append(1));
     BackupFolder backup = drill.backUp(folder);
