@@ -29,11 +29,13 @@ if [[ -z $all ]]; then
   exit 1
 fi
 
-running=$(instances Name=instance-state-name,Values=pending,running,stopping,shutting-down)
-if [[ -n $running ]]; then
+# One that starts during the wait can take over the others' right to confirm, so look again.
+while true; do
+  running=$(instances Name=instance-state-name,Values=pending,running,stopping,shutting-down)
+  if [[ -z $running ]]; then exit 0; fi
   # Never hibernate them: a node that wakes with its memory would go on confirming.
   # shellcheck disable=SC2086 # Instance ids have no spaces.
   aws ec2 stop-instances --force --no-hibernate --instance-ids $running >/dev/null
   # shellcheck disable=SC2086
   aws ec2 wait instance-stopped --instance-ids $running
-fi
+done

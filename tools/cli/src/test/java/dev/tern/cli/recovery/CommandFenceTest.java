@@ -52,19 +52,36 @@ final class CommandFenceTest {
     assertNotFenced(example("", "", 0), AMPLE, "exited with 1");
   }
 
-  /** The example, with a stand-in for the {@code aws} command. */
+  @Test
+  void theExampleAlsoStopsAnInstanceThatStartsWhileItWaits() throws IOException {
+    powerOff(example("i-1 i-2", "i-2\ni-1", 0), AMPLE, "oregon");
+
+    assertThat(folder.resolve("asked"))
+        .content()
+        .containsSubsequence(
+            "wait instance-stopped --instance-ids i-2", "wait instance-stopped --instance-ids i-1");
+  }
+
+  /**
+   * The example, with a stand-in for the {@code aws} command.
+   *
+   * @param running a line for each time that it is asked which instances run; then none does
+   */
   private Path example(String all, String running, int waitStatus) throws IOException {
+    Files.writeString(folder.resolve("running"), running + "\n");
+    Files.writeString(folder.resolve("asked"), "");
     script(
         "aws",
         """
         echo "$*" >>"${0%%/*}/asked"
         case "$*" in
-          *describe-instances*instance-state-name*) echo %s ;;
+          *describe-instances*instance-state-name*)
+            sed -n "$(grep -c instance-state-name "${0%%/*}/asked")p" "${0%%/*}/running" ;;
           *describe-instances*) echo %s ;;
           *wait*) exit %d ;;
         esac
         """
-            .formatted(running, all, waitStatus));
+            .formatted(all, waitStatus));
     return script("example", "PATH=${0%/*}:$PATH exec '" + EXAMPLE + "' \"$@\"");
   }
 
