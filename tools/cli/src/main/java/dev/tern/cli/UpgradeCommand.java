@@ -32,7 +32,7 @@ final class UpgradeCommand extends ClusterCommand implements Runnable {
   public void run() {
     LocalCluster cluster = cluster();
     List<LocalNode> chosen =
-        nodes.isEmpty() ? cluster.nodes() : nodes.stream().map(cluster::node).toList();
+        nodes.isEmpty() ? cluster.rollout().nodes() : nodes.stream().map(cluster::node).toList();
     List<Path> jars = Project.jarsOf(apps);
     cluster.rollout().check().requireFit(jars).forEach(this::say);
     cluster.rollout().stage(jars);

@@ -1,5 +1,7 @@
 package dev.tern.local;
 
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
 import dev.tern.local.ClusterState.Seat;
 import dev.tern.local.NodeAdmin.Progress;
 import dev.tern.store.postgres.PostgresDatabase;
@@ -11,8 +13,10 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,14 +145,22 @@ public final class ClusterResizer {
     remove(ledger, seats);
   }
 
-  /** Has {@code up} leave a lost region's nodes alone, and a {@link #join} replace them. */
-  public void noteLost(String region) {
+  /**
+   * Has {@code up} leave the nodes of lost regions alone, and a {@link #join} replace them. They
+   * are known by their ports, since a namesake may have been started and not yet be a member.
+   */
+  public void noteLost(Topology topology) {
+    Set<Integer> lostPorts =
+        topology.regions().stream()
+            .filter(it -> it.standing().lost() && it.standing() != Topology.Standing.FENCING)
+            .flatMap(it -> it.seeds().stream())
+            .map(Address::port)
+            .collect(Collectors.toSet());
     folder.change(
-        ledger -> {
-          if (ledger.regions().contains(region)) {
-            ledger.lost.add(region);
-          }
-        });
+        ledger ->
+            ledger.seats.stream()
+                .filter(seat -> lostPorts.contains(ledger.ports().ternOf(seat.ordinal)))
+                .forEach(seat -> ledger.lost.add(seat.region)));
   }
 
   /** A lost region's disks may have the only copy of what it confirmed after its last backup. */

@@ -3,6 +3,7 @@ package dev.tern.local;
 import dev.tern.server.BuildCheck;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Gives a running cluster another build of its actors, one node at a time, as an operator would.
@@ -25,6 +26,12 @@ public final class Rollout {
             .filter(node -> node.state() == NodeState.RUNNING)
             .flatMap(node -> new NodeAdmin(node).report().stream())
             .toList());
+  }
+
+  /** The nodes to upgrade: all but those of a lost region, which stay down. */
+  public List<LocalNode> nodes() {
+    Set<String> lost = folder.read().lost;
+    return cluster.nodes().stream().filter(node -> !lost.contains(node.region())).toList();
   }
 
   /** Every node that starts from now on hosts these jars. Those that run keep theirs. */

@@ -3,6 +3,7 @@ package dev.tern.cli.recovery;
 import static java.util.Objects.requireNonNull;
 
 import dev.tern.core.Catalog;
+import dev.tern.core.directory.Topology;
 import dev.tern.local.LocalCluster;
 import dev.tern.recovery.RecoveryClient;
 import dev.tern.recovery.RecoveryFailed;
@@ -52,9 +53,9 @@ final class ClusterConnection {
   }
 
   /** A local cluster must know, or it would start the region's nodes again. */
-  void noteLost(String region) {
+  void noteLost(Topology topology) {
     if (dir != null) {
-      LocalCluster.open(dir).growth().noteLost(region);
+      LocalCluster.open(dir).growth().noteLost(topology);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tern.cli.recovery;
 
+import dev.tern.core.directory.Topology;
 import dev.tern.recovery.LostRegions;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -34,8 +35,9 @@ public final class LoseCommand implements Runnable {
 
   @Override
   public void run() {
-    entrance.runFencing(region, (envoy, fence) -> LostRegions.declare(envoy, region, fence));
-    entrance.noteLost(region);
+    Topology after =
+        entrance.runFencing(region, (envoy, fence) -> LostRegions.declare(envoy, region, fence));
+    entrance.noteLost(after);
     command
         .commandLine()
         .getOut()

@@ -4,9 +4,12 @@ import static dev.tern.cli.acceptance.Patience.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.local.ClusterSpec;
+import dev.tern.local.LocalNode;
 import dev.tern.local.NodeState;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,9 +58,25 @@ class FenceIT {
 
     cluster.run("down");
     cluster.run("up");
-    cluster.run("region join oregon");
+    assertThat(toUpgrade()).containsExactly("virginia-1", "frankfurt-1");
+
+    // The command is repeated while a namesake runs, and is not yet a member.
+    cluster.run("fault cut oregon");
+    CompletableFuture<String> join =
+        CompletableFuture.supplyAsync(
+            () -> cluster.run("region join oregon"), Thread::startVirtualThread);
+    until("new nodes", this::toUpgrade, it -> it.contains("oregon-1"));
+    cluster.run("lose oregon --accept-data-loss");
+    cluster.run("fault heal");
+    join.join();
     until("an append", () -> in("oregon").append("log", "anew"), Reply::served);
+
+    assertThat(toUpgrade()).contains("oregon-1");
     assertThat(cluster.local().dir().resolve("lost/oregon-1.1/data/store")).isNotEmptyDirectory();
+  }
+
+  private List<String> toUpgrade() {
+    return cluster.local().rollout().nodes().stream().map(LocalNode::name).toList();
   }
 
   private HttpEntrance in(String region) {
