@@ -24,14 +24,19 @@ final class OperatorKeys {
     return new JWKSet(keys, Map.of(LISTED, List.copyOf(thumbprints)));
   }
 
+  static boolean lists(JWKSet file, String thumbprint) {
+    return file.getAdditionalMembers().get(LISTED) instanceof List<?> listed
+        && listed.contains(thumbprint);
+  }
+
   /**
    * Earlier releases wrote no list. There, a key counts only if it is of the form that they made
    * and is the only one: some key has to sign for the operators, so it is that one.
    */
   static boolean includes(JWKSet file, JWK key) throws JOSEException {
     String thumbprint = key.computeThumbprint().toString();
-    return file.getAdditionalMembers().get(LISTED) instanceof List<?> listed
-        ? listed.contains(thumbprint)
+    return file.getAdditionalMembers().containsKey(LISTED)
+        ? lists(file, thumbprint)
         : file.size() == 1
             && key.toJSONObject().keySet().equals(FIELDS_MADE)
             && thumbprint.equals(key.getKeyID());

@@ -62,8 +62,9 @@ public final class TokenIssuer {
       if (Files.exists(publicKeys())) {
         JWKSet before = JWKSet.parse(Files.readString(publicKeys()));
         for (JWK older : before.getKeys()) {
-          if (OperatorKeys.includes(before, older)) {
-            own.add(older.computeThumbprint().toString());
+          String thumbprint = older.computeThumbprint().toString();
+          if (OperatorKeys.lists(before, thumbprint) || signsWith(thumbprint)) {
+            own.add(thumbprint);
           }
           // A shared secret has no public half.
           trusted.add(Objects.requireNonNullElse(older.toPublicJWK(), older));
@@ -74,6 +75,19 @@ public final class TokenIssuer {
     } catch (IOException | ParseException | JOSEException e) {
       throw new IllegalArgumentException(
           "cannot add a key to " + publicKeys() + "; check the file");
+    }
+  }
+
+  /** A key that is damaged signs nothing, and a rotation is how it is replaced. */
+  private boolean signsWith(String thumbprint) throws IOException, JOSEException {
+    try {
+      return hasKey()
+          && RSAKey.parse(Files.readString(signingKey()))
+              .computeThumbprint()
+              .toString()
+              .equals(thumbprint);
+    } catch (ParseException e) {
+      return false;
     }
   }
 

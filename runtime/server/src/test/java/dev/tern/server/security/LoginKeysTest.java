@@ -134,6 +134,15 @@ final class LoginKeysTest {
   }
 
   @Test
+  void aRotationDoesNotListAKeyWhosePrivateHalfItNeverHad() throws Exception {
+    write("token-keys.json", login);
+
+    operators.rotate();
+
+    assertRefusedAtStart("", "[[security.issuers]]");
+  }
+
+  @Test
   void anOperatorsKeyIsRefusedForALoginService() throws Exception {
     write("login.json", ownKey());
 
