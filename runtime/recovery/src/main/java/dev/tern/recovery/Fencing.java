@@ -45,14 +45,13 @@ final class Fencing {
    * @param shun installs a topology in which no host heeds the region
    */
   CompletableFuture<Void> run(Supplier<CompletableFuture<Topology>> shun) {
-    return ShardSweep.together(others, envoy::reaches)
-        .thenApply(reached -> enough(others, reached, "answer"))
+    return RetryPolicy.retry(envoy.loop(), "reach the other regions", this::reachEnough)
         .thenCompose(
             reached ->
                 powerOff()
                     .thenCompose(_ -> shun.get())
                     .thenCompose(topology -> ShardSweep.together(reached, it -> bind(it, topology)))
-                    .thenApply(bound -> enough(reached, bound, "have recorded the loss")))
+                    .thenApply(bound -> requireBound(those(reached, bound))))
         .thenCompose(_ -> powerOff());
   }
 
@@ -83,15 +82,34 @@ final class Fencing {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private List<Topology.Region> enough(
-      List<Topology.Region> asked, List<Boolean> did, String what) {
-    List<Topology.Region> those = asked.stream().filter(it -> did.get(asked.indexOf(it))).toList();
-    if (those.size() < needed) {
+  /** A region that has just restarted does not answer until it has read its store. */
+  private CompletableFuture<List<Topology.Region>> reachEnough() {
+    return ShardSweep.together(others, envoy::reaches)
+        .thenApply(
+            answered -> {
+              List<Topology.Region> reached = those(others, answered);
+              if (reached.size() < needed) {
+                throw new TransientFailure(tooFew(reached, "answer"));
+              }
+              return reached;
+            });
+  }
+
+  private List<Topology.Region> requireBound(List<Topology.Region> bound) {
+    if (bound.size() < needed) {
       throw new RecoveryFailed(
-          "To keep %s out, %d of the regions %s must serve, and only %s %s. Mend that, and repeat the command."
-              .formatted(region.name(), needed, names(others), names(those), what));
+          tooFew(bound, "have recorded the loss") + ". Mend that, and repeat the command.");
     }
-    return those;
+    return bound;
+  }
+
+  private String tooFew(List<Topology.Region> those, String what) {
+    return "To keep %s out, %d of the regions %s must serve, and only %s %s"
+        .formatted(region.name(), needed, names(others), names(those), what);
+  }
+
+  private static List<Topology.Region> those(List<Topology.Region> asked, List<Boolean> did) {
+    return asked.stream().filter(it -> did.get(asked.indexOf(it))).toList();
   }
 
   private static List<String> names(List<Topology.Region> regions) {

@@ -153,6 +153,21 @@ final class FencingTest {
     assertThat(drill.confirm("west", append(2))).containsExactly(1L, 2L);
   }
 
+  @Test
+  void survivorsThatAreRestartingAreWaitedFor() {
+    drill = new Drill(1, "tern", 0, "east", "west", "south", "north");
+    cutOffWest();
+    for (String name : List.of("south", "north")) {
+      drill.region(name).nodes().forEach(SimNode::crash);
+      drill.world.after(
+          30_000 * World.MS, () -> drill.region(name).nodes().forEach(SimNode::start));
+    }
+
+    drill.declareLost("west");
+
+    assertThat(drill.region("west").is(Standing.LOST)).isTrue();
+  }
+
   private BackupFolder cutOffWest() {
     drill.confirm("west", append(1));
     BackupFolder backup = drill.backUp(folder);
