@@ -209,17 +209,20 @@ class EffectsIT {
 
   @Test
   @Order(7)
-  void aClockThatStepsAWeekAheadFiresRemindersButDeletesNothingEarly() {
+  void oneClockThatStepsAheadMovesNothingAndAllFireRemindersButDeleteNothingEarly() {
     Tern frankfurt = cluster.client("frankfurt");
     MatchRef match = MatchRef.of(frankfurt, frankfurt.mintKey());
     insist(() -> match.enter("ana"));
 
     cluster.local().faults().stepClock("frankfurt-1", Duration.ofHours(2).toMillis());
+    awaitBelief();
+    assertThat(outcome(() -> match.enter("ana"))).isPresent();
+
+    stepAllClocks(Duration.ofHours(2));
     until("time to be up", () -> outcome(() -> match.enter("ana")), Optional::isEmpty);
     assertThat(insist(match::standings)).hasSize(1);
-    cluster.local().faults().stepClock("frankfurt-1", Duration.ofDays(8).toMillis());
-    // A host looks at its wall clock every five seconds: to see the step, and to believe it.
-    sleepMs(5000 + RegionClock.SETTLES_MS + 7000);
+    stepAllClocks(Duration.ofDays(8));
+    awaitBelief();
 
     assertThat(insist(match::standings)).hasSize(1);
     insist(() -> match.discard(Duration.ofSeconds(1)));
@@ -238,6 +241,16 @@ class EffectsIT {
 
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThanOrEqualTo(Duration.ofMillis(MayflyType.INSTANCE.expiryMs()));
+  }
+
+  private static void stepAllClocks(Duration error) {
+    LocalCluster local = cluster.local();
+    local.nodes().forEach(node -> local.faults().stepClock(node.name(), error.toMillis()));
+  }
+
+  /** Until a host has seen a step, has believed it, and has looked at its reminders. */
+  private static void awaitBelief() {
+    sleepMs(5000 + RegionClock.SETTLES_MS + 7000);
   }
 
   /** A match lasts a week, so expiry is shown by a probe that every node has but does not host. */
