@@ -15,10 +15,11 @@ A clock that was wrong for longer, from its node's start, or at a copy, moved re
 | **The median of the clocks in messages that flow anyway** | Chosen. |
 
 A host takes the median of its own clock and up to eight that it hears in heartbeats, reports and pings. A follower hears only its coordinator, so a report also tells the median and its age.
-The median is kept for ten minutes, so that one node may be down while another goes wrong.
+The median is kept for ten minutes, so that one node may be down while another goes wrong. A clock that it has outvoted stays so until it is set ([K221](bugs/K221-an-outvoted-clock-came-back.md)).
 
 - A host keeps its own clock while that is within 2 s of the median. The median itself is late by the network's delay, and would jitter.
 - A message that was held up tells too early a time. So a much earlier time counts only if it is told for 1.5 s. Otherwise each pause would set the clock back.
+- A link can be late for longer than that, so a ping votes only if its echo shows a round trip of under 2 s ([K220](bugs/K220-slow-links-set-the-clock-back.md)).
 - A step of the median is believed after 70 s, as before, since one bad time server steps all the clocks. The first median is believed at once.
 
 ## What went wrong

@@ -25,6 +25,9 @@ final class ClockMajority {
   private final HeardTime median = new HeardTime();
   private long foundAtMs = MembershipTimeouts.NEVER;
 
+  /** This host's wall clock less its monotonic one, when the median was found. */
+  private long judgedOffsetMs;
+
   ClockMajority(Address self) {
     this.self = self;
   }
@@ -37,6 +40,18 @@ final class ClockMajority {
   /** How long ago some host found the median, or {@link ClockReading#NO_MAJORITY}. */
   int ageMs(long steadyMs) {
     return steadyMs - foundAtMs > KEPT_MS ? ClockReading.NO_MAJORITY : (int) (steadyMs - foundAtMs);
+  }
+
+  /**
+   * Whether to go by the median and not by this host's clock. A clock that was found wrong has not
+   * become right because the others have fallen silent, so that holds until it is set.
+   */
+  boolean outvotes(long ownOffsetMs, long steadyMs) {
+    boolean stands =
+        ageMs(steadyMs) != ClockReading.NO_MAJORITY
+            || (foundAtMs != MembershipTimeouts.NEVER
+                && RegionClock.agree(ownOffsetMs, judgedOffsetMs));
+    return stands && !RegionClock.agree(ownOffsetMs, offsetMs());
   }
 
   void heard(Address from, ClockReading theirs, long wallMs, long steadyMs) {
@@ -54,9 +69,11 @@ final class ClockMajority {
       Arrays.sort(offsetsMs, 0, count);
       median.set(steadyMs + offsetsMs[(count - 1) / 2], steadyMs);
       foundAtMs = steadyMs;
+      judgedOffsetMs = wallMs - steadyMs;
     } else if (theirs.agreed() && isNewer(theirs, steadyMs)) {
       median.hear(theirs.seenMs(), steadyMs);
       foundAtMs = steadyMs - theirs.majorityAgeMs();
+      judgedOffsetMs = wallMs - steadyMs;
     }
   }
 
@@ -72,7 +89,16 @@ final class ClockMajority {
       others.values().removeIf(it -> !it.fresh(steadyMs));
     }
     if (others.size() < MOST_OTHERS || others.containsKey(node)) {
-      others.computeIfAbsent(node, _ -> new HeardTime()).hear(theirWallMs, steadyMs);
+      others.computeIfAbsent(node, _ -> newcomer(steadyMs)).hear(theirWallMs, steadyMs);
     }
+  }
+
+  /** It starts from the median, since its first message too may have waited through a pause. */
+  private HeardTime newcomer(long steadyMs) {
+    HeardTime time = new HeardTime();
+    if (ageMs(steadyMs) != ClockReading.NO_MAJORITY) {
+      time.set(steadyMs + offsetMs(), steadyMs);
+    }
+    return time;
   }
 }

@@ -281,6 +281,17 @@ sealed interface ClusterMessage extends Message {
       implements ClusterMessage {
     static final int NO_ECHO = Integer.MAX_VALUE;
 
+    /** The time that it and the ping which it echoes were on their way. It needs an echo. */
+    long roundTripMs(long nowMs) {
+      return nowMs - echoedMs - heldMs;
+    }
+
+    /** Whether its echo shows that it was not held up, so that the time which it tells is good. */
+    boolean timely(long nowMs) {
+      long tookMs = roundTripMs(nowMs);
+      return heldMs != NO_ECHO && Math.abs(tookMs) < RegionClock.LEAST_STEP_MS;
+    }
+
     enum Kind {
       ROUTINE,
       /** The sender has not heard from the receiver lately, and wants an answer at once. */

@@ -324,13 +324,13 @@ public final class Membership extends ViewRoutes implements Cluster {
     switch (ClusterMessage.read(in)) {
       case Heartbeat heartbeat -> {
         if (isNeighbour(heartbeat.from().address())) {
-          clock.heard(heartbeat.from().address(), heartbeat.clock());
+          clock.heard(heartbeat.from().address(), heartbeat.clock(), true);
           started.attendance().heard(heartbeat);
         }
       }
       case Report report -> {
         if (isNeighbour(report.from())) {
-          clock.heard(report.from(), report.clock());
+          clock.heard(report.from(), report.clock(), true);
           started.attendance().heard(report);
           parts.clearance().learn(report.assignmentNumber(), report.clearedInMs());
         }

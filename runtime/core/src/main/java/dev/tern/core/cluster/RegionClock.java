@@ -80,13 +80,16 @@ public final class RegionClock {
     return hadMajority;
   }
 
-  void heard(Address from, @Nullable ClockReading theirs) {
+  /** A reading that is not {@code timely} may have been long on its way, and has no vote. */
+  void heard(Address from, @Nullable ClockReading theirs, boolean timely) {
     if (theirs == null) {
       return;
     }
     long steadyMs = loop.millis();
     long wallMs = loop.wallMs();
-    majority.heard(from, theirs, wallMs, steadyMs);
+    if (timely) {
+      majority.heard(from, theirs, wallMs, steadyMs);
+    }
     look(steadyMs, wallMs);
     // A machine that wakes from a suspend need not wait for a time that the others never doubted.
     if (theirs.agreed() && agree(theirs.believedMs(), steadyMs + seenOffsetMs)) {
@@ -99,11 +102,8 @@ public final class RegionClock {
     boolean hasMajority = majority.ageMs(steadyMs) != ClockReading.NO_MAJORITY;
     lookedAtWallMs = wallMs;
     ownOffsetMs = wallMs - steadyMs;
-    long offsetMs = ownOffsetMs;
     // The own clock is the finer one, since no network lies in between.
-    if (hasMajority && !agree(offsetMs, majority.offsetMs())) {
-      offsetMs = majority.offsetMs();
-    }
+    long offsetMs = majority.outvotes(ownOffsetMs, steadyMs) ? majority.offsetMs() : ownOffsetMs;
     if (!agree(offsetMs, seenOffsetMs)) {
       steppedAtMs = steadyMs;
     }
@@ -121,7 +121,7 @@ public final class RegionClock {
     calls.follow(offsetMs);
   }
 
-  private static boolean agree(long oneMs, long otherMs) {
+  static boolean agree(long oneMs, long otherMs) {
     return Math.abs(oneMs - otherMs) < LEAST_STEP_MS;
   }
 }

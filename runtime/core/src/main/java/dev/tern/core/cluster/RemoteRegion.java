@@ -79,7 +79,7 @@ final class RemoteRegion {
 
   void heard(RemoteHost from, Ping ping, long nowMs) {
     from.heard(ping, nowMs);
-    long sampleMs = nowMs - ping.echoedMs() - ping.heldMs();
+    long sampleMs = ping.roundTripMs(nowMs);
     if (ping.heldMs() != Ping.NO_ECHO) {
       boolean wasOutOfReach = nowMs - echoedAtMs >= Cluster.OUTAGE_MS;
       echoedAtMs = Math.max(echoedAtMs, from.echoedAtMs());

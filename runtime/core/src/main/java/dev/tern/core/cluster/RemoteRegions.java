@@ -167,7 +167,7 @@ final class RemoteRegions {
     RemoteRegion far = region(ping.region());
     if (far != null && chart.region() != 0) {
       chart.knownAbroad(ping.known());
-      clock.heard(ping.from(), ping.clock());
+      clock.heard(ping.from(), ping.clock(), ping.timely(loop.millis()));
       RemoteHost from = far.host(ping.from());
       far.heard(from, ping, loop.millis());
       boolean getsRoutinePings = from.pinged() && !chart.topology().gone(far.id);

@@ -21,6 +21,7 @@ public final class SimLinks {
   private FaultRates mishaps = FaultRates.NONE;
   private ReadBehavior readBehavior = ReadBehavior.LATEST;
   private boolean mayHoldBehindCuts = true;
+  private long extraDelayNanos;
 
   public SimLinks(World world) {
     this.world = world;
@@ -49,6 +50,11 @@ public final class SimLinks {
 
   boolean mayHoldBehindCuts() {
     return mayHoldBehindCuts;
+  }
+
+  /** Has every message between regions take so much longer. */
+  public void delayByMs(long ms) {
+    extraDelayNanos = ms * World.MS;
   }
 
   public void add(Cut cut) {
@@ -94,6 +100,7 @@ public final class SimLinks {
 
   /** A distance with its jitter. */
   long delayNanos(long distanceNanos) {
-    return distanceNanos + world.random().nextLong(Math.min(distanceNanos * 4, 3 * World.MS));
+    long jitterNanos = world.random().nextLong(Math.min(distanceNanos * 4, 3 * World.MS));
+    return distanceNanos + jitterNanos + (distanceNanos > LOCAL_NANOS ? extraDelayNanos : 0);
   }
 }

@@ -2,11 +2,13 @@ package dev.tern.testkit.aftermath;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.spi.Answer;
 import dev.tern.core.cluster.RegionClock;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.SimLinks;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -102,6 +104,39 @@ final class WrongClockTest {
     town.world.runForMs(2 * SETTLED_MS);
 
     assertThat(fired(town)).isZero();
+  }
+
+  @ParameterizedTest
+  @MethodSource("places")
+  void aClockThatWasOutvotedStaysSoHoweverLongANodeIsDown(int regions, int wrong) {
+    Town town = new Town(regions, 3 / regions);
+    remindAll(town, HOUR_MS);
+    node(town, wrong).process().stepWallClock(2 * HOUR_MS);
+    town.world.runForMs(5000);
+
+    node(town, (wrong + 1) % 3).crash();
+    town.world.runForMs(13 * 60_000);
+    node(town, (wrong + 1) % 3).start();
+    town.world.runForMs(20_000);
+
+    assertThat(fired(town)).isZero();
+  }
+
+  /** No clock is wrong, but what the others tell is old when it comes. */
+  @Test
+  void slowLinksSetNoClockBack() {
+    Town town = new Town(3, 1);
+    town.confirm(town.player(0, "ana"), PlazaRef.Requests.enter("plaza", false));
+    SimClient far = town.player(1, "bo");
+    town.confirm(far, PlazaRef.Requests.enter("plaza", false));
+    town.cluster.links().delayByMs(10_000);
+    town.world.runForMs(30_000);
+    long trueMs = node(town, 1).process().newLoop().wallMs();
+
+    Answer.Tentative told = (Answer.Tentative) town.call(far, PlazaRef.Requests.now("plaza"));
+
+    assertThat(PlazaType.NOW.decode(Objects.requireNonNull(told.result())))
+        .isBetween(trueMs, trueMs + 500);
   }
 
   @Test
