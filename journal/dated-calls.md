@@ -34,7 +34,7 @@ Meanwhile outcomes are kept four times as long, and an HTTP caller must take its
 - **The header is the key's date, and not the call's.** The saved date trails the clock by only four minutes. A repeat at ten minutes whose first attempt never came would be in doubt, though the key is promised for 15.
   So the node dates the call by its own time, held between the key's date and 15 minutes later. All repeats then lie within the margin.
 - The TypeScript client dates a key that the application gave it 15 minutes back, since it may be such a repeat.
-- Neither client uses its own wall clock for a date. After that leaps ahead, the Java client asks for the time before it sends.
+- Neither client uses its own wall clock for a date. After that leaps, each asks for the time before it sends ([K223](bugs/K223-a-refused-date-lost-its-place.md)).
 
 ## Cost
 
@@ -49,8 +49,11 @@ A client read the wall clock twice for each call, and now does so once a millise
 
 ## What is left
 
-- A key that a lost region had journaled, and that a restore hands to a sequencer over 20 minutes later, may be in doubt. The other regions stopped waiting for that journal when it was declared lost.
-- So may the keyed updates of a region that is cut off, if most of its clocks are then set back by over four minutes.
+- The keyed updates of a region that is cut off may be in doubt, if most of its clocks are then set back by over four minutes.
+- The 15 minutes of margin are counted in dates. If the region's time leaps ahead between a call and a later repeat of its key, and that repeat is then held for over 20 minutes, it can lie beyond the margin and run.
+  The attempts of one call all bear one date, so this takes a program's own repeat, by the Java client or as a key given to the TypeScript client.
+- The floor is known only once the shards have opened. If the clocks were ahead for long, and all nodes then restart with right ones, a call in the first moments may be in doubt.
+- While the floor is in force, an HTTP call that is dated by a right clock is in doubt. A shard cannot tell clocks that were ahead from clocks that are now behind, and under those the call would be a held one.
 - An update that is rejected as lost before any attempt of it has come is dated by the host. That its held attempt never runs rests on that clock being no more than 15 minutes behind the caller's date.
 - Outcomes of disk format 5 have no date, and raise nothing. No call of that release had one.
 

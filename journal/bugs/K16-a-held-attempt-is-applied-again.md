@@ -13,7 +13,7 @@ That took three rounds of mending, did nothing about a proxy or a region's only 
 **Fix** Each write bears its date, and a shard saves how far it has forgotten. See [dated calls](../dated-calls.md).
 
 **Left** A request with no date has the same bytes as a first use of its key, which must be applied. A store of finite size must give up the record that tells them apart.
-So it is with the TypeScript client of earlier releases. The guess used to catch such a request if it lay in the socket of a paused node, and no longer does.
+So it is with the TypeScript client of earlier releases. A node still refuses such a request if it may have lain in its socket through a pause ([K222](K222-an-undated-request-outlived-a-pause.md)).
 
 **Test** `RepeatedKeyTest#anAttemptThatWasHeldUpForLongIsNotAppliedAgain` was marked as expected to fail. It made a new call under the old key, which
 `RetentionTest` rightly wants applied. It now delivers the attempt itself again, and fails with the check taken out (`K16-held-attempt-runs`).

@@ -33,6 +33,8 @@ export interface Events {
   opened(endpoint: Endpoint): void;
   received(reply: Reply): void;
   dropped(): void;
+  /** The node has told the region's time. */
+  timeTold(): void;
   /** A node would not take the token. The connection goes on trying. */
   denied(failure: Invalid): void;
 }
@@ -45,11 +47,23 @@ const MOST_PATIENCE = 32;
 const PATIENT_FOR_MS = 60_000;
 /** A socket that is never silent is pinged this often, for the region's time. */
 const TIME_EVERY_MS = 60_000;
+/** If the device's two clocks have parted by more, it has slept, or the one has been set. */
+const LEAP_MS = 30_000;
 
 /** Measures by two clocks, since the one stands still while a device sleeps and the other is set. */
 export function stopwatch(): () => number {
   const [wallMs, steadyMs] = [Date.now(), performance.now()];
   return () => Math.max(Date.now() - wallMs, performance.now() - steadyMs);
+}
+
+/** When a node was asked the time. Its answer may wait through a sleep, so it counts from then. */
+class Asking {
+  readonly agoMs = stopwatch();
+  private readonly apartMs = Date.now() - performance.now();
+
+  leaptSince(): boolean {
+    return Math.abs(Date.now() - performance.now() - this.apartMs) > LEAP_MS;
+  }
 }
 
 /** A random pause that doubles with each failure, so that a crowd does not come back at once. */
@@ -88,7 +102,9 @@ export class Connection {
   private patientUntilMs = 0;
   private heardAtMs = 0;
   /** The region's time as it was last told. The device's own may be anything. */
-  private time?: { toldMs: number; agoMs: () => number; askedAgain?: boolean };
+  private time?: { toldMs: number; asked: Asking };
+  /** The greeting and the pings that have yet to be answered, oldest first. */
+  private unanswered: Asking[] = [];
 
   constructor(
     private readonly options: ConnectionOptions,
@@ -109,8 +125,13 @@ export class Connection {
 
   /** The region's time, unless its nodes are too old to tell it. */
   timeMs(): number | undefined {
+    return this.time && Math.round(this.time.toldMs + this.time.asked.agoMs());
+  }
+
+  /** Whether the time must be told anew before a call can be dated. It has then been asked for. */
+  awaitsTime(): boolean {
     this.refreshTime();
-    return this.time && Math.round(this.time.toldMs + this.time.agoMs());
+    return this.time?.asked.leaptSince() ?? false;
   }
 
   send(text: string): void {
@@ -121,6 +142,7 @@ export class Connection {
     clearTimeout(this.timer);
     const socket = this.socket;
     this.socket = this.current = this.time = undefined;
+    this.unanswered = [];
     socket?.close();
   }
 
@@ -150,6 +172,7 @@ export class Connection {
       return this.deny("the token names another subject, or none; use a client for each subject");
     }
     this.subject = subject;
+    this.unanswered.push(new Asking());
     socket.send(own({ op: "hello", token }));
   }
 
@@ -181,15 +204,21 @@ export class Connection {
   }
 
   private noteTime({ timeMs }: Reply): void {
-    if (timeMs) this.time = { toldMs: timeMs, agoMs: stopwatch() };
-    else if (this.time) this.time.askedAgain = false;
+    const asked = this.unanswered.shift() ?? new Asking();
+    if (timeMs) {
+      this.time = { toldMs: timeMs, asked };
+      this.events.timeTold();
+    }
   }
 
   private refreshTime(): void {
-    if (this.time && !this.time.askedAgain && this.time.agoMs() > TIME_EVERY_MS) {
-      this.time.askedAgain = true;
-      this.send(own({ op: "ping" }));
-    }
+    const asked = this.unanswered.at(-1) ?? this.time?.asked;
+    if (this.time && asked && (asked.agoMs() > TIME_EVERY_MS || asked.leaptSince())) this.ping();
+  }
+
+  private ping(): void {
+    if (this.current) this.unanswered.push(new Asking());
+    this.send(own({ op: "ping" }));
   }
 
   private heard(): void {
@@ -209,7 +238,7 @@ export class Connection {
    */
   private expectLife(): void {
     this.after(this.silenceMs(), () => {
-      this.send(own({ op: "ping" }));
+      this.ping();
       this.after(this.silenceMs() * (this.current ? this.patience : 1), () => {
         if (this.current) {
           this.patience = Math.min(MOST_PATIENCE, 2 * this.patience);

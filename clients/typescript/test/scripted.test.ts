@@ -3,6 +3,7 @@ import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type ActorType, InDoubt, Invalid, Refused } from "tern-client";
 import { MultiLog, SingleLog } from "../game/actors.js";
+import { eventually } from "./support/cluster.js";
 import { Script, type ScriptedSocket } from "./support/scripted.js";
 
 const CONFIRMED = '"status":"confirmed","result":1,"version":1';
@@ -145,21 +146,51 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
     assertNear(dateOf(await script.asked()), LONG_AGO_MS - 15 * 60_000);
   });
 
-  test("a device whose clock is set ahead asks the time, and dates a refused call anew", async (t) => {
-    const script = new Script(t);
+  for (const stepMs of [3_600_000, -3_600_000]) {
+    test(`after its clock is set by ${stepMs} ms, a device asks the time and then sends in order`, async (t) => {
+      const script = new Script(t);
+      script.timeMs = LONG_AGO_MS;
+      const log = script.client.actor(MultiLog, "k");
+      log.entries().catch(() => {});
+      const socket = await script.asked();
+      const now = Date.now;
+      t.mock.method(Date, "now", () => now() + stepMs);
+      for (const entry of ["a", "b"]) log.append(entry).catch(() => {});
+      assert.deepEqual([socket.pings, socket.requests.length], [1, 1]);
+
+      socket.emit("message", JSON.stringify({ id: 0, status: "ok", timeMs: LONG_AGO_MS }));
+
+      assert.deepEqual(socket.requests.slice(1).map((it) => JSON.parse(it).args), [["a"], ["b"]]);
+      assertNear(dateOf(socket), LONG_AGO_MS);
+    });
+  }
+
+  test("a time that waited while the device slept dates no call", async (t) => {
+    const script = new Script(t, { silenceMs: 200 });
     script.timeMs = LONG_AGO_MS;
     const log = script.client.actor(SingleLog, "k");
-    log.entries().catch(() => {});
-    const socket = await script.asked();
+    const socket = script.sockets[0]!;
+    await eventually("a ping", () => socket.pings > 0);
     const now = Date.now;
     t.mock.method(Date, "now", () => now() + 3_600_000);
+
+    socket.emit("message", JSON.stringify({ id: 0, status: "ok", timeMs: LONG_AGO_MS }));
     log.append("a").catch(() => {});
-    assert.equal(socket.pings, 1);
+    socket.emit("message", JSON.stringify({ id: 0, status: "ok", timeMs: LONG_AGO_MS + 3_600_000 }));
+
+    assertNear(dateOf(socket), LONG_AGO_MS + 3_600_000);
+  });
+
+  test("a refused call is dated anew", async (t) => {
+    const script = new Script(t);
+    script.timeMs = LONG_AGO_MS + 3_600_000;
+    script.client.actor(SingleLog, "k").append("a").catch(() => {});
+    const socket = await script.asked();
 
     socket.emit("message", JSON.stringify({ id: 0, status: "ok", timeMs: LONG_AGO_MS }));
     socket.answer('"status":"refused","reason":"the date is ahead"');
 
-    assertNear(dateOf(await script.asked(3)), LONG_AGO_MS);
+    assertNear(dateOf(await script.asked(2)), LONG_AGO_MS);
   });
 
   test("a node that tells no time is sent no date", async (t) => {

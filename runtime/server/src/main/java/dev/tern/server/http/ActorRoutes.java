@@ -42,11 +42,13 @@ final class ActorRoutes {
   private final AccessPolicy policy;
   private final Catalog catalog;
   private final Gateway gateway;
+  private final PauseDetector pauses;
 
   ActorRoutes(AccessPolicy policy, Gateway gateway) {
     this.policy = policy;
     this.catalog = policy.catalog();
     this.gateway = gateway;
+    this.pauses = new PauseDetector(gateway.endpoint(), gateway.routes()::dateMs);
   }
 
   /** {@code /v1/actors/{type}/{key}/{method}} */
@@ -61,9 +63,8 @@ final class ActorRoutes {
         request(target, idempotencyKey(headers), () -> JsonCalls.parse(body))
             .withTrace(Trace.parse(headers.get("traceparent")));
     List<String> dates = headers.getAll(KeyDates.HEADER);
-    if (!dates.isEmpty()) {
-      request = dated(request, String.join(",", dates), BadRequest::malformed);
-    }
+    request =
+        dated(request, dates.isEmpty() ? null : String.join(",", dates), BadRequest::malformed);
     ActorMethod method = request.method();
     boolean awaitVerdict = target.choice("wait", WAITS).equals("confirmed");
     Consumer<Answer> listener = answer -> respond.accept(AnswerJson.of(method, answer));
@@ -92,10 +93,16 @@ final class ActorRoutes {
   }
 
   /**
-   * A request with the date that its client gave. {@code ifAhead} makes the error for one in the
-   * future.
+   * A request with the date that its client gave, if any. {@code ifAhead} makes the error for one
+   * in the future.
    */
-  Request dated(Request request, String given, Function<String, BadRequest> ifAhead) {
+  Request dated(Request request, @Nullable String given, Function<String, BadRequest> ifAhead) {
+    if (given == null) {
+      if (request.method().kind() != ActorMethod.Kind.QUERY && pauses.justPaused()) {
+        throw BadRequest.unavailable("this node has just been paused; try again");
+      }
+      return request;
+    }
     long keyDateMs = KeyDates.parse(given, request.idempotencyKey());
     long nowMs = timeMs();
     if (KeyDates.objection(keyDateMs, nowMs) instanceof String objection) {

@@ -86,9 +86,10 @@ final class SocketSession {
     GuardedCaller caller = door.actors().callerFor(pass, bytes);
     switch (op) {
       case "call" -> {
-        Request request = request(message);
-        long least = ActorRoutes.leastVersion(message.target(), request.method());
-        stream.reserve(request);
+        Request asked = request(message);
+        long least = ActorRoutes.leastVersion(message.target(), asked.method());
+        stream.reserve(asked);
+        Request request = dated(asked, message);
         Reply reply = new Reply(id);
         if (door.punctuality().admit(0, reply::first) instanceof Consumer<Response> inTime) {
           open(
@@ -159,15 +160,16 @@ final class SocketSession {
   }
 
   private Request request(SocketMessage message) {
-    Request request =
-        door.actors()
-            .request(message.target(), message.textOrNull("idempotencyKey"), message::arguments)
-            .withTrace(Trace.parse(message.textOrNull("traceparent")));
-    // A client takes its dates from the node, so one that is ahead is mended by trying again.
-    return message.fields().hasNonNull(KeyDates.FIELD)
-        ? door.actors()
-            .dated(request, message.fields().get(KeyDates.FIELD).asText(), BadRequest::unavailable)
-        : request;
+    return door.actors()
+        .request(message.target(), message.textOrNull("idempotencyKey"), message::arguments)
+        .withTrace(Trace.parse(message.textOrNull("traceparent")));
+  }
+
+  /** A client takes its dates from the node, so one that is ahead is mended by trying again. */
+  private Request dated(Request request, SocketMessage message) {
+    boolean given = message.fields().hasNonNull(KeyDates.FIELD);
+    String date = given ? message.fields().get(KeyDates.FIELD).asText() : null;
+    return door.actors().dated(request, date, BadRequest::unavailable);
   }
 
   /**

@@ -73,6 +73,20 @@ class KeyDatesTest {
     assertThat(reply.text()).contains("needs an idempotency key");
   }
 
+  /** As after a suspend, through which the request may have lain in its socket. */
+  @Test
+  void anUpdateWithNoDateIsRefusedOnceTheTimeHasLeapt() throws Exception {
+    append("before", Long.toString(startMs));
+    node.aheadMs = 40 * MINUTE_MS;
+
+    Reply undated = Loopback.post(node.port, "/v1/actors/SingleLog/k/append", "[\"x\"]");
+    append("dated", Long.toString(startMs));
+    Loopback.post(node.port, "/v1/actors/SingleLog/k/entries", "[]");
+
+    assertThat(undated.outcome()).isEqualTo("503 refused");
+    assertThat(node.calls).hasSize(3);
+  }
+
   @Test
   void theNodeTellsTheTime() throws Exception {
     assertThat(Loopback.get(node.port, "/v1/time").json().get("timeMs").asLong())

@@ -42,6 +42,7 @@ final class ScriptedNode implements Routes, OperatorApi, AutoCloseable {
 
   volatile int region = 1;
   volatile boolean warm = true;
+  volatile long aheadMs;
   final Endpoint loop;
 
   private final Transport transport =
@@ -127,7 +128,7 @@ final class ScriptedNode implements Routes, OperatorApi, AutoCloseable {
 
   @Override
   public long dateMs(long steadyMs) {
-    return System.currentTimeMillis();
+    return System.currentTimeMillis() + aheadMs;
   }
 
   @Override

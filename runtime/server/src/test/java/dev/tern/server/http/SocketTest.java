@@ -205,6 +205,19 @@ class SocketTest {
     assertThat(multiEntries("passed")).containsExactly("second");
   }
 
+  @Test
+  void soIsOneThatWasRefusedForItsDate() throws Exception {
+    Client client = new Client().greeted();
+    String first = multiAppend(1, "dated", "first", true);
+    String ahead = first.replace("}", ",'keyDate':9999999999999}");
+    assertThat(verdict(client, ahead)).isEqualTo("refused");
+
+    assertThat(verdict(client, multiAppend(2, "dated", "second", true))).isEqualTo("confirmed");
+
+    assertThat(verdict(client, first)).isEqualTo("rejected");
+    assertThat(multiEntries("dated")).containsExactly("second");
+  }
+
   private static String multiAppend(int id, String key, String entry, boolean keyed) {
     return "{'id':%d,'op':'call','actor':'MultiLog','key':'%s','method':'append','args':['%s']%s}"
         .formatted(id, key, entry, keyed ? ",'idempotencyKey':'" + entry + "'" : "");
