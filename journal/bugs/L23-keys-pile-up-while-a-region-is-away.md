@@ -5,7 +5,7 @@
 **Showed** An hour into a partition, a sequencer had forgotten no key and refused none. Each takes 60 bytes and its result, for every multi-instance update that has a key or came over HTTP.
 Nor was any forgotten while a shard changed hands every 15 minutes in some region, which was the cost of [L20](L20-an-applied-key-was-called-lost.md).
 
-**Cause** Only an operator ends the wait, by bringing the region back or declaring it lost. Nothing stops the growth short of a full disk.
+**Cause** Only an operator ends the wait, by bringing the region back or restoring it ([K224](K224-a-late-restore-dropped-keyed-updates.md)). Nothing stops the growth short of a full disk.
 
 **Fix** Restarts no longer hold keys. A shard answers the horizon's question at once, and says which of its receipts may be of lost updates, and which it has written off. The answer counts when a later one shows that those are all written off.
 The asker remembers that only within its epoch, so its own shard must stay put for about 40 minutes.

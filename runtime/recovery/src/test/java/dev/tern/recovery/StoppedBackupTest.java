@@ -4,12 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.world.SimStore;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -85,6 +91,33 @@ final class StoppedBackupTest {
     assertThat(drill.confirm("east", append("leaves", 3))).containsExactly(1L, 2L, 3L);
   }
 
+  /** Meanwhile a later key of the same shard has had its time at the heir. */
+  @Test
+  void aKeyedUpdateOfItsJournalIsAppliedThoughTheRestoreComesAnHourLate() {
+    int shard = lobby("lobby").shard();
+    String neighbour =
+        Stream.iterate(0, it -> it + 1)
+            .map(it -> "lobby" + it)
+            .filter(it -> lobby(it).shard() == shard)
+            .findFirst()
+            .orElseThrow();
+    drill.confirm("west", join("lobby", 1));
+    drill.client("west").caller().call(join("lobby", 2).withIdempotencyKey("k"), _ -> {});
+    SimStore store = drill.region("west").store();
+    byte[] journal = StoreKeys.outbox(StoreKeys.Role.COPY, lobby("lobby"));
+    drill.world.runUntil(
+        () -> store.keys(shard, journal).stream().anyMatch(it -> it.length > journal.length), 5000);
+    StoppedStore left = store.asStopped();
+    drill.confirm("east", join(neighbour, 1).withIdempotencyKey("later"));
+    lose();
+    drill.world.runForMs(3_600_000);
+
+    drill.giveUp("west");
+    drill.restore("east", backUp(left));
+
+    assertThat(drill.confirm("east", join("lobby", 3))).containsExactly(1L, 2L, 3L);
+  }
+
   @Test
   void aStoreThatNamesNoRegionIsRefused() {
     assertThatThrownBy(() -> backUp(_ -> List.of())).hasMessageContaining("which region");
@@ -115,5 +148,13 @@ final class StoppedBackupTest {
 
   private static Request append(String key, long tag) {
     return SingleProbeRef.Requests.append(key, tag, 0);
+  }
+
+  private static Request join(String key, long tag) {
+    return MultiProbeRef.Requests.append(key, tag, 0);
+  }
+
+  private static ActorId lobby(String key) {
+    return ActorId.of(MultiProbeType.INSTANCE.id(), key);
   }
 }

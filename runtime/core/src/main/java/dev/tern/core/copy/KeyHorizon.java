@@ -20,7 +20,8 @@ import java.util.Map;
  * <p>The horizon is a time on this shard's clock, before which no region accepted an update that is
  * still unresolved. A key is forgotten only if its term had ended by then. To move the horizon, the
  * shard asks its counterpart in every region, its own too, to say when all that is in its journals
- * now has been resolved. So a region that is away holds the horizon until it is back, or is lost.
+ * now has been resolved. So a region that is away holds the horizon until it is back, or has been
+ * restored, which may bring its journals.
  *
  * <p>An update that was lost with its host is in no journal, yet its receipt may bring a withdrawal
  * of its key. So an answer counts only once its sender, then or in a later answer, has written off
@@ -101,7 +102,7 @@ public final class KeyHorizon {
       pending.putIfAbsent(region, new Pending(askedAtS, answer.lostThroughS()));
     }
     topology.regions().stream()
-        .filter(it -> !it.standing().gone())
+        .filter(it -> !it.standing().succeeded())
         .mapToLong(it -> cleared.getOrDefault(it.id(), horizonS))
         .min()
         .ifPresent(it -> horizonS = Math.max(horizonS, it));

@@ -45,7 +45,8 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
       return compareTo(LEFT) >= 0;
     }
 
-    private boolean succeeded() {
+    /** Whether its heir has all that it will ever get of it. */
+    public boolean succeeded() {
       return this == LEFT || this == RECOVERED;
     }
   }
