@@ -70,7 +70,8 @@ final class StoreClient {
             sequence = 0;
             world.trace(() -> name + " is granted epoch " + granted + " of " + subject());
             cluster.history.add(
-                new StoreHistory.Grant(subject(), name, askedNanos, world.nanos(), epoch));
+                new StoreHistory.Grant(
+                    subject(), name, askedNanos, world.nanos(), epoch, coldStart));
             read(askedNanos);
           } else {
             later(this::fence);

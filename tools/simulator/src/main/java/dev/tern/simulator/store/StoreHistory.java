@@ -1,8 +1,10 @@
 package dev.tern.simulator.store;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** All that the clients were told, and the losses that two bad disks of a group excuse. */
@@ -19,7 +21,8 @@ final class StoreHistory {
     long heardNanos();
   }
 
-  record Grant(String subject, String client, long askedNanos, long heardNanos, long epoch)
+  record Grant(
+      String subject, String client, long askedNanos, long heardNanos, long epoch, long coldStart)
       implements Answer {}
 
   /**
@@ -76,7 +79,8 @@ final class StoreHistory {
   /**
    * The answers about one subject that must agree with each other, in the order heard. Each
    * accepted loss begins another such list, which has all the earlier answers but those that it
-   * covers.
+   * covers. A grant binds all the same unless the later ones tell of another cold start, since only
+   * that makes a shard doubt its past.
    */
   List<List<Answer>> timelines() {
     List<List<Answer>> timelines = new ArrayList<>();
@@ -85,10 +89,28 @@ final class StoreHistory {
       for (AcceptedLoss loss : losses) {
         timelines.add(
             binding.stream().filter(it -> it.heardNanos() < loss.acceptedNanos()).toList());
-        binding = binding.stream().filter(it -> !loss.covers(it)).toList();
+        Set<Long> laterStarts = coldStartsFrom(loss.acceptedNanos(), all);
+        binding =
+            binding.stream()
+                .filter(
+                    it ->
+                        !loss.covers(it)
+                            || (it instanceof Grant grant
+                                && laterStarts.contains(grant.coldStart())))
+                .toList();
       }
       timelines.add(binding);
     }
     return timelines;
+  }
+
+  private static Set<Long> coldStartsFrom(long nanos, List<Answer> answers) {
+    Set<Long> ids = new HashSet<>();
+    for (Answer answer : answers) {
+      if (answer instanceof Grant grant && grant.heardNanos() >= nanos) {
+        ids.add(grant.coldStart());
+      }
+    }
+    return ids;
   }
 }

@@ -41,10 +41,21 @@ final class StoreInvariantTest {
   }
 
   @Test
+  void aLostEpochIsGrantedAgainOnlyUnderAnotherColdStart() {
+    history.accept(new AcceptedLoss(30, 50, 70));
+    granted(35, 40, 7);
+    history.add(new Grant("shard", "client", 72, 74, 5, 2));
+    assertThat(broken()).isEmpty();
+
+    granted(75, 80, 6);
+    assertThat(broken()).containsExactly("EpochGrantedOnce");
+  }
+
+  @Test
   void aLossDoesNotLetAnEpochFromBeforeItBeGrantedAgain() {
     history.accept(new AcceptedLoss(30, 50, 70));
     granted(15, 20, 7);
-    granted(75, 80, 6);
+    history.add(new Grant("shard", "client", 75, 80, 6, 2));
 
     assertThat(broken()).containsExactly("EpochGrantedOnce");
   }
@@ -75,7 +86,7 @@ final class StoreInvariantTest {
   }
 
   private void granted(long askedNanos, long heardNanos, long epoch) {
-    history.add(new Grant("shard", "client", askedNanos, heardNanos, epoch));
+    history.add(new Grant("shard", "client", askedNanos, heardNanos, epoch, 1));
   }
 
   private List<String> broken() {
