@@ -204,6 +204,12 @@ public final class Host implements ShardHost {
     return site.queued().usedBytes() + site.inboxes().usedBytes();
   }
 
+  /** For simulations: takes room as others' batches and writes would, or gives it back. */
+  public void occupy(long inboxBytes, long unconfirmedBytes) {
+    site.inboxes().take(inboxBytes);
+    site.unconfirmed().take(unconfirmedBytes);
+  }
+
   /** How many actors, copies and pointers are at rest in memory. */
   public long actorsInMemory() {
     return slots.serving().mapToLong(OpenShard::actorsInMemory).sum();

@@ -257,6 +257,11 @@ public final class SimNode {
     return process.alive() ? loops.stream().mapToLong(it -> it.host().queuedBytes()).sum() : 0;
   }
 
+  /** See {@link Host#occupy}. */
+  public void occupy(long inboxBytes, long unconfirmedBytes) {
+    loops.forEach(it -> it.host().occupy(inboxBytes, unconfirmedBytes));
+  }
+
   public long restingBytes() {
     return process.alive() ? loops.stream().mapToLong(it -> it.host().restingBytes()).sum() : 0;
   }
