@@ -47,6 +47,18 @@ The backup took 6 s and the new cluster 15 s, against 3 s for the command, on th
 | a task that had begun, in a group that lost nothing | went on, though its callees might have lost its earlier steps | in doubt |
 | bans of methods | stay | are made again when the method next has to be stopped |
 
+### Why a restore finishes no task
+
+Once shards finished tasks by themselves, we asked whether they could finish restored ones. This is reasoned, and was not built. A task takes gold from A and gives it to B, and its log is in a third shard.
+
+| the backup has | finishing the task would |
+| --- | --- |
+| a log that says that A has paid, and A from before that | make gold |
+| a log from before B was paid, and B from after the task had released its outcome | pay B twice |
+
+A live backup can hold either, for it holds letters back and not tasks' calls. So can stopped disks, for the one disk that is left of a group cannot know that it lacks nothing. The old command ran the same risk in a group that had lost nothing.
+A task would be safe if its own group and all its callees' had kept two disks. But on three nodes every group loses the same two, and a task's next callee is not known before it runs. So such tasks stay in doubt, and are listed.
+
 ## Letters and reminders
 
 Deleting the command would only have moved S181, for a restore had the same fault.
@@ -65,14 +77,14 @@ when nothing was lost. Now only a restore does it, and not one in which a whole 
 A restarted group that goes on without a member must skip terms, or that member's log could later pass for the better one. The step was 10⁹, and the store derived its epochs from the number of steps, so the shards took it
 for a loss (S180) and there could be only 31 (S66). It is now 10¹¹, and the count of losses is taken modulo that. So an old log replays as it did, and the count never rises again.
 
-The price lies outside the fault model. If a second disk is a snapshot just then, the group may grant an epoch again, as it may whenever two disks go back.
+The price lies outside the fault model. If a second disk is a snapshot just then, the group may grant an epoch again, as it may whenever two disks go back. The store's judge excuses that only under a new cold start's id, which is what makes a shard doubt its past.
 
 ## What the seeds found
 
 | how | what |
 | --- | --- |
 | 1 of 300 recovery seeds | A restored receipt was called invalid while the heir was leaving. Only a leaving issuer was refused; now its successor counts. |
-| 2 of 300 | A new cluster that loses one of its own regions before its first restore ends refuses that region's stopped backup, as being of its own name. That was left, and the seeds take no such backup. |
+| 2 of 300 | A new cluster that loses one of its own regions before its first restore ends refuses that region's stopped backup, as being of its own name. It is [mended](bugs/U225-a-new-clusters-own-disks-were-refused.md), and the seeds take such backups. |
 | two later seeds | Not Tern but the judge. It held an actor's rollback to a backup that was taken after it, which could not happen before a region lost during a restore had its disks saved. |
 
 ## What could not be deleted

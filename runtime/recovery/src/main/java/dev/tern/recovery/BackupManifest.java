@@ -58,6 +58,18 @@ public record BackupManifest(
     return !stopped && omitted().isEmpty();
   }
 
+  /** Whether it is whole, and no actor escaped it. */
+  boolean isComplete() {
+    return isWhole() && inTransit == 0;
+  }
+
+  /** Whether it was taken of the cluster that has this topology now. */
+  boolean isOf(Topology now) {
+    return now.region(founder().id()) instanceof Topology.Region it
+        && !it.former()
+        && it.token() == founder().token();
+  }
+
   /** Whether it has every actor of a region, from that region or from its heir. */
   boolean holds(int region) {
     return !stopped

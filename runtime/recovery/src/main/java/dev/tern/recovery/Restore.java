@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Recovers every region that has been declared lost, from whatever backups there are. It stops all
@@ -92,7 +93,8 @@ public final class Restore {
         .amend(this::begin, this::withBackedUpSchemas)
         .thenCompose(
             frozen ->
-                ShardSweep.run(envoy.loop(), "restore", shard -> settle(frozen, shard), progress)
+                ShardSweep.run(
+                        envoy.loop(), "restore", shard -> settle(frozen, shard, progress), progress)
                     .thenCompose(_ -> envoy.amend(latest -> end(frozen, latest))))
         .thenApply(_ -> tally);
   }
@@ -114,10 +116,40 @@ public final class Restore {
             newestFirst.stream().map(it -> it.manifest().id()).toList(),
             origin(topology));
     requireCovered(topology);
+    requireSameMoment(topology);
     if (!acceptsLoss) {
       requireNoLoss(topology);
     }
     return LostRegions.advance(topology, it -> it.restoredBy(attempt, taker.id()));
+  }
+
+  /**
+   * Actors that {@link #goBackTogether} send their letters at once, and receivers of another age
+   * could have had those. So the backups may change only if one that rules that out remains.
+   */
+  private void requireSameMoment(Topology topology) {
+    RestoreAttempt earlier = topology.latestRestore();
+    if (!topology.awaitsDirectory() || earlier.equals(RestoreAttempt.NONE)) {
+      return;
+    }
+    List<BackupManifest> former = ofFormerClusters(topology).map(Source::manifest).toList();
+    boolean same =
+        former.stream().map(BackupManifest::id).allMatch(earlier.backups()::contains)
+            && newestFirst.stream()
+                .map(it -> it.manifest().id())
+                .toList()
+                .containsAll(earlier.backups());
+    boolean apart =
+        former.stream().anyMatch(it -> !it.isComplete() && earlier.backups().contains(it.id()));
+    if (!same && !apart && newestFirst.stream().anyMatch(Source::anyHasAffairs)) {
+      throw new RecoveryFailed(
+          "A restore from other backups was begun here, and its actors may be sending letters that those in these backups have had. Nothing was changed. Finish it with the same backups, or found a new cluster on empty disks.");
+    }
+  }
+
+  /** A new cluster may lose a region of its own before its restore ends, and back that up too. */
+  private Stream<Source> ofFormerClusters(Topology topology) {
+    return newestFirst.stream().filter(it -> !it.manifest().isOf(topology));
   }
 
   /** No later restore can add to one that has ended. */
@@ -176,11 +208,12 @@ public final class Restore {
    */
   private long origin(Topology topology) {
     long earlier = topology.latestRestore().origin();
-    if (newestFirst.isEmpty() || !topology.awaitsDirectory()) {
+    List<Source> former = ofFormerClusters(topology).toList();
+    if (former.isEmpty() || !topology.awaitsDirectory()) {
       return earlier;
     }
     Source latest =
-        Collections.max(newestFirst, Comparator.comparingInt(it -> it.manifest().founder().id()));
+        Collections.max(former, Comparator.comparingInt(it -> it.manifest().founder().id()));
     long origin = latest.manifest().founder().token();
     if (earlier != 0 && earlier != origin) {
       throw new RecoveryFailed(
@@ -209,7 +242,9 @@ public final class Restore {
   private void requireFit(Source source, Topology topology) {
     BackupManifest manifest = source.manifest();
     Path path = source.folder().path();
-    if (topology.awaitsDirectory() && manifest.cluster().equals(cluster)) {
+    if (topology.awaitsDirectory()
+        && manifest.cluster().equals(cluster)
+        && !manifest.isOf(topology)) {
       throw new RecoveryFailed(
           "The new cluster has the name of the old, %s, so an old node could come back into it. Found it again under another."
               .formatted(cluster));
@@ -263,11 +298,9 @@ public final class Restore {
   }
 
   /** A survivor's backup counts too: it holds the actors that moved to a lost region later. */
-  private CompletableFuture<Void> settle(Topology frozen, int shard) {
-    // Of several whole backups, the latest has every actor's latest state.
-    boolean together =
-        frozen.awaitsDirectory() && newestFirst.stream().allMatch(it -> it.manifest().isWhole());
-    ShardRestore settlement = new ShardRestore(envoy, frozen, shard, together, acceptsLoss);
+  private CompletableFuture<Void> settle(Topology frozen, int shard, Consumer<String> progress) {
+    ShardRestore settlement =
+        new ShardRestore(envoy, frozen, shard, goBackTogether(frozen), acceptsLoss, progress);
     for (Source source : newestFirst) {
       source
           .folder()
@@ -275,6 +308,17 @@ public final class Restore {
           .forEach(snapshot -> settlement.consider(snapshot, source.manifest()));
     }
     return settlement.carryOut().thenAccept(found -> tally = tally.plus(found));
+  }
+
+  /**
+   * Whether every actor goes back to one moment, so that no letter is in doubt. Of several complete
+   * backups, the latest has every actor's latest state. An actor that a new cluster has restored
+   * and then lost has run since.
+   */
+  private boolean goBackTogether(Topology topology) {
+    return topology.awaitsDirectory()
+        && newestFirst.stream().allMatch(it -> it.manifest().isComplete())
+        && topology.regions().stream().noneMatch(it -> it.standing().lost() && !it.former());
   }
 
   /** What was settled holds only if no region has been lost since, and no other attempt begun. */

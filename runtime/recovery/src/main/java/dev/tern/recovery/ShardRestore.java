@@ -10,8 +10,6 @@ import dev.tern.core.link.ShardMessage;
 import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
-import dev.tern.core.sequencer.UpdateBatch;
-import dev.tern.core.sequencer.VerdictPage;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,10 +17,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -31,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** The restore of one shard: a survey of the survivors, a fate for each actor, and the writes. */
 final class ShardRestore {
   private static final int MEMORIES_A_PARCEL_BYTES = 1 << 20;
-  private static final int JOURNAL_A_PARCEL_BYTES = 256 << 10;
   private static final int JOURNALS_AT_ONCE = 64;
   private static final int POINTERS_A_PARCEL = 1000;
   private static final int ACTORS_AT_ONCE = 256;
@@ -85,6 +81,7 @@ final class ShardRestore {
   private final int shard;
   private final boolean together;
   private final boolean acceptsLoss;
+  private final Consumer<String> progress;
   private final List<Witness> survivors;
   private final Topology.Region lost;
   private final Witness heir;
@@ -96,7 +93,13 @@ final class ShardRestore {
    * @param acceptsLoss whether to go on without tentative updates that cannot be ordered
    */
   ShardRestore(
-      RecoveryClient envoy, Topology topology, int shard, boolean together, boolean acceptsLoss) {
+      RecoveryClient envoy,
+      Topology topology,
+      int shard,
+      boolean together,
+      boolean acceptsLoss,
+      Consumer<String> progress) {
+    this.progress = progress;
     this.together = together;
     this.acceptsLoss = acceptsLoss;
     this.envoy = envoy;
@@ -295,36 +298,28 @@ final class ShardRestore {
   private CompletableFuture<Void> settle(
       Witness witness, LeftCopy left, List<Store.Entry> receipts) {
     StoppedCopy copy = left.copy();
-    NavigableMap<Long, VerdictPage> verdicts = new TreeMap<>();
-    return inTurn(
-            chunks(copy.journal(), it -> it.bytes().length, JOURNAL_A_PARCEL_BYTES),
-            batches ->
-                order(witness, copy, batches)
-                    .thenAccept(pages -> pages.forEach(it -> verdicts.put(it.first(), it))))
-        .thenRun(
-            () -> {
+    JournalReplay replay = new JournalReplay(envoy, witness.region, witness.session, copy);
+    return replay
+        .run()
+        .thenAccept(
+            whole -> {
+              if (!whole) {
+                giveUpJournal(copy.actor());
+              }
               left.snapshot().receipts(copy.actor(), topology).forEach(receipts::add);
-              receipts.addAll(copy.bequest(List.copyOf(verdicts.values())));
+              receipts.addAll(copy.bequest(replay.verdicts()));
             });
   }
 
-  private CompletableFuture<List<VerdictPage>> order(
-      Witness witness, StoppedCopy copy, List<UpdateBatch> batches) {
-    return envoy
-        .ask(
-            witness.region,
-            shard,
-            new RecoveryRequest.Order(witness.session, copy.actor(), copy.region(), batches))
-        .thenApply(
-            answer -> {
-              RecoveryResponse.Verdicts verdicts = (RecoveryResponse.Verdicts) answer;
-              if (!verdicts.all() && !acceptsLoss) {
-                throw new TransientFailure(
-                    "the tentative updates of '%s' get no verdict; see its host's log, or give them up with --accept-data-loss"
-                        .formatted(copy.actor().key()));
-              }
-              return verdicts.pages();
-            });
+  private void giveUpJournal(ActorId actor) {
+    if (!acceptsLoss) {
+      throw new TransientFailure(
+          "the tentative updates of '%s' get no verdict; see its host's log, or give them up with --accept-data-loss"
+              .formatted(actor.key()));
+    }
+    progress.accept(
+        "Gave up the tentative updates of '%s' that get no verdict. Some may yet be applied."
+            .formatted(actor.key()));
   }
 
   private CompletableFuture<Void> installPointers(Witness witness) {

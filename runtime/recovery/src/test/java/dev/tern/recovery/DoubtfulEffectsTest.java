@@ -2,11 +2,13 @@ package dev.tern.recovery;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
+import dev.tern.core.Limits;
 import dev.tern.core.effects.DeadLetter;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.effects.DeadLetterOrder.Action;
@@ -21,6 +23,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 final class DoubtfulEffectsTest {
   private static final ActorId PAYER = ActorId.of(TenantType.INSTANCE.id(), "payer");
   private static final String PAYEE = "payee";
+  private static final String NOBODY = ActorId.mintKey(9, new SplittableRandom(1));
+  private static final ActorId LAGGARD = ActorId.of(TenantType.INSTANCE.id(), "laggard");
 
   private final Drill old = tenants(new Drill(1, "tern", 0, "east"));
   private final SimStore store = old.region("east").store();
@@ -59,6 +65,12 @@ final class DoubtfulEffectsTest {
     loseAllThatFollows();
 
     assertThat(payments(PAYER.key())).isZero();
+  }
+
+  @Test
+  void norIsAFallbackSentAgainIfItsLetterIsRejectedAgain() {
+    beginToPay(Requests.payEither(PAYER.key(), NOBODY, PAYEE));
+    loseAllThatFollows();
   }
 
   @Test
@@ -135,6 +147,145 @@ final class DoubtfulEffectsTest {
 
     assertThat(payments(PAYEE)).isEqualTo(2);
     assertThat(order(Action.LIST)).hasSize(1);
+  }
+
+  @Test
+  void aDeadLetterThatWasRetriedSinceDoesNotPassForUnapplied() {
+    confirm(Requests.pay(PAYER.key(), NOBODY));
+    old.world.runForMs(60_000);
+    assertThat(order(Action.LIST))
+        .extracting(DeadLetter::cause)
+        .containsExactly(DeadLetter.Cause.NO_REGION);
+
+    restoreFrom(store.asStopped());
+
+    assertThat(order(Action.LIST))
+        .extracting(DeadLetter::cause)
+        .containsExactly(DeadLetter.Cause.RESTORED);
+  }
+
+  @Test
+  void aRestoreOfOneMomentIsNotFinishedFromAnother() {
+    BackupFolder earlier = backUpBeforeTheRentIsPaid();
+    BackupFolder later = old.backUp(parent.resolve("later"));
+    restoreThePayer(earlier);
+
+    assertThatThrownBy(() -> now.restore("east", earlier, later))
+        .hasMessageContaining("Finish it with the same backups");
+
+    now.restore("east", earlier);
+    now.world.runForMs(60_000);
+    assertThat(payments(PAYEE)).isOne();
+  }
+
+  @Test
+  void anActorThatEscapedTheLatestBackupDoesNotGoBackWithTheRest() {
+    BackupFolder earlier = backUpBeforeTheRentIsPaid();
+    BackupFolder later = without(PAYER, old.backUp(parent.resolve("later")));
+
+    now = tenants(new Drill(2, "tern-2", 1, "east"));
+    now.world.runForMs(120_000);
+    now.restore("east", earlier, later);
+    now.world.runForMs(120_000);
+
+    assertThat(payments(PAYEE)).isOne();
+  }
+
+  @Test
+  void norDoesOneThatANewClusterHasRestoredAndThenLost() {
+    BackupFolder backup = loseThePayerInTheMidstOfARestore();
+
+    now.giveUp("north");
+    now.restore("west", backup);
+    now.world.runForMs(60_000);
+
+    assertThat(payments(PAYEE)).isOne();
+  }
+
+  @Test
+  void theDisksOfARegionThatIsLostSoAreRestoredToo() {
+    BackupFolder backup = loseThePayerInTheMidstOfARestore();
+    BackupFolder disks = new BackupFolder(parent.resolve("disks"));
+    StoppedBackup.take(now.region("north").store().asStopped(), "tern-2", Instant.EPOCH, disks);
+
+    now.giveUp("north");
+    now.acceptsLoss = true;
+    now.restore("west", backup, disks);
+    now.world.runForMs(60_000);
+
+    assertThat(payments(PAYER.key())).isOne();
+    assertThat(payments(PAYEE)).isOne();
+    assertThat(order(Action.LIST)).isEmpty();
+  }
+
+  /** The payer goes to north, where it pays a payee in east, and is paid itself. */
+  private BackupFolder loseThePayerInTheMidstOfARestore() {
+    Drill first = tenants(new Drill(1, "tern", 0, "east", "north"));
+    first.call("east", Requests.payments(PAYEE));
+    first.call("east", Requests.payments(LAGGARD.key()));
+    first.call("north", Requests.payLater(PAYER.key(), PAYEE));
+    BackupFolder backup = first.backUp(parent.resolve("live"));
+    now = tenants(new Drill(2, "tern-2", 2, "east", "west", "north"));
+    now.world.runForMs(120_000);
+    now.slowRead = new Drill.SlowRead(LAGGARD, new ArrayList<>());
+    List<Runnable> reads = now.slowRead.held();
+    var cutShort = now.beginRestore("west", backup);
+    now.world.runForMs(50_000);
+    assertThat(payments(PAYEE)).as("before the loss").isOne();
+    confirm(Requests.receive(PAYER.key()));
+    assertThat(cutShort).isNotCompleted();
+    now.region("north").destroy();
+    now.slowRead = null;
+    now.declareLost("north");
+    reads.forEach(Runnable::run);
+    return backup;
+  }
+
+  private BackupFolder backUpBeforeTheRentIsPaid() {
+    confirm(Requests.payments(PAYEE));
+    confirm(Requests.payLater(PAYER.key(), PAYEE));
+    BackupFolder backup = old.backUp(parent.resolve("earlier"));
+    old.world.runForMs(60_000);
+    assertThat(payments(PAYEE)).isOne();
+    return backup;
+  }
+
+  /** Begins a restore, which fails before it has put the payee back. */
+  private void restoreThePayer(BackupFolder backup) {
+    now = tenants(new Drill(2, "tern-2", 1, "east"));
+    now.world.runForMs(120_000);
+    now.slowRead =
+        new Drill.SlowRead(ActorId.of(TenantType.INSTANCE.id(), PAYEE), new ArrayList<>());
+    assertThatThrownBy(() -> now.restore("east", backup))
+        .hasMessageContaining("repeat the command");
+    now.slowRead = null;
+    now.region("east").nodes().forEach(SimNode::crash);
+    now.region("east").nodes().forEach(SimNode::start);
+    now.world.runForMs(10_000);
+  }
+
+  /** The backup as it would be had the actor kept moving. */
+  private BackupFolder without(ActorId actor, BackupFolder whole) {
+    BackupManifest was = whole.verify();
+    BackupFolder folder = new BackupFolder(parent.resolve("escaped"));
+    folder.create();
+    List<String> digests =
+        IntStream.range(0, Limits.SHARDS)
+            .mapToObj(it -> folder.write(it, it == actor.shard() ? List.of() : whole.read(was, it)))
+            .toList();
+    folder.finish(
+        new BackupManifest(
+            was.format(),
+            was.layout(),
+            was.cluster(),
+            was.startedAt(),
+            was.topology(),
+            was.regions(),
+            was.actors() - 1,
+            1,
+            digests,
+            false));
+    return folder;
   }
 
   private void beginToPay(Request request) {

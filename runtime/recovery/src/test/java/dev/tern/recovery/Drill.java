@@ -56,6 +56,7 @@ final class Drill {
   final SimCluster cluster;
   final SimProcess operator;
   final List<String> backupProgress = new ArrayList<>();
+  final List<String> restoreProgress = new ArrayList<>();
   private final String name;
   private final Map<String, SimRegion> regions = new LinkedHashMap<>();
   private final Map<String, SimClient> clients = new LinkedHashMap<>();
@@ -191,7 +192,7 @@ final class Drill {
             .map(Topology.Region::name)
             .collect(toSet());
     Restore restore = new Restore(envoy, name, sources, heir, sources.isEmpty() ? all : givenUp);
-    return (acceptsLoss ? restore.acceptingLoss() : restore).run(_ -> {});
+    return (acceptsLoss ? restore.acceptingLoss() : restore).run(restoreProgress::add);
   }
 
   Restore.Tally restore(String heir, BackupFolder... backups) {

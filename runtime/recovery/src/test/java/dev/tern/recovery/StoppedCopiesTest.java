@@ -2,6 +2,7 @@ package dev.tern.recovery;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The only region has stopped while it used a shared actor, and its disks go to a new cluster. */
 final class StoppedCopiesTest {
   private static final ActorId LOBBY = ActorId.of(MultiProbeType.INSTANCE.id(), "lobby");
+  private static final long LONG_TAG = 1L << 60;
 
   private final Drill old = new Drill(1, "tern", 0, "east");
   private final Drill next = new Drill(2, "tern-2", 1, "east");
@@ -93,6 +95,89 @@ final class StoppedCopiesTest {
   }
 
   @Test
+  void noUpdateIsSkippedWhileItsHostHasNoRoomForIt() {
+    BackupFolder backup = backUpAJournalOf(3, 1);
+    next.region("east").nodes().forEach(it -> it.occupy(40 << 20, 20 << 20));
+    var restore = next.beginRestore("east", backup);
+    awaitTheLobby();
+    next.world.runForMs(1000);
+
+    next.region("east").nodes().forEach(it -> it.occupy(-40 << 20, -20 << 20));
+    next.await(restore);
+
+    assertAllAreApplied(3);
+  }
+
+  /** The word is needed for an earlier backup beside the disks, so it must not cost a journal. */
+  @Test
+  void norIsOneGivenUpThatIsOnlyLate() {
+    BackupFolder backup = backUpAJournalOf(3, 1);
+    next.region("east").nodes().forEach(it -> it.occupy(40 << 20, 20 << 20));
+    next.acceptsLoss = true;
+    var restore = next.beginRestore("east", backup);
+    awaitTheLobby();
+    next.world.runForMs(20_000);
+
+    next.region("east").nodes().forEach(it -> it.occupy(-40 << 20, -20 << 20));
+    next.await(restore);
+
+    assertAllAreApplied(3);
+  }
+
+  @Test
+  void oneThatNeverGetsAVerdictFailsTheRestoreUnlessItIsGivenUp() {
+    BackupFolder backup = backUpAJournalOf(3, 1);
+    next.region("east").nodes().forEach(it -> it.occupy(40 << 20, 20 << 20));
+    assertThatThrownBy(() -> next.restore("east", backup)).hasMessageContaining("'lobby'");
+
+    next.acceptsLoss = true;
+    next.restore("east", backup);
+
+    assertThat(next.restoreProgress).anyMatch(it -> it.contains("Gave up") && it.contains("lobby"));
+  }
+
+  /** Each result is the whole log, and together they are more than a sequencer keeps. */
+  @Test
+  void aJournalWhoseResultsAreHugeIsOrderedToo() {
+    BackupFolder backup = backUpAJournalOf(30, 100);
+
+    next.restore("east", backup);
+
+    assertAllAreApplied(3000);
+  }
+
+  /** The actor has no sequencer, so nothing is ordered. */
+  private BackupFolder backUpAJournalOf(int batches, int updatesEach) {
+    old.claimsVanish = true;
+    old.world.runForMs(10_000);
+    for (long first = 0; first < (long) batches * updatesEach; first += updatesEach) {
+      submit(
+          false,
+          LongStream.range(first, first + updatesEach)
+              .mapToObj(it -> append(LONG_TAG + it))
+              .toArray(Request[]::new));
+      old.world.runForMs(first == 0 ? 5000 : 200);
+    }
+    assertThat(receipts).hasSize(batches * updatesEach);
+    return backUp(diskAt(Stage.JOURNALED));
+  }
+
+  private void awaitTheLobby() {
+    SimStore fresh = next.region("east").store();
+    byte[] home = StoreKeys.image(StoreKeys.Role.HOME, LOBBY);
+    assertThat(next.world.runUntil(() -> fresh.peek(LOBBY.shard(), home).isPresent(), 60_000))
+        .isTrue();
+  }
+
+  private void assertAllAreApplied(int updates) {
+    next.world.runForMs(3000);
+    assertThat(log()).isEqualTo(LongStream.range(LONG_TAG, LONG_TAG + updates).boxed().toList());
+    assertThat(List.of(receipts.getFirst(), receipts.getLast()))
+        .extracting(this::inquire)
+        .hasOnlyElementsOfType(Answer.Confirmed.class);
+  }
+
+  @Test
   void verdictsThatWereArchivedAreKeptToo() {
     old.confirm("east", append(1));
     submit(
@@ -116,10 +201,7 @@ final class StoppedCopiesTest {
     submit(false, append(2), append(3));
     BackupFolder backup = backUp(diskAt(Stage.JOURNALED));
     var _ = next.beginRestore("east", backup);
-    SimStore fresh = next.region("east").store();
-    byte[] home = StoreKeys.image(StoreKeys.Role.HOME, LOBBY);
-    assertThat(next.world.runUntil(() -> fresh.peek(LOBBY.shard(), home).isPresent(), 60_000))
-        .isTrue();
+    awaitTheLobby();
     next.world.runForMs(afterMs);
 
     next.restore("east", backup);

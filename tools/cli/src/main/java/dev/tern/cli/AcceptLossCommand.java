@@ -17,7 +17,7 @@ final class AcceptLossCommand implements Runnable {
            Give a --stopped for each node that has its disk.
         3. Found a new cluster on empty disks, as that command says.
         4. tern restore --config NEW.toml --heir REGION --from DISKS --without-backup REGION
-      On one machine, tern up --dir NEW --restore DISKS does steps 3 and 4.
+      On one machine, tern up --dir NEW --regions 1 --restore DISKS does steps 3 and 4.
       If there is an earlier backup, or the cluster has other regions, first read
       "Most of a group's disks are lost" in docs/operating/runbooks.md.""";
 

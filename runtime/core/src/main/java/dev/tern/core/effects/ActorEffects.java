@@ -214,6 +214,7 @@ public final class ActorEffects {
    */
   public void doubt() {
     mailbag.doubt();
+    dead.doubt();
     long nowMs = wallMs();
     for (Reminder it = agenda.dueAfter(null, nowMs); it != null; it = agenda.dueAfter(it, nowMs)) {
       if (it.letter().method() != RecordedUpdate.DELETE) {

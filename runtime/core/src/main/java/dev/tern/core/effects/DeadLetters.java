@@ -93,6 +93,13 @@ final class DeadLetters {
     index(listed());
   }
 
+  /** Says that an operator may have retried these, in a past that a restore has undone. */
+  void doubt() {
+    letters.replaceAll(
+        it -> new DeadLetter(it.number(), it.failedMs(), DeadLetter.Cause.RESTORED, it.letter()));
+    byMethod = null;
+  }
+
   /** Whether one of the actor's own reminders or timers must wait for the end of a ban. */
   boolean holds(Send own) {
     return quarantine().active()

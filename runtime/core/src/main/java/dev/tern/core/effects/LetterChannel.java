@@ -35,8 +35,12 @@ final class LetterChannel {
 
   private record Numbered(long number, Send letter) {}
 
-  /** {@code cause} is null if the receiver applied the letter, or rejected it deliberately. */
-  record Outcome(Send letter, boolean rejected, DeadLetter.@Nullable Cause cause) {}
+  /**
+   * @param cause is null if the receiver applied the letter, or rejected it deliberately
+   * @param maybeHeard whether the sender may have acted on this before a restore took it back
+   */
+  record Outcome(
+      Send letter, boolean rejected, DeadLetter.@Nullable Cause cause, boolean maybeHeard) {}
 
   final ActorId to;
   private final ArrayDeque<Numbered> letters = new ArrayDeque<>(2);
@@ -148,10 +152,14 @@ final class LetterChannel {
     while (keepsAnyThrough(ack.through())) {
       Numbered done = takeOldest();
       onOutcome.accept(
-          new Outcome(done.letter, rejected.contains(done.number), causes.get(done.number)));
+          new Outcome(
+              done.letter,
+              rejected.contains(done.number),
+              causes.get(done.number),
+              done.number <= doubtfulThrough));
     }
     while (ack.restampMs() != 0 && hasDoubts()) {
-      onOutcome.accept(new Outcome(takeOldest().letter, true, DeadLetter.Cause.RESTORED));
+      onOutcome.accept(new Outcome(takeOldest().letter, true, DeadLetter.Cause.RESTORED, true));
     }
     stampMs = Math.max(stampMs, ack.restampMs());
     underWay = false;

@@ -211,12 +211,23 @@ final class OutgoingLetters {
     }
     boolean any = !replies.isEmpty();
     if (any) {
-      outcomes.stream()
-          .filter(LetterChannel.Outcome::rejected)
-          .forEach(it -> rejected(it.letter(), it.cause()));
+      outcomes.stream().filter(LetterChannel.Outcome::rejected).forEach(this::cameBack);
     }
     replies.clear();
     return any;
+  }
+
+  /** A fallback that the actor had sent to itself went back with it. Any other may stand. */
+  private void cameBack(LetterChannel.Outcome outcome) {
+    Send letter = outcome.letter();
+    if (outcome.maybeHeard()
+        && outcome.cause() != DeadLetter.Cause.RESTORED
+        && letter.otherwise() instanceof Send otherwise
+        && !otherwise.to().equals(id)) {
+      rejected(otherwise.causedBy(letter.player()), DeadLetter.Cause.RESTORED);
+    } else {
+      rejected(letter, outcome.cause());
+    }
   }
 
   /** Holds at the gate a delivery for each channel that is due one. */

@@ -158,7 +158,7 @@ final class RestoreParticipant extends ShardReader {
                     .toList();
             shard.afterCommit(() -> answer.accept(new RecoveryResponse.Verdicts(all, pages)));
           } else {
-            journal.batches().forEach(batch -> sequencer.submitForLost(region, batch));
+            sequencer.submitForLost(region, journal.batches());
             shard.schedule(LOOK_EVERY_MS, () -> order(journal, leftMs - LOOK_EVERY_MS, answer));
           }
         });

@@ -16,6 +16,9 @@ final class BatchExecution {
   /** A copy ends a batch well before this, unless the results that it foresaw were far smaller. */
   private static final int MAX_VERDICT_BYTES = 8 << 20;
 
+  /** A verdict with no result cannot share a run, and takes about this much. */
+  private static final int SMALL_RESULT_BYTES = 24;
+
   private static final Answer TOO_MUCH_AT_ONCE =
       new Answer.Rejected("the updates before this one returned too much; submit it again", false);
 
@@ -37,6 +40,7 @@ final class BatchExecution {
   private int bytesBefore;
   private boolean metUnknownMethod;
   private boolean lackedRoom;
+  private boolean sheddingResults;
   private int index = -1;
 
   BatchExecution(
@@ -53,6 +57,11 @@ final class BatchExecution {
   void continuePage(VerdictPage.Builder earlier) {
     page = earlier;
     bytesBefore = earlier.weightBytes();
+  }
+
+  /** Leaves large results out of the page. The verdicts that are kept by key still have them. */
+  void shedResults() {
+    sheddingResults = true;
   }
 
   /** If the state is spoiled by a stop, the page is worthless. */
@@ -92,12 +101,20 @@ final class BatchExecution {
     RecordedUpdate update = updates.next();
     index++;
     boolean full = verdictBytes() > MAX_VERDICT_BYTES;
-    page.add(
-        update,
+    Answer verdict =
         update.id().named() && batch.hasKeys()
             ? keys.decide(update, full, () -> apply(live, update, full))
-            : apply(live, update, full));
+            : apply(live, update, full);
+    page.add(update, sheddingResults ? withNoLargeResult(verdict) : verdict);
     return index + 1 < batch.count() && live.stop() == null;
+  }
+
+  private static Answer withNoLargeResult(Answer verdict) {
+    return verdict instanceof Answer.Confirmed it
+            && it.result() instanceof byte[] result
+            && result.length > SMALL_RESULT_BYTES
+        ? new Answer.Confirmed(it.version(), null)
+        : verdict;
   }
 
   private Answer apply(LiveState live, RecordedUpdate update, boolean full) {

@@ -52,6 +52,9 @@ public final class Sequencer {
   /** A region that has yet to take this much of its verdicts gets no more. */
   private static final int MAX_UNTAKEN_BYTES = 24 << 20;
 
+  /** A lost region takes none until its restore ends, so later ones go without large results. */
+  private static final int MAX_RESULT_BYTES_WHEN_LOST = 4 << 20;
+
   /** Less in a region that is leaving, so that the verdicts soon fit a handover. */
   private static final int MAX_UNTAKEN_BYTES_WHEN_LEAVING = 512 << 10;
 
@@ -141,15 +144,17 @@ public final class Sequencer {
   }
 
   /**
-   * Takes a batch that a restore found in a lost region's journal. Its position says whether the
-   * state has it already, so it may be offered any number of times.
+   * Takes batches that a restore found in a lost region's journal, and that follow on all which it
+   * has had ordered. Their positions say whether the state has them already, so they may be offered
+   * any number of times.
    */
-  public void submitForLost(int region, UpdateBatch batch) {
+  public void submitForLost(int region, List<UpdateBatch> batches) {
     CopyProgress follower = feed.follower(region);
-    if (batch.first() > follower.received + 1 && follower.received == follower.position) {
-      feed.skipTo(follower, batch.first() - 1);
+    long before = batches.getFirst().first() - 1;
+    if (before > follower.received && follower.received == follower.position) {
+      feed.skipTo(follower, before);
     }
-    receive(follower, batch);
+    batches.forEach(batch -> receive(follower, batch));
   }
 
   /** Whether another thread has the running state, so that the loop must leave it alone. */
@@ -311,6 +316,10 @@ public final class Sequencer {
   private BatchExecution plan(OffloadedOrdering next, FairBatchScheduler.Turn turn) {
     boolean checkingSize = batchesToCheck > 0 || suspects.careful();
     BatchExecution ruling = new BatchExecution(turn.from(), turn.batch(), suspects, checkingSize);
+    if (turn.from().owedBytes() > MAX_RESULT_BYTES_WHEN_LOST
+        && shard.site().cluster().topology().lost(turn.from().region)) {
+      ruling.shedResults();
+    }
     sharedKeys.brief(next.keys, turn.batch());
     next.plan(ruling);
     return ruling;

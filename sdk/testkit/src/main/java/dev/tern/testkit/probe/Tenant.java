@@ -30,6 +30,11 @@ public class Tenant {
   }
 
   @Update
+  public void payEither(UpdateContext context, String to, String otherwise) {
+    context.send(TenantRef.to(to).receive().orElse(TenantRef.to(otherwise).receive()));
+  }
+
+  @Update
   public void payLater(UpdateContext context, String to) {
     context.remind("rent", NOTICE, TenantRef.to(to).receive());
   }

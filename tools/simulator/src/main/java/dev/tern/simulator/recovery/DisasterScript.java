@@ -258,7 +258,7 @@ final class DisasterScript {
     world.runForMs(world.chance(0.5) ? world.random().nextLong(1500) : 0);
     if (members().size() >= 2 && members().contains(victim)) {
       boolean onlyCutOff = world.chance(0.35);
-      if (!onlyCutOff && !topology().awaitsDirectory() && world.chance(0.4)) {
+      if (!onlyCutOff && world.chance(0.4)) {
         backUpStopped(victim);
       }
       current().lose(victim, onlyCutOff);
