@@ -14,6 +14,9 @@
 Now every issuer's clock comes with the last page, is kept under that issuer's id as an inherited one is, and is bequeathed again. That removed the special key for the last bearer's clock.
 `RejoinTest#theSecondNamesakeKnowsThatAnUpdateWasLost` was marked as failing, and passes. Three more cases cover two heirs by turns, and a key that one side calls lost or applies while the other is asked.
 
+**Attacked, by reading** The first version read the clocks after the last page. A bequest that reached the heir during the scan could then have its clock vouch for records that the scan had passed, and an applied update be called lost.
+Now a clock counts only if the heir had it before and after every page. That race needs overlapping leaves and joins, and has no test of its own.
+
 **Not changed** A receipt that has expired is still *invalid* (404), and now says that its update may have been applied. *In doubt* would be the truer word, but released programs ask again after a doubt, and would do so for ever. Both clients already report it as a doubt.
 
 **Cost** A region that joins for the third time or more may fetch more before it is ready. A clock that disk format 5 had fetched under the old key is not read, so for the 17 minutes that it would have vouched, such a receipt is *invalid* as before.

@@ -15,6 +15,7 @@ import dev.tern.core.state.ClientOutcomes;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -42,6 +43,9 @@ public final class InheritedReceiptTransfer {
 
   private long beganS;
   private byte[] from = StoredState.NO_BYTES;
+
+  /** The issuers whose clocks have come with every page so far. They are kept with the last. */
+  private BitSet whole = new BitSet();
 
   /** Of the page that is asked for, or 0 while one is being stored. */
   private long ticket;
@@ -77,14 +81,19 @@ public final class InheritedReceiptTransfer {
     }
     byte[] start = request.from().length == 0 ? StoreKeys.memories() : request.from();
     shard.meta().bindTo(topology);
+    IntPredicate issuers = it -> topology.passedThroughEarlierIncarnation(it, asker);
     shard.afterCommit(
         () ->
-            JoinedScan.run(
+            InheritedReceipts.recallClocks(
                 shard,
-                start,
-                StoreKeys.beyond(StoreKeys.memories()),
-                PAGE_BYTES,
-                it -> reply(asker, request, it)));
+                issuers,
+                earlier ->
+                    JoinedScan.run(
+                        shard,
+                        start,
+                        StoreKeys.beyond(StoreKeys.memories()),
+                        PAGE_BYTES,
+                        it -> reply(asker, request, issuers, regionsOf(earlier), it))));
   }
 
   public void take(EstatePage page) {
@@ -92,9 +101,18 @@ public final class InheritedReceiptTransfer {
       return;
     }
     ticket = 0;
+    List<Store.Entry> clocks =
+        page.memories().stream().filter(InheritedReceiptTransfer::isClock).toList();
+    if (from.length == 0) {
+      whole = regionsOf(clocks);
+    }
+    whole.and(regionsOf(clocks));
     for (Store.Entry entry : page.memories()) {
-      boolean clock = StoreKeys.isMemoryOfRegion(entry.key()) && !ExpiredTaskDays.areIn(entry);
-      shard.memories().inherit(List.of(clock ? InheritedReceipts.keptSince(entry, beganS) : entry));
+      if (!isClock(entry)) {
+        shard.memories().inherit(List.of(entry));
+      } else if (page.next().length == 0 && whole.get(StoreKeys.regionOfMemory(entry.key()))) {
+        shard.memories().inherit(List.of(InheritedReceipts.keptSince(entry, beganS)));
+      }
     }
     InheritedReceipts.adoptKeys(shard, previous, page.memories(), () -> stored(page.next()));
   }
@@ -108,27 +126,39 @@ public final class InheritedReceiptTransfer {
     }
   }
 
-  /** Each issuer's clock goes last, and only if it still vouches for the pages that went before. */
-  private void reply(int asker, FetchEstate request, Store.Page page) {
-    IntPredicate issuers = it -> cluster.topology().passedThroughEarlierIncarnation(it, asker);
+  /**
+   * A page bears the clocks that vouched both before and after it was read. One that a bequest
+   * brought meanwhile would vouch for records which the scan had already passed.
+   */
+  private void reply(
+      int asker, FetchEstate request, IntPredicate issuers, BitSet earlier, Store.Page page) {
     List<Store.Entry> estate = new ArrayList<>(page.entries());
     estate.removeIf(
         it ->
             StoreKeys.isMemoryOfRegion(it.key())
                 || !issuers.test(StoreKeys.regionOfMemory(it.key())));
-    if (page.more()) {
-      byte[] next = StoreKeys.after(page.entries().getLast().key());
-      shard.send(asker, new EstatePage(request.ticket(), estate, next));
-      return;
+    if (!page.more()) {
+      estate.addAll(shard.forgotten().entries());
     }
-    estate.addAll(shard.forgotten().entries());
+    byte[] next =
+        page.more() ? StoreKeys.after(page.entries().getLast().key()) : StoredState.NO_BYTES;
     InheritedReceipts.recallClocks(
         shard,
-        issuers,
+        earlier::get,
         clocks -> {
           estate.addAll(clocks);
-          shard.send(asker, new EstatePage(request.ticket(), estate, StoredState.NO_BYTES));
+          shard.send(asker, new EstatePage(request.ticket(), estate, next));
         });
+  }
+
+  private static boolean isClock(Store.Entry entry) {
+    return StoreKeys.isMemoryOfRegion(entry.key()) && !ExpiredTaskDays.areIn(entry);
+  }
+
+  private static BitSet regionsOf(List<Store.Entry> clocks) {
+    BitSet regions = new BitSet();
+    clocks.forEach(it -> regions.set(StoreKeys.regionOfMemory(it.key())));
+    return regions;
   }
 
   private boolean pursue(long nowMs) {
