@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) say what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 370 bugs, 332 are fixed, 34 are partly fixed and 4 are open. What is left of the other 0 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
+Of 391 bugs, 350 are fixed, 37 are partly fixed and 4 are open. What is left of the other 0 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -187,8 +187,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D6](D6-loading-changed-a-record.md) | A record whose constructor changed its components was changed again by every load. | fixed | |
 | [W10](W10-a-watch-shows-a-lost-value.md) | After an accepted loss, a watch went on showing the lost value. | fixed | |
 | [E14](E14-a-stop-breaks-a-class.md) | A stop in a static initializer had sound calls rejected until a restart. | fixed | |
-| [K11](K11-old-caller-erased-a-component.md) | An old caller that passed a record back erased its new component. | fixed | |
-| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes was applied again. | fixed | |
+| [K11](K11-old-caller-erased-a-component.md) | An old caller that passed a record back erased its new component. A letter of an earlier release still can, if that component is optional. | **partly fixed** |  |
+| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes was applied again. A program's own repeat still can be, after a leap of the region's time. | **partly fixed** |  |
 | [W20](W20-timely-repeat-sent-too-late.md) | A key that was repeated in time was sent too late, and applied twice. | fixed | |
 | [E31](E31-an-outage-makes-an-update-look-young.md) | After its region was long down, a task repeated an update that its receiver had forgotten. | fixed | |
 | [E30](E30-an-unheard-update-strands-its-task.md) | A task whose update may have been applied unheard could not be finished after 16 minutes. | fixed | |
@@ -213,6 +213,16 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D161](D161-old-code-was-admitted-after-an-upgrade-of-tern.md) | After an upgrade of Tern, code from before a drop was admitted again, and what it confirmed was lost. | fixed | |
 | [D160](D160-a-drop-after-going-back-spared-the-wrong-build.md) | After going back, a drop spared the wrong build, and what that confirmed was lost. | fixed | |
 | [D8](D8-a-new-field-took-a-dropped-ones-value.md) | A new field whose id equalled that of a dropped field took over its value. | fixed | |
+| [D222](D222-new-tasks-were-not-recorded-after-an-upgrade.md) | After an upgrade of Tern, a new task was not recorded, so its parameter could grow. | fixed | |
+| [K221](K221-an-outvoted-clock-came-back.md) | An outvoted clock was believed once a node had been down for ten minutes. | fixed | |
+| [K222](K222-an-undated-request-outlived-a-pause.md) | A request with no date was applied after it had lain in a paused node. | fixed | |
+| [K224](K224-a-late-restore-dropped-keyed-updates.md) | A late restore dropped the keyed updates of a lost region's journal. | fixed | |
+| [U220](U220-a-restore-skipped-batches-that-found-no-room.md) | A restore skipped the batches that found no room. | fixed | |
+| [U221](U221-a-slow-journal-was-given-up-in-silence.md) | A slow journal was given up in silence. | fixed | |
+| [U223](U223-actors-of-two-moments-were-taken-to-go-back-together.md) | Actors of two moments were taken to go back together. | fixed | |
+| [U224](U224-a-restored-dead-letter-passed-for-unapplied.md) | A restored dead letter passed for unapplied. | fixed | |
+| [U226](U226-a-restored-letters-fallback-was-sent-again.md) | A restored letter's fallback was sent again. | fixed | |
+| [G221](G221-a-sighting-waited-a-round-to-be-saved.md) | A sighting waited a whole round to be saved, so a snapshot of 3 s ago passed for sound. | fixed | |
 
 ## 4. Other security holes, crashes and hangs
 
@@ -308,6 +318,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [K47](K47-an-unknown-type-blocks-a-leave.md) | A region could not finish leaving while it stored a type that a build lacked. | fixed | |
 | [O41](O41-a-dead-letter-of-an-unknown-type.md) | A dead letter of a type that the build lacked crashed its shard. | fixed | |
 | [X200](X200-a-login-key-made-operators.md) | A login service's key could make an operator. | fixed | |
+| [X222](X222-the-example-fence-looked-once.md) | The example fence could exit with 0 while a node ran. | fixed | |
+| [X223](X223-a-rotation-listed-a-login-key.md) | A rotation could list a login service's key as an operator's. | fixed | |
 
 ## 5. Other broken promises
 
@@ -388,6 +400,15 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [X202](X202-a-projects-libraries-were-left-out.md) | `tern up --app PROJECT` left out the project's libraries. | fixed | |
 | [X203](X203-a-counted-catch-got-away.md) | The sample game said that a catch got away, and then counted it. | fixed | |
 | [D203](D203-a-later-update-hides-what-cannot-be-saved.md) | An update that leaves what cannot be saved is confirmed if a later one of its batch removes that. | **open, not tried** | `BatchingPropertyTest` |
+| [D220](D220-a-library-record-cost-a-load-for-each-update.md) | A record that copies its list cost its actor a save and a load for every update. | fixed | |
+| [D221](D221-a-class-as-key-cost-a-load-for-each-update.md) | A map whose keys are of a class cost its actor a save and a load for every update. | fixed | |
+| [K220](K220-slow-links-set-the-clock-back.md) | Slow links set a region's clock back. | fixed | |
+| [K223](K223-a-refused-date-lost-its-place.md) | An update that was refused for its date was applied after a later one. | fixed | |
+| [X220](X220-an-overtaken-lose-powered-off-the-namesake.md) | A `tern lose` that another had overtaken powered off the region's namesake. | fixed | |
+| [X221](X221-a-local-cluster-mistook-what-was-lost.md) | A local cluster took a namesake for the lost region, and upgraded the lost one. | fixed | |
+| [X224](X224-lose-did-not-wait-for-a-survivor.md) | `tern lose` did not wait for a survivor that was restarting. | fixed | |
+| [U225](U225-a-new-clusters-own-disks-were-refused.md) | A new cluster's own disks were refused. | fixed | |
+| [U222](U222-a-journal-with-large-results-could-not-be-restored.md) | A journal with large results could not be restored. | **partly fixed** | |
 
 ## 6. Faults of the checks
 
