@@ -32,8 +32,8 @@ public final class NameRefills {
   private final List<Refill> running = new ArrayList<>();
 
   /**
-   * @param done is told a position that covers all the names, with no claims if there were none; or
-   *     one of another round, if this one has ended
+   * @param done is told a position that covers all the names, with no claims if there were none and
+   *     the shard is small; or one of another round, if this one has ended
    */
   void add(Shard shard, long round, Consumer<ClaimPosition> done) {
     waiting.add(new Refill(shard, round, done));
@@ -57,6 +57,7 @@ public final class NameRefills {
     private final Consumer<ClaimPosition> done;
     private final List<CheckAnswer.Name> names = new ArrayList<>();
     private int nameBytes;
+    private int pages;
     private ClaimPosition reached;
 
     Refill(Shard shard, long round, Consumer<ClaimPosition> done) {
@@ -87,10 +88,12 @@ public final class NameRefills {
         byte[] rest = StoreKeys.after(page.entries().getLast().key());
         next = () -> scan(rest);
       }
-      if (names.isEmpty() || (page.more() && nameBytes < MESSAGE_BYTES)) {
-        next.run();
-      } else {
+      pages++;
+      // A large shard gets a position even for no names, so that it is not read at each cold start.
+      if (page.more() ? nameBytes >= MESSAGE_BYTES : !names.isEmpty() || pages > 1) {
         send(next);
+      } else {
+        next.run();
       }
     }
 
