@@ -21,7 +21,7 @@ It costs a second small fsync for each leader, and a disk that loses both files 
 **Fix, where the terms are unknown** Any number of copies of the list can be damaged, and such a disk looks like that of any follower which has fallen behind. An earlier attempt refused to take it for another history,
 since a sound group that restarts with it would wait for an operator. It need not be taken for anything: it is one bad disk. A replica that opens a log with both files damaged keeps its folder aside and begins empty, and so does one
 whose leader's list has moved 256 terms past its own. `UnknownTermsTest#orThoughItsCopyIsDamagedToo` failed before, and `aSoundDiskWhoseListsAreBothDamaged…` shows that the group heals by itself.
-The 256 terms have only a unit test, in `TermHistoryTest`.
+`LongAbsenceTest` has a sound replica miss 260 elections.
 
 Power cuts alone must then never damage both files. They could: one cut tore the copy, and the next save began with the other file. A file is now written only while the other is whole.
 A read that fails is not damage, and is tried again. A group's only member is left as it is, since there is nobody to copy from. A log of disk format 2 or 3 has no list, and gets one as it opens, so those groups open whole.
