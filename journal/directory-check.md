@@ -32,13 +32,14 @@ None of the options below was built. They were set aside by reasoning.
 | Make nodes unready during the wait | A load balancer would drop every node, though they serve all existing actors. |
 | Take a shard of an older format on trust | An upgrade stops the whole cluster, so it is just when disks are copied and put back. Such a shard has no position, and gives its names once. |
 
-So nothing is inherited. Only when a region goes *before* it has answered does a new round begin that holds no position, and all shards give their names.
+So nothing is inherited. Only when a region goes *before* it has answered does a new round begin that holds no position, and all shards give their names. If it was lost, names also wait for its restore, which begins one more such round.
 
 ## What was missed at first
 
 - **A claim used to be final, and hints relied on it.** Two hints of generation 1 could not differ, so the second was ignored. Now an unused claim can be lost and granted to another. A region with the old hint would have created the actor
   on an answer that named someone else, and a copy would have asked the wrong region for ever. The word of the directory, or of the region that was asked, now replaces such a hint. An heir asks the directory before it creates an orphan on one.
 - **Refusing every proposal deadlocks twice.** A region that has missed the answer to its own join learns the topology only by proposing, so it now polls instead. And `tern lose` reads the topology by proposing the one it has.
+- **A lost region's names outlive it, in its backup.** At first `tern lose` ended the wait, and [its actors were created again before their restore](bugs/G220-a-lost-regions-names-were-granted-before-its-restore.md).
 - **Topologies cannot wait for shards,** since a shard of a new build opens only once the build is recorded. Hence the coordinators' separate answer.
 
 ## What it costs
@@ -49,12 +50,12 @@ On real processes, three regions of one node shared three busy cores, so these a
 | --- | --- |
 | a restart of the whole cluster | 2.7 s |
 | the upgrade from disk format 5, with 5,000 actors and a directory that had lost them all | 3.9 s |
-| `tern lose` of a region that had not answered, with as many | 5.1 s |
+| `tern lose` of a region that had not answered, with as many, when that still ended the wait | 5.1 s |
 | `tern vouch` | 0.6 s |
 
 No actor read as new. The refill reads every actor once, and was not timed with millions.
 
-A directory that starts cold beside a dead region used to go on once that region's member was declared gone. It now also needs `tern lose` or `tern vouch`, since a gone member beside one snapshot is the very fault.
+A directory that starts cold beside a dead region used to go on once that region's member was declared gone. It now also needs `tern vouch`, or `tern lose` and a restore, since a gone member beside one snapshot is the very fault.
 The word is passed on only after 5 s, so that it excuses no region that was about to answer, and it holds for one round.
 
 Each created actor adds a write of about 12 bytes to its batch, and each entry of claims one small row to the directory. The rate of claims was not measured again.

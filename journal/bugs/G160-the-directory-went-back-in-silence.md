@@ -15,7 +15,7 @@ An earlier fix counted a copy of the directory's files as an empty disk in any c
 **Test** `DirectoryLossesTest#soIsASnapshotOfTheVolume` was the marked case. `DirectoryGoesBackTest` has the hosts' side, and `OldStoreIT#aDirectoryThatWentBackIsGivenItsNamesAgain` real processes.
 One seed in seven takes the directory back. The planted bugs `G160-…` each remove one part of the fix.
 
-**Left** `tern vouch`, and `tern lose` of a region that has not answered, end the wait without that region's names. If the directory did go back, the actors that only that region knows of can be created again.
+**Left** `tern vouch` ends the wait without the names of the regions that have not answered. If the directory did go back, their actors can be created again. (`tern lose` [no longer does](G220-a-lost-regions-names-were-granted-before-its-restore.md).)
 So can those of a region whose join was lost, while it is cut off and no other has heard of it. Each takes two bad disks of the directory first.
 
 **Cost** After most of the directory's members restart, new plain names wait for a second or two, or for as long as a region is away. Before, declaring that region's member gone was enough.

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  *
  * @param position where the log is now. Its round is 0 until the first cold start.
  * @param earlier where each of the latest rounds before this one ended, in this log
- * @param awaited the regions that have yet to answer in full
+ * @param awaited the regions that have yet to answer in full, or, if lost, to be restored
  * @param vouched whether an operator has said that the log has not gone back
  */
 public record DirectoryCheck(
@@ -39,7 +39,8 @@ public record DirectoryCheck(
   public record Awaited(int region, BitSet parts) {
     private static Awaited whole(Topology.Region region) {
       BitSet parts = new BitSet();
-      parts.set(0, TOPOLOGY + 1);
+      parts.set(0, Limits.SHARDS);
+      parts.set(TOPOLOGY, !region.standing().gone());
       return new Awaited(region.id(), parts);
     }
 
@@ -106,7 +107,7 @@ public record DirectoryCheck(
     return new DirectoryCheck(
         new ClaimPosition(id, 0),
         ended.subList(Math.max(0, ended.size() - MOST_ROUNDS), ended.size()),
-        everyone(topology),
+        everyone(topology, lost -> !vouched && awaits(lost.id())),
         false);
   }
 
@@ -138,19 +139,27 @@ public record DirectoryCheck(
   /**
    * A region that goes before it has answered takes its positions with it, and the actors that it
    * claimed may live anywhere. So a round begins that holds no position, and all shards give their
-   * names. If it goes after it has answered, every log that knows it to be gone has its claims.
+   * names. Some may be only in a backup, so a lost region stays awaited, and its restore begins
+   * another such round. If it goes after it has answered, every log that knows it to be gone has
+   * its claims.
    */
-  DirectoryCheck afterInstalling(Topology next) {
-    if (awaited.stream().noneMatch(it -> next.gone(it.region))) {
+  DirectoryCheck afterInstalling(Topology before, Topology next) {
+    if (awaited.stream()
+        .map(Awaited::region)
+        .noneMatch(it -> (next.gone(it) && !before.gone(it)) || next.successor(it) != it)) {
       return this;
     }
     // Every replica must derive the same id, and the last one was drawn at random.
     long id = (round() * 0x9E3779B97F4A7C15L + next.version()) | 1;
-    return new DirectoryCheck(new ClaimPosition(id, 0), List.of(), everyone(next), vouched);
+    // The first restore of a new cluster claims names itself, and until it ends nobody else does.
+    List<Awaited> everyone = everyone(next, _ -> !vouched && !next.awaitsDirectory());
+    return new DirectoryCheck(new ClaimPosition(id, 0), List.of(), everyone, vouched);
   }
 
-  private static List<Awaited> everyone(Topology topology) {
-    return whole(topology, it -> !it.standing().gone()).toList();
+  /** The regions that are not gone, and some of those that are lost and not yet restored. */
+  private static List<Awaited> everyone(Topology topology, Predicate<Topology.Region> lost) {
+    Predicate<Topology.Region> hasNoHeir = it -> topology.successor(it.id()) == it.id();
+    return whole(topology, hasNoHeir.and(lost.or(it -> !it.standing().gone()))).toList();
   }
 
   private static Stream<Awaited> whole(Topology topology, Predicate<Topology.Region> which) {

@@ -112,8 +112,8 @@ public record DirectoryState(Rows rows) {
   }
 
   private void install(Topology next) {
+    rows.put(rows.check().afterInstalling(rows.topology(), next));
     rows.put(next);
-    rows.put(rows.check().afterInstalling(next));
   }
 
   /**

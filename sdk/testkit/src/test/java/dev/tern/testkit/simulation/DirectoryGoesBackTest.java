@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The directory of three regions starts cold, and its log may lack its last entries (G160). */
@@ -44,6 +45,7 @@ final class DirectoryGoesBackTest {
   private final List<Runnable> heldGrants = new ArrayList<>();
   private boolean holdsGrants;
   private boolean storesPositions = true;
+  private int scansOfFirstShard;
   private final SimClient west = join("west");
   private final SimClient east = join("east");
   private final SimClient south = join("south");
@@ -64,8 +66,28 @@ final class DirectoryGoesBackTest {
 
     @Override
     public Store store(Store real, Loop loop) {
+      Store counted =
+          new ForwardingStore(real) {
+            @Override
+            public void scan(
+                Mark mark, byte[] from, byte[] to, int maxBytes, Consumer<Result<Page>> done) {
+              super.scan(
+                  mark,
+                  from,
+                  to,
+                  maxBytes,
+                  result -> {
+                    if (mark.shard() == 0
+                        && result instanceof Result.Ok<Page>(Page page)
+                        && !page.entries().isEmpty()) {
+                      scansOfFirstShard++;
+                    }
+                    done.accept(result);
+                  });
+            }
+          };
       return new LosingWrites(
-          real, (key, _) -> !storesPositions && Arrays.equals(key, StoreKeys.claimPosition()));
+          counted, (key, _) -> !storesPositions && Arrays.equals(key, StoreKeys.claimPosition()));
     }
   }
 
@@ -110,6 +132,23 @@ final class DirectoryGoesBackTest {
 
     assertThat(world.runUntil(() -> !directory.check().unfinished(), 3000)).isTrue();
     assertThat(cluster.count(HostStats.Event.NAME_REFILLED)).isZero();
+  }
+
+  @Test
+  void aLargeShardOfMintedKeysIsNotReadAgainAtEachColdStart() {
+    int type = SingleProbeType.INSTANCE.id();
+    Stream.generate(west.caller()::mintKey)
+        .filter(it -> ActorId.of(type, it).shard() == 0)
+        .limit(4)
+        .forEach(it -> insist(west, SingleProbeRef.Requests.append(it, 1, 40_000)));
+    directory.coldStart();
+    awaitCheck();
+    assertThat(scansOfFirstShard).isGreaterThan(1);
+
+    scansOfFirstShard = 0;
+    directory.coldStart();
+    awaitCheck();
+    assertThat(scansOfFirstShard).isZero();
   }
 
   @Test
@@ -193,7 +232,7 @@ final class DirectoryGoesBackTest {
   }
 
   @Test
-  void soDoesTheLossOfTheRegionAndAnActorThatHadLeftItStaysOne() {
+  void soDoesTheRestoreOfTheRegionAndAnActorThatHadLeftItStaysOne() {
     append(south, "ana", 1);
     insist(west, SingleProbeRef.Requests.append("ana", 2, 0).withMoveHere());
     // From here on the west has a position that the log will hold.
@@ -208,13 +247,10 @@ final class DirectoryGoesBackTest {
     directory.goBackTo(keptNanos);
     world.runForMs(6000);
 
-    Topology standing = directory.topology();
-    Topology.Region lost = south.region().entry().orElseThrow().with(Standing.LOST, 0);
-    directory
-        .connect(nodeOf(west).process(), west.region().store())
-        .propose(standing.with(lost), _ -> {});
-
+    propose(south.region().entry().orElseThrow().with(Standing.LOST, 0));
     assertThat(append(east, bo, 3)).containsExactly(1L, 2L, 3L);
+
+    propose(south.region().entry().orElseThrow().with(Standing.RECOVERED, Topology.FIRST_REGION));
     assertThat(append(east, "cy", 1)).containsExactly(1L);
   }
 
@@ -254,6 +290,12 @@ final class DirectoryGoesBackTest {
     assertThat(cluster.awaitReady(20_000)).isTrue();
     world.runForMs(3000);
     return client;
+  }
+
+  private void propose(Topology.Region changed) {
+    directory
+        .connect(nodeOf(west).process(), west.region().store())
+        .propose(directory.topology().with(changed), _ -> {});
   }
 
   private SimLinks.Cut coldStartWithout(SimClient client) {

@@ -8,6 +8,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Result;
 import dev.tern.simulator.disk.SimDisk;
 import java.util.List;
@@ -83,7 +84,7 @@ final class DirectoryLossesTest {
   }
 
   @Test
-  void aNewNameGoesToWhoeverAsksOnceTheRegionOfAGoneMemberIsDeclaredLost() {
+  void aNewNameGoesToWhoeverAsksOnceTheRegionOfAGoneMemberIsRestored() {
     play(
         (cluster, members) -> {
           assertThat(claims(cluster, members.asia(), ASIA.region())).containsOnly(ASIA);
@@ -94,7 +95,12 @@ final class DirectoryLossesTest {
           ActorId bo = ActorId.of(1, "bo");
           assertThat(claims(cluster, members.america(), bo, AMERICA.region())).isEmpty();
 
-          members.america().askAdapters(it -> lose(it.directory(), ASIA.region()));
+          members.america().askAdapters(it -> setAsia(it.directory(), Standing.LOST, 0));
+          assertThat(claims(cluster, members.america(), bo, AMERICA.region())).isEmpty();
+
+          members
+              .america()
+              .askAdapters(it -> setAsia(it.directory(), Standing.RECOVERED, AMERICA.region()));
           assertThat(claims(cluster, members.america(), bo, AMERICA.region()))
               .containsOnly(AMERICA);
           assertThat(claims(cluster, members.america(), AMERICA.region())).containsOnly(ASIA);
@@ -113,12 +119,12 @@ final class DirectoryLossesTest {
     members.america().start();
   }
 
-  private static void lose(Directory directory, int id) {
+  private static void setAsia(Directory directory, Standing standing, int heir) {
     directory.topology(
         result -> {
           Topology now = ((Result.Ok<Topology>) result).value();
-          Topology.Region lost = now.regions().get(id - 1).with(Topology.Standing.LOST, 0);
-          directory.propose(now.with(lost), _ -> {});
+          Topology.Region asia = now.regions().get(ASIA.region() - 1).with(standing, heir);
+          directory.propose(now.with(asia), _ -> {});
         });
   }
 
