@@ -53,7 +53,10 @@ On real processes, three regions of one node shared three busy cores, so these a
 | `tern lose` of a region that had not answered, with as many, when that still ended the wait | 5.1 s |
 | `tern vouch` | 0.6 s |
 
-No actor read as new. The refill reads every actor once, and was not timed with millions.
+No actor read as new. The refill reads every actor once. On four cores, the last of 200 new names came 4.0 s after an upgrade with 60,000 actors, and 3.2 s after one with 240,000, each with a directory that had lost them all.
+So at those sizes the wait is nearly all fixed cost. A plain restart of the larger took 0.5 s. Millions were not timed.
+
+A shard with only minted keys has no claim, so at first it was read again at every cold start. One of more than a page now gets a position all the same.
 
 A directory that starts cold beside a dead region used to go on once that region's member was declared gone. It now also needs `tern vouch`, or `tern lose` and a restore, since a gone member beside one snapshot is the very fault.
 The word is passed on only after 5 s, so that it excuses no region that was about to answer, and it holds for one round.
