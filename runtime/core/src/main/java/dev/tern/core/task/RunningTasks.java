@@ -46,7 +46,6 @@ final class RunningTasks {
   private final Catalog catalog;
   private final TaskMarks marks;
   private final Listener listener;
-  private final TaskSeries series;
 
   /** Oldest first. */
   private final Map<TaskName, TaskRun> runs = new LinkedHashMap<>();
@@ -66,7 +65,6 @@ final class RunningTasks {
     this.catalog = catalog;
     this.marks = marks;
     this.listener = listener;
-    this.series = new TaskSeries(shard.site().loop().random());
   }
 
   /** {@code region} is as in a {@link TaskName}. */
@@ -115,7 +113,7 @@ final class RunningTasks {
           "the task's actor has been restored since this was sent; try again");
       return;
     }
-    TaskLog log = new TaskLog(shard, records, marks, name, attempt, series.join(call));
+    TaskLog log = new TaskLog(shard, records, marks, name, attempt);
     add(name, attempt, log).start(actorDeleted);
   }
 
@@ -156,7 +154,6 @@ final class RunningTasks {
 
   private void remove(TaskName name, TaskLog log, RunEnding ending) {
     runs.remove(name);
-    series.leave(name, log.mayBeUnfinished());
     if (marks.get(name) instanceof MarkedTask task) {
       listener.ended(task, ending, log.hasNoCaller());
     }

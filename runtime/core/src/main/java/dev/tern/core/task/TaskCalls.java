@@ -162,7 +162,7 @@ final class TaskCalls implements TaskContext {
     update.floor = floorFor(id);
     if (id.awaited()) {
       update.awaited = new TaskCall.Awaited(callee, List.of(id));
-    } else if (request.idempotencyKey() != null && call.id().named()) {
+    } else if (request.idempotencyKey() != null && !log.numbersUpdates()) {
       update.postmark = TaskKeyStamp.insteadOf(log.childId(-count));
       update.awaited = new TaskCall.Awaited(callee, update.postmark.ids(id));
     }

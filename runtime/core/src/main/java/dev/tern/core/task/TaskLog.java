@@ -49,7 +49,9 @@ final class TaskLog {
     /** Disk format 4 or older, in which not every postmark was checked. */
     NO_HOLDS,
     HOLDS,
-    HOLDS_AND_DAYS;
+    /** Disk format 5, the last in which a task with no key numbered its updates. */
+    HOLDS_AND_DAYS,
+    ALL_AWAITED;
 
     private static final Vintage[] ALL = values();
   }
@@ -71,28 +73,18 @@ final class TaskLog {
 
   private Origin origin;
   private int length;
-  private Vintage vintage = Vintage.HOLDS_AND_DAYS;
+  private Vintage vintage = Vintage.ALL_AWAITED;
 
-  /** The first run's, which all later ones take over. */
-  private TaskSeries.Place place;
+  /** The first run's, if the task numbers its updates. */
+  private long floor;
 
   /** Whether the shard has started this run by itself. */
   private boolean noCaller;
 
-  private boolean hasOutcome;
-
   /** Whether the last entry is an amendment of this generation, which the next one replaces. */
   private boolean amending;
 
-  /** {@code place} holds unless an earlier run has logged another. */
-  TaskLog(
-      Shard shard,
-      TaskStorage storage,
-      TaskMarks marks,
-      TaskName name,
-      CallAttempt attempt,
-      TaskSeries.Place place) {
-    this.place = place;
+  TaskLog(Shard shard, TaskStorage storage, TaskMarks marks, TaskName name, CallAttempt attempt) {
     this.marks = marks;
     this.name = name;
     this.caller = attempt.caller();
@@ -113,7 +105,7 @@ final class TaskLog {
   /** For a run that the shard starts by itself, which never begins a task anew. */
   static TaskLog ofMarked(
       Shard shard, TaskStorage storage, TaskMarks marks, TaskName name, CallAttempt unheard) {
-    TaskLog log = new TaskLog(shard, storage, marks, name, unheard, TaskSeries.Place.NONE);
+    TaskLog log = new TaskLog(shard, storage, marks, name, unheard);
     log.noCaller = true;
     return log;
   }
@@ -175,8 +167,8 @@ final class TaskLog {
     }
     step.write(out, shard.site().wallClocks().now());
     out.writeByte(vintage.ordinal());
-    if (!call.id().named()) {
-      out.writeVarLong(place.floor()).writeLong(place.series());
+    if (numbersUpdates()) {
+      out.writeVarLong(floor);
     }
     // A task that awaits this one may come back at any time, and must find that it has begun.
     Term term = index == 0 && call.id().awaited() ? Term.AWAITED : Term.LASTING;
@@ -204,7 +196,6 @@ final class TaskLog {
     if (!keepOutcome(outcome, moved || unheard ? Term.LASTING : Term.USUAL)) {
       return false;
     }
-    hasOutcome = true;
     unmark();
     if (length > 0 && hasLargeArguments()) {
       storage.delete(recordId(call.id(), 0, ARGUMENTS));
@@ -236,11 +227,6 @@ final class TaskLog {
 
   boolean hasNoCaller() {
     return noCaller;
-  }
-
-  /** Whether a later run may make updates that this one, or an earlier one, has logged. */
-  boolean mayBeUnfinished() {
-    return length > 0 && !hasOutcome;
   }
 
   /** See {@link MarkedTask#haveSettled}. */
@@ -286,12 +272,14 @@ final class TaskLog {
     return new SecretRandom(new Output().writeLong(origin.seed()).writeRaw(name).toBytes());
   }
 
-  /**
-   * The floor of the task's numbered updates. Those of one {@link TaskSeries} share their client's
-   * numbers, and a callee's record, unless this is 0.
-   */
+  /** True only of a task with no key that began under disk format 5 or older. */
+  boolean numbersUpdates() {
+    return !call.id().named() && vintage != Vintage.ALL_AWAITED;
+  }
+
+  /** The floor of the task's numbered updates. */
   long floor() {
-    return place.floor();
+    return floor;
   }
 
   /**
@@ -302,20 +290,20 @@ final class TaskLog {
   }
 
   /**
-   * The id of the task's {@code ordinal}th update of one callee. An idempotency key or a doubtful
-   * number may be used again, and that task must not meet the outcomes of this one's updates. A
-   * task with no key is retried for minutes at most, so its updates need not be awaited.
+   * The id of the task's {@code ordinal}th update of one callee. A task's own id may be used again,
+   * and that task must not meet the outcomes of this one's updates. They are awaited, since the
+   * shard may run the task again after a cut of any length.
    */
   CallId childId(int ordinal) {
     CallId id = call.id();
-    if (!id.named() && floor() != 0) {
-      return id.withClient(id.client() ^ place.series()).child(call.actor(), ordinal);
+    if (numbersUpdates() && floor != 0) {
+      return id.child(call.actor(), ordinal);
     }
     CallId child = id.withClient(id.client() ^ origin.seed()).child(call.actor(), ordinal);
     // A task that began under disk format 3 goes on under the ids that it had there.
     boolean old = !earlier.isEmpty() && earlier.getFirst().sent().generation() == 0;
-    int day = vintage == Vintage.HOLDS_AND_DAYS ? CallId.dayAt(origin.wallMs()) : 0;
-    return old || !id.named() ? child : child.asAwaited(day);
+    int day = vintage.compareTo(Vintage.HOLDS_AND_DAYS) >= 0 ? CallId.dayAt(origin.wallMs()) : 0;
+    return old || numbersUpdates() ? child : child.asAwaited(day);
   }
 
   private void loadStep(Consumer<@Nullable Answer> then) {
@@ -345,8 +333,7 @@ final class TaskLog {
             TaskStep step =
                 TaskStep.read(in, shard.clockS(), ageS, shard.site().wallClocks().now());
             vintage = in.remaining() > 0 ? in.readEnum(Vintage.ALL) : Vintage.NO_HOLDS;
-            long floor = in.remaining() > 0 ? in.readVarLong() : call.floor();
-            place = new TaskSeries.Place(in.remaining() > 0 ? in.readLong() : 0, floor);
+            floor = in.remaining() > 0 ? in.readVarLong() : call.floor();
             earlier.add(step);
             amending = step.isAmendment() && step.sent().generation() == storage.generation();
             loadStep(then);

@@ -93,7 +93,7 @@ final class OldTaskTest {
     assertThat(balance("far")).isEqualTo(90);
   }
 
-  /** Its log names no series, and the shard takes it over from its first retry. */
+  /** It numbers its updates, and the shard takes it over from its first retry. */
   @Test
   void oneWithNoKeyIsFinishedAfterOneRetryThatFails() {
     scenario.deploy(new Catalog(List.of(TreasuryType.INSTANCE, MultiProbeType.INSTANCE)));
@@ -107,7 +107,9 @@ final class OldTaskTest {
     scenario.world.runForMs(300);
     scenario.crashWestAndUnmarkTasks();
 
-    makeOld(task, new Input(makeOld(task, 0, 0, Long.BYTES)).readLong(), 1, Long.BYTES);
+    byte[] format5WithFloor = {2, 5};
+    long seed = new Input(makeOld(task, 0, 0, 1, format5WithFloor)).readLong();
+    makeOld(task, seed, 1, 1, format5WithFloor);
     Request payment = TreasuryRef.Requests.change("far", 90);
     scenario.inEast.caller().call(payment, task.child(CROWN, 1), 5, _ -> {});
     scenario.world.runForMs(5000);
@@ -126,18 +128,18 @@ final class OldTaskTest {
   }
 
   private byte[] makeOld(long seed, int index, int lessBytes) {
-    return makeOld(TASK, seed, index, lessBytes);
+    return makeOld(TASK, seed, index, lessBytes, new byte[0]);
   }
 
   /** Rewrites a step as an older format had it, and returns that. */
-  private byte[] makeOld(CallId task, long seed, int index, int lessBytes) {
+  private byte[] makeOld(CallId task, long seed, int index, int lessBytes, byte[] ending) {
     Output name = new Output().writeLong(seed).writeInt(index);
     task.write(name);
     byte[] key = StoreKeys.outcome(CROWN, 0, CallId.digestOf(name.toBytes()));
     StoredOutcome stored =
         StoredOutcome.read(scenario.west.store().peek(CROWN.shard(), key).orElseThrow());
     byte[] step = result(stored.answer());
-    byte[] old = Arrays.copyOf(step, step.length - lessBytes);
+    byte[] old = new Output().writeRaw(Arrays.copyOf(step, step.length - lessBytes)).writeRaw(ending).toBytes();
     StoredOutcome rewritten =
         new StoredOutcome(
             stored.keptAtS(),

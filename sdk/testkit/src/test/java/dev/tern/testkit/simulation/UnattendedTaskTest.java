@@ -209,14 +209,14 @@ final class UnattendedTaskTest {
   }
 
   @Test
-  void oneWhoseUpdateMayBeForgottenIsListedAndNeverRunsAnew() {
+  void oneThatWaitsForWeeksIsListedAndNeverRunsAnew() {
     scenario
         .cluster
         .links()
         .add((from, to) -> from.region().equals("east") && to.region().equals("west"));
     scenario.call(scenario.inWest, TreasuryRef.Requests.paySlowly("crown", "far", 0));
     scenario.world.runForMs(20 * 60_000);
-    assertThat(stuck()).singleElement().matches(it -> it.reason().contains("16 minutes"));
+    assertThat(scenario.taskMarks()).isOne();
 
     scenario.cluster.nodes().forEach(node -> node.process().pause(20 * 86_400_000L));
     scenario.world.runForMs(20 * 86_400_000L + 25 * 60_000);
