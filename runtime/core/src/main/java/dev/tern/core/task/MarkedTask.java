@@ -14,7 +14,15 @@ final class MarkedTask {
 
   private static final int RUNS_THAT_SETTLE_FAILURES = 2;
 
-  final TaskMark mark;
+  /** Time enough for a node to start again, so that work which ends nodes leaves a majority. */
+  private static final long PAUSE_AFTER_UNENDED_WORK_MS = LONGEST_PAUSE_MS;
+
+  private static final long LONGEST_PAUSE_AFTER_UNENDED_WORK_MS = 2 * 3_600_000;
+
+  private static final String WORK_NEVER_ENDS =
+      "its host has ended during its blocking work again and again, and that work may be why";
+
+  TaskMark mark;
 
   /** Whether a timer or a queue holds it for its next run. */
   boolean scheduled;
@@ -54,6 +62,19 @@ final class MarkedTask {
       pauseMs =
           Math.min(2 * pauseMs, trouble() == null ? LONGEST_PAUSE_MS : LONGEST_PAUSE_OF_STUCK_MS);
     }
+  }
+
+  /** Takes note that the mark was found in the store, and returns the pause before a run, or 0. */
+  long restored() {
+    int runs = mark.unendedWork();
+    if (runs < FAULTS_OF_STUCK) {
+      return runs == 0 ? 0 : PAUSE_AFTER_UNENDED_WORK_MS;
+    }
+    faults = runs;
+    lastFault = WORK_NEVER_ENDS;
+    return Math.min(
+        LONGEST_PAUSE_OF_STUCK_MS << Math.min(runs - FAULTS_OF_STUCK, Byte.SIZE),
+        LONGEST_PAUSE_AFTER_UNENDED_WORK_MS);
   }
 
   long pauseMs() {

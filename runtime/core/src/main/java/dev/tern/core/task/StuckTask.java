@@ -23,7 +23,7 @@ public record StuckTask(
   static StuckTask of(MarkedTask task) {
     TaskMark mark = task.mark;
     return new StuckTask(
-        HexFormat.of().toHexDigits(CallId.digestOf(mark.toBytes()).client()),
+        HexFormat.of().toHexDigits(CallId.digestOf(mark.withUnendedWork(0).toBytes()).client()),
         mark.name().actor(),
         mark.method(),
         mark.arguments(),

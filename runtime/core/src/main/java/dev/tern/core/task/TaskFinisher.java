@@ -77,7 +77,10 @@ public final class TaskFinisher implements ResidentTasks {
   @Override
   public boolean restore(byte[] entry) {
     if (TaskMark.isOne(entry)) {
-      schedule(marks.restore(TaskMark.of(entry)), 0);
+      MarkedTask task = marks.restore(TaskMark.of(entry));
+      long pauseMs = task.restored();
+      schedule(task, pauseMs == 0 ? 0 : spread(pauseMs));
+      list(task);
     }
     return TaskMark.isOne(entry);
   }
@@ -90,7 +93,7 @@ public final class TaskFinisher implements ResidentTasks {
           mark.name().region() == 0
               ? HostStats.Event.TASK_HANDED_OVER
               : HostStats.Event.TASK_INHERITED);
-      schedule(marks.put(mark), 0);
+      schedule(marks.put(mark.withUnendedWork(0)), 0);
     }
     return TaskMark.isOne(entry);
   }
@@ -128,6 +131,11 @@ public final class TaskFinisher implements ResidentTasks {
 
   private void ended(MarkedTask task, RunEnding ending, boolean ofShard) {
     task.ended(ending, ofShard);
+    list(task);
+    postpone(task);
+  }
+
+  private void list(MarkedTask task) {
     if (task.trouble() == null) {
       marks.stuck().remove(task);
     } else if (marks.stuck().add(task)) {
@@ -137,12 +145,15 @@ public final class TaskFinisher implements ResidentTasks {
           task.mark.name().actor(),
           task.trouble());
     }
-    postpone(task);
+  }
+
+  private void postpone(MarkedTask task) {
+    schedule(task, spread(task.pauseMs()));
   }
 
   /** Tasks that one fault has stopped come back at different times. */
-  private void postpone(MarkedTask task) {
-    schedule(task, shard.site().loop().random().nextLong(task.pauseMs() / 2, task.pauseMs()));
+  private long spread(long pauseMs) {
+    return shard.site().loop().random().nextLong(pauseMs / 2, pauseMs);
   }
 
   private void schedule(MarkedTask task, long delayMs) {

@@ -81,6 +81,9 @@ final class TaskLog {
   /** Whether the shard has started this run by itself. */
   private boolean noCaller;
 
+  /** Whether this run is counted in its mark's {@link TaskMark#unendedWork}. */
+  private boolean working;
+
   /** Whether the last entry is an amendment of this generation, which the next one replaces. */
   private boolean amending;
 
@@ -220,6 +223,19 @@ final class TaskLog {
     }
   }
 
+  /**
+   * Adds to the open batch whether the run has blocking work under way. No guard can stop all such
+   * work from ending its node, so the next host must be wary of it.
+   */
+  void noteWork(boolean underWay) {
+    if (underWay != working && storage.isCurrent() && marks.get(name) instanceof MarkedTask task) {
+      working = underWay;
+      // A caller may retry at any rate, and so meet every crash of a troubled region.
+      int runs = Math.max(1, task.mark.unendedWork() + (noCaller ? 1 : 0));
+      marks.setUnendedWork(task, underWay ? runs : 0);
+    }
+  }
+
   /** False for good once the records have been passed on to another region. */
   boolean isCurrent() {
     return storage.isCurrent();
@@ -250,6 +266,7 @@ final class TaskLog {
   }
 
   void release() {
+    noteWork(false);
     outcomePlace.close();
     storage.release();
   }
@@ -400,7 +417,7 @@ final class TaskLog {
     }
     byte[] inMark = hasLargeArguments() ? null : call.arguments();
     marks.put(
-        new TaskMark(name, call.method(), call.floor(), caller, bornMs(), origin.wallMs(), inMark));
+        new TaskMark(name, call.method(), call.floor(), caller, bornMs(), origin.wallMs(), inMark, 0));
   }
 
   private boolean hasLargeArguments() {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param caller whom the task's runs and calls are held against
  * @param bornMs the date that its outcome must bear at least
  * @param arguments null if they are so large that they lie in the task's log
+ * @param unendedWork how many runs in a row have started blocking work, and not been seen to end it
  */
 record TaskMark(
     TaskName name,
@@ -25,7 +26,8 @@ record TaskMark(
     String caller,
     long bornMs,
     long beganWallMs,
-    byte @Nullable [] arguments) {
+    byte @Nullable [] arguments,
+    int unendedWork) {
   /** Marks stay in memory, and all those of an actor travel in one message. */
   static final int MOST_ARGUMENT_BYTES = 512;
 
@@ -46,7 +48,12 @@ record TaskMark(
         in.readString(),
         in.readLong(),
         in.readLong(),
-        in.readBoolean() ? in.readBytes() : null);
+        in.readBoolean() ? in.readBytes() : null,
+        in.readVarInt());
+  }
+
+  TaskMark withUnendedWork(int runs) {
+    return new TaskMark(name, method, floor, caller, bornMs, beganWallMs, arguments, runs);
   }
 
   byte[] toBytes() {
@@ -55,7 +62,7 @@ record TaskMark(
     name.id().write(out.writeVarLong(name.region()));
     out.writeInt(method).writeVarLong(floor).writeString(caller);
     out.writeLong(bornMs).writeLong(beganWallMs).writeBoolean(arguments != null);
-    return (arguments == null ? out : out.writeBytes(arguments)).toBytes();
+    return (arguments == null ? out : out.writeBytes(arguments)).writeVarLong(unendedWork).toBytes();
   }
 
   CallMessage.Call toCall(byte[] allArguments) {

@@ -57,6 +57,12 @@ final class TaskMarks {
     return restore(mark);
   }
 
+  /** Adds a task's new {@link TaskMark#unendedWork} to the open batch. */
+  void setUnendedWork(MarkedTask task, int runs) {
+    task.mark = task.mark.withUnendedWork(runs);
+    shard.put(task.mark.name().markKey(), task.mark.toBytes());
+  }
+
   /** Takes up a mark that the store has. */
   MarkedTask restore(TaskMark mark) {
     forget(mark.name());

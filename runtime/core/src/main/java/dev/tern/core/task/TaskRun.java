@@ -303,6 +303,7 @@ final class TaskRun {
     } else {
       count(HostStats.Event.TASK_RESUMED);
       log.mark();
+      noteWork();
       // Retries may write nothing for long, and a crash would then make their updates look young.
       shard.meta().saveClockIfAheadS(0);
       // The last step may have been read before it was confirmed.
@@ -363,7 +364,15 @@ final class TaskRun {
       call.state = call.updates() ? State.STALLED : State.FAILED;
       call.failure = answer;
     }
+    if (call.kind == Kind.BLOCKING) {
+      noteWork();
+    }
     advanceSoon();
+  }
+
+  private void noteWork() {
+    log.noteWork(
+        !ended && open.values().stream().anyMatch(it -> it.kind == Kind.BLOCKING && it.underWay()));
   }
 
   private void hear(TaskCall call, Answer answer) {
@@ -528,6 +537,9 @@ final class TaskRun {
     logged.removeIf(it -> it.number >= part.calls());
     unlogged.subList(0, logged.size()).clear();
     exposures.logged(step, logged);
+    if (logged.stream().anyMatch(it -> it.kind == Kind.BLOCKING)) {
+      noteWork();
+    }
     logged.removeIf(this::runsInSameBatch);
     shard.afterCommit(() -> logged.forEach(this::send));
     return true;

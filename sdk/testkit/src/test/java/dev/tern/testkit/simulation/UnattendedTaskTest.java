@@ -24,6 +24,7 @@ import dev.tern.testkit.treasury.TellerType;
 import dev.tern.testkit.treasury.TreasuryRef;
 import dev.tern.testkit.treasury.TreasuryType;
 import dev.tern.testkit.world.SimStore;
+import dev.tern.testkit.world.World;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,7 @@ final class UnattendedTaskTest {
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private boolean bankIsDown;
+  private boolean askingEndsTheNode;
   private int asked;
   private long whim = 1;
 
@@ -49,6 +51,10 @@ final class UnattendedTaskTest {
     Bank bank =
         () -> {
           asked++;
+          if (askingEndsTheNode) {
+            scenario.west.nodes().forEach(SimNode::crash);
+            scenario.world.after(3000 * World.MS, () -> scenario.west.nodes().forEach(SimNode::start));
+          }
           if (bankIsDown) {
             throw new IOException("the bank is down");
           }
@@ -184,6 +190,32 @@ final class UnattendedTaskTest {
     bankIsDown = false;
     scenario.world.runForMs(5 * 60_000);
     assertPaid(scenario.inWest, 1);
+  }
+
+  @Test
+  void oneWhoseWorkEndsItsNodeLeavesTimeForARestartAndIsSoonListed() {
+    askingEndsTheNode = true;
+    scenario.inWest.caller().call(TellerRef.Requests.payByBank("crown", "far"), _ -> {});
+    scenario.world.runForMs(15_000);
+    assertThat(asked).isOne();
+    scenario.world.runForMs(120_000);
+
+    assertThat(asked).isEqualTo(3);
+    assertThat(stuck()).singleElement().matches(it -> it.reason().contains("host has ended"));
+    askingEndsTheNode = false;
+    scenario.world.runForMs(5 * 60_000);
+    assertPaid(scenario.inWest, 1);
+  }
+
+  @Test
+  void oneWhoseWorkHasEndedIsNotHeldUpByACrash() {
+    stopHalfWay(TellerRef.Requests.payByBank("crown", "far"));
+    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.heal();
+    scenario.west.nodes().forEach(SimNode::start);
+    scenario.world.runForMs(14_000);
+
+    assertThat(scenario.taskMarks()).isZero();
   }
 
   @Test
