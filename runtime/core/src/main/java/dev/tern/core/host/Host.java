@@ -67,6 +67,9 @@ public final class Host implements ShardHost {
   /** What stays decoded is copied by each pause of the garbage collector, twice over. */
   private static final long MOST_LINGERING_BYTES = 8 << 20;
 
+  /** Room for about 3,000 unfinished tasks. */
+  private static final long LEAST_TASK_MARK_BYTES = 2 << 20;
+
   private final HostContext site;
   private final Catalog catalog;
   private final Caller caller;
@@ -127,6 +130,7 @@ public final class Host implements ShardHost {
             work.part(working),
             work.part(working),
             work.part(LEAST_WORKING_BYTES),
+            work.part(Math.max(memory / 8, LEAST_TASK_MARK_BYTES)),
             new Output(4096),
             settings.leaseMs(),
             settings.thresholds());

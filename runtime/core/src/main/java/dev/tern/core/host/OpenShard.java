@@ -398,6 +398,7 @@ final class OpenShard {
   void discard() {
     ownership.homes().discard();
     copies.discard();
+    tasks.discard();
     shard.meta().storedCopies().discard();
     if (topics != null) {
       topics.discard();

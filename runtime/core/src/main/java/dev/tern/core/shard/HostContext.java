@@ -32,6 +32,7 @@ import dev.tern.core.witness.CommitMarkGossip;
  * @param unconfirmed bounds the writes that wait for the store; beyond it updates are refused
  * @param tracking bounds the tracks that wait, and the verdicts on their way to clients; beyond it
  *     tracks are dropped
+ * @param taskMarks bounds the tasks that are unfinished; beyond it new ones are refused
  * @param scratch for encoding within one call, never across a callback
  * @param leaseMs the term of a lease, or 0 for none; see {@link EpochLease#leased}
  */
@@ -66,6 +67,7 @@ public record HostContext(
     ByteBudget inboxes,
     ByteBudget unconfirmed,
     ByteBudget tracking,
+    ByteBudget taskMarks,
     Output scratch,
     long leaseMs,
     HostThresholds thresholds) {

@@ -33,7 +33,7 @@ final class RunningTasks {
   private static final Answer TOO_MANY =
       new Answer.Refused(
           Answer.Cause.OVERLOADED,
-          "the actor has too many unfinished tasks; try again later, or see 'tern tasks list'");
+          "the actor or its host has too many unfinished tasks; try again later, or see 'tern tasks list'");
 
   /** Hears of each run that leaves its task with a mark. */
   interface Listener {
@@ -90,7 +90,7 @@ final class RunningTasks {
       earlier.join(attempt);
       return;
     }
-    if (!marks.haveRoomFor(name)) {
+    if (!marks.haveRoomFor(name, TaskKeyStamp.dayOfCallingTask(call).isPresent())) {
       attempt.answer(TOO_MANY);
       return;
     }

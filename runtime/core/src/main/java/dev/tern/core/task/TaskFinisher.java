@@ -108,6 +108,11 @@ public final class TaskFinisher implements ResidentTasks {
     marks.following(actor).forEach(it -> marks.delete(it.name()));
   }
 
+  /** Gives back what the marks hold of their host's memory, because the epoch has ended. */
+  public void discard() {
+    marks.discard();
+  }
+
   public int stuckCount() {
     return marks.stuck().size();
   }

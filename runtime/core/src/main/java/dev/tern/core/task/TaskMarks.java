@@ -1,6 +1,8 @@
 package dev.tern.core.task;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.shard.BudgetShare;
+import dev.tern.core.shard.ByteBudget;
 import dev.tern.core.shard.Shard;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,27 +20,43 @@ final class TaskMarks {
   /** From here on an actor begins no more tasks. That is about 16,000 small ones. */
   private static final long ROOM_BYTES = 4 << 20;
 
+  /** An actor with less is no hog, and may use the second half of its host's room. */
+  private static final long MODEST_BYTES = 64 << 10;
+
+  /** What a mark takes on the heap beyond its weight, with its timer and its places in maps. */
+  private static final int HEAP_OVERHEAD_BYTES = 400;
+
   private static final class OfActor {
     final Map<TaskName, MarkedTask> tasks = new LinkedHashMap<>(2);
     long weightBytes;
   }
 
   private final Shard shard;
+  private final BudgetShare memory;
   private final Map<ActorId, OfActor> byActor = new HashMap<>(0);
   private final Set<MarkedTask> stuck = new LinkedHashSet<>(0);
 
   TaskMarks(Shard shard) {
     this.shard = shard;
+    this.memory = new BudgetShare(shard.site().taskMarks());
   }
 
   @Nullable MarkedTask get(TaskName name) {
     return byActor.get(name.actor()) instanceof OfActor it ? it.tasks.get(name) : null;
   }
 
-  boolean haveRoomFor(TaskName name) {
-    return !(byActor.get(name.actor()) instanceof OfActor it)
-        || it.weightBytes < ROOM_BYTES
-        || it.tasks.containsKey(name);
+  /** A {@code nested} task has more room, since those that fill it may be waiting for this one. */
+  boolean haveRoomFor(TaskName name, boolean nested) {
+    long ofActorBytes = byActor.get(name.actor()) instanceof OfActor it ? it.weightBytes : 0;
+    if (get(name) != null || (nested && ofActorBytes < 2 * ROOM_BYTES)) {
+      return true;
+    }
+    ByteBudget ofHost = shard.site().taskMarks();
+    return !ofHost.exceeded() && ofActorBytes < (ofHost.halfUsed() ? MODEST_BYTES : ROOM_BYTES);
+  }
+
+  void discard() {
+    memory.end();
   }
 
   /** Those that go wherever the actor goes. */
@@ -70,6 +88,7 @@ final class TaskMarks {
     OfActor all = byActor.computeIfAbsent(mark.name().actor(), _ -> new OfActor());
     all.tasks.put(mark.name(), task);
     all.weightBytes += mark.weightBytes();
+    memory.take(mark.weightBytes() + HEAP_OVERHEAD_BYTES);
     return task;
   }
 
@@ -90,6 +109,7 @@ final class TaskMarks {
       return false;
     }
     all.weightBytes -= task.mark.weightBytes();
+    memory.take(-task.mark.weightBytes() - HEAP_OVERHEAD_BYTES);
     stuck.remove(task);
     if (all.tasks.isEmpty()) {
       byActor.remove(name.actor());

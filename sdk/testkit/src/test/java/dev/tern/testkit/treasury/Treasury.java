@@ -175,6 +175,13 @@ public class Treasury {
         .thenCompose(gold -> other.paySlowly(to, pieces).thenCompose(_ -> other.change(gold)));
   }
 
+  /** Pays 1, and then calls a task of its own actor that moves nothing. */
+  @Task
+  public static CompletableFuture<Long> payAndCallTask(TaskContext context, String to) {
+    return paySlowly(context, to, 0)
+        .thenCompose(_ -> TreasuryRef.of(context, context.key()).paySlowly(context.key(), 0));
+  }
+
   /** Has an agent pay 1 by a task of its own, which has the order as its key if there is one. */
   @Task
   public static CompletableFuture<Long> payThrough(
