@@ -39,6 +39,11 @@ public record StoredOutcome(
   private static final Answer NEVER_COLLECTED =
       new Answer.InDoubt("this update of a task had its outcome over a week ago");
 
+  /** Whether an answer stands for the outcome of a task's update that is gone for good. */
+  public static boolean saysForgotten(Answer answer) {
+    return answer.equals(NEVER_COLLECTED) || answer.equals(ExpiredTaskDays.DOUBT);
+  }
+
   /** For how long a memory is kept. Ordinals are on disk. */
   public enum Term {
     USUAL(ClientOutcomes.KEPT_S),

@@ -2,6 +2,7 @@ package dev.tern.core.task;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.shard.StoredOutcome;
 
 /** What a caller is told when a run of a task ends with no outcome. */
 final class UnfinishedTaskAnswers {
@@ -78,7 +79,7 @@ final class UnfinishedTaskAnswers {
     if (failure instanceof Answer.Confirmed || failure.equals(RESULT_LOST)) {
       return RESULT_LOST;
     }
-    if (failure.equals(AnswerCodec.OLD_POSTMARK)) {
+    if (failure.equals(AnswerCodec.OLD_POSTMARK) || StoredOutcome.saysForgotten(failure)) {
       return STRANDED;
     }
     return failure.equals(DIVERGED)

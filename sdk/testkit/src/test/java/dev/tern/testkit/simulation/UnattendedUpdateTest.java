@@ -97,8 +97,8 @@ final class UnattendedUpdateTest {
   }
 
   private void startWestWithClockOffBy(long ms) {
+    scenario.west.nodes().forEach(node -> node.setClockErrorMs(ms));
     scenario.west.nodes().forEach(SimNode::start);
-    scenario.west.nodes().forEach(node -> node.process().stepWallClock(ms));
   }
 
   private void assertPaidOnce(int unfinished) {
