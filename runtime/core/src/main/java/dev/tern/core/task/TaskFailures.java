@@ -6,14 +6,16 @@ import dev.tern.api.Refused;
 import dev.tern.api.Rejected;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Malformed;
 import dev.tern.core.Limits;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.state.ActorFailures;
+import java.util.concurrent.CompletionException;
 
 /** Notes what one task's code throws, and words it for its caller. */
 record TaskFailures(ActorFailures failures, CallAttempt first) {
   /** It is not invalid, for that would say that nothing has changed. */
-  static final Answer RESULT_TOO_LARGE =
+  private static final Answer RESULT_TOO_LARGE =
       new Answer.Rejected(
           "the task's updates stand, but its result passes %d bytes; return less"
               .formatted(Limits.RESULT_BYTES),
@@ -23,7 +25,26 @@ record TaskFailures(ActorFailures failures, CallAttempt first) {
       new Answer.Rejected(
           "the key names a region that has not joined; use a key as it was minted", false);
 
-  Answer rejection(Throwable thrown, boolean counted) {
+  static Answer unlessTooLarge(Answer.Confirmed outcome) {
+    return outcome.result() instanceof byte[] it && it.length > Limits.RESULT_BYTES
+        ? RESULT_TOO_LARGE
+        : outcome;
+  }
+
+  Answer malformed(Malformed e) {
+    if (e.getCause() != null) {
+      report(e, true);
+    }
+    return new Answer.Invalid(
+        Answer.Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage());
+  }
+
+  /** Words what the task's future failed with. */
+  Answer rejection(Throwable failure, boolean counted) {
+    Throwable thrown =
+        failure instanceof CompletionException && failure.getCause() instanceof Throwable cause
+            ? cause
+            : failure;
     return switch (thrown) {
       case Rejected it -> ActorFailures.rejection(it);
       case Refused _, InDoubt _, Invalid _ ->

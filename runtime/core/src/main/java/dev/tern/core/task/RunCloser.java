@@ -1,0 +1,90 @@
+package dev.tern.core.task;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.task.RunEnding.Cause;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Ends one run, once: tells its shard how, answers the attempts that wait, and lets its log go. */
+final class RunCloser {
+  private static final Logger LOG = LoggerFactory.getLogger(RunCloser.class);
+
+  private final HostStats stats;
+  private final TaskLog log;
+  private final StepWriter nextStep;
+  private final Consumer<RunEnding> onEnd;
+  private final List<CallAttempt> attempts = new ArrayList<>(1);
+  private boolean closed;
+
+  RunCloser(HostStats stats, TaskLog log, StepWriter nextStep, Consumer<RunEnding> onEnd) {
+    this.stats = stats;
+    this.log = log;
+    this.nextStep = nextStep;
+    this.onEnd = onEnd;
+  }
+
+  boolean closed() {
+    return closed;
+  }
+
+  void add(CallAttempt attempt) {
+    attempt.expose();
+    attempts.removeIf(CallAttempt::answered);
+    attempts.add(attempt);
+  }
+
+  CallAttempt latest() {
+    return attempts.getLast();
+  }
+
+  /** Unless an earlier run has made calls, nothing has happened, and this leaves no doubt. */
+  void refuse(Answer refusal) {
+    if (log.earlier().isEmpty()) {
+      attempts.forEach(CallAttempt::shelter);
+    }
+    answer(refusal);
+  }
+
+  void cannotGoOn(HostStats.Event event, Answer.InDoubt why) {
+    stats.add(event);
+    LOG.warn("{} of '{}': {}", latest().method(), latest().call().actor().key(), why.reason());
+    answer(why);
+  }
+
+  /** For an answer that rests on what the log holds. */
+  void answerAfterCommit(Answer answer) {
+    close(it -> it.answerAfterCommit(answer), causeOf(answer), reasonOf(answer));
+  }
+
+  void answer(Answer answer) {
+    answer(answer, causeOf(answer), reasonOf(answer));
+  }
+
+  void answer(Answer answer, Cause cause, String reason) {
+    close(it -> it.answer(answer), cause, reason);
+  }
+
+  private void close(Consumer<CallAttempt> tell, Cause cause, String reason) {
+    if (!closed) {
+      closed = true;
+      Set<Integer> failures = Set.copyOf(nextStep.failures());
+      onEnd.accept(new RunEnding(cause, reason, nextStep.hasWritten(), failures));
+      attempts.forEach(tell);
+      log.release();
+    }
+  }
+
+  private static Cause causeOf(Answer answer) {
+    return UnfinishedTaskAnswers.willPass(answer) ? Cause.WAITING : Cause.FAULT;
+  }
+
+  private static String reasonOf(Answer answer) {
+    return answer instanceof Answer.InDoubt it ? it.reason() : "";
+  }
+}

@@ -1,0 +1,95 @@
+package dev.tern.core.task;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.task.TaskStep.Told;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Tells a run's code what earlier runs were told, and checks that it makes the same calls. */
+final class TaskReplay {
+  /** The run that is catching up. */
+  interface Run {
+    /** Null unless the code has made this call, and awaits an answer. */
+    @Nullable TaskCall openCall(int number);
+
+    void tell(TaskCall call, Answer answer);
+
+    /** Work that an earlier run went on from has failed this time. */
+    void workFailed();
+
+    void caughtUp();
+  }
+
+  private final Shard shard;
+  private final List<TaskStep> steps;
+  private final TaskCalls code;
+  private final StepWriter writer;
+  private final RunCloser closer;
+  private final Run run;
+
+  TaskReplay(Shard shard, List<TaskStep> steps, TaskCalls code, StepWriter writer, RunCloser closer, Run run) {
+    this.shard = shard;
+    this.steps = steps;
+    this.code = code;
+    this.writer = writer;
+    this.closer = closer;
+    this.run = run;
+  }
+
+  void start() {
+    replay(0, 0);
+  }
+
+  private void replay(int fromStep, int fromAnswer) {
+    for (int at = fromStep; at < steps.size(); at++) {
+      TaskStep step = steps.get(at);
+      for (int i = at == fromStep ? fromAnswer : 0; i < step.heard().size(); i++) {
+        Told told = step.heard().get(i);
+        TaskCall call = run.openCall(told.call());
+        if (call == null) {
+          diverged();
+          return;
+        }
+        if (call.work != null && !call.work.recall(told.answer())) {
+          redo(call, BlockingCall.threw(told.answer()), at, i + 1);
+          return;
+        }
+        run.tell(call, told.answer());
+        if (closer.closed()) {
+          return;
+        }
+      }
+      if (!step.isAmendment() && step.fingerprint() != code.fingerprint()) {
+        diverged();
+        return;
+      }
+      writer.replayed(step);
+    }
+    run.caughtUp();
+  }
+
+  private void diverged() {
+    closer.cannotGoOn(HostStats.Event.TASK_DIVERGED, UnfinishedTaskAnswers.DIVERGED);
+  }
+
+  /**
+   * Does again some blocking work whose ending the log could not hold. The code is told of a
+   * failure only if an earlier run went on from one.
+   */
+  private void redo(TaskCall work, boolean threwBefore, int step, int nextAnswer) {
+    shard.site().stats().add(HostStats.Event.TASK_WORK_REDONE);
+    work.sender.accept(
+        answer ->
+            shard.run(
+                () -> {
+                  if (work.undecidedBy(answer) && !threwBefore) {
+                    run.workFailed();
+                  } else if (!closer.closed()) {
+                    run.tell(work, answer);
+                    replay(step, nextAnswer);
+                  }
+                }));
+  }
+}
