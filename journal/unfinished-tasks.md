@@ -22,9 +22,9 @@ So blocking work marks a task too. One that fails by its own fault before any up
 A task that runs at a copy has its log in that region. A leave could have waited for such tasks, but it closes the copies that they need, so both would wait for ever.
 Its logs are frozen when the shard begins to bequeath, and the marks follow them to the heir.
 
-## Floors
+## The ids of a task's updates
 
-The updates of a task with no key are numbered, and pass on the client's floor. That floor passes a task when its caller gives up, and the callee then takes its updates for late repeats.
+The updates of a task with no key were numbered, and passed on the client's floor. That floor passes a task when its caller gives up, and the callee then takes its updates for late repeats.
 [E111](bugs/E111-a-later-task-cut-off-a-slow-one.md) looked only at the runs in memory.
 
 | option | why not |
@@ -32,7 +32,20 @@ The updates of a task with no key are numbered, and pass on the client's floor. 
 | Look at the marks too | It misses a first attempt that a later task has overtaken, and a mark that is on its way to an heir. |
 | Give every task ids of its own | Each update would leave a record at its callee for 20 minutes. |
 | Store each client's highest floor | One more read and write for each task. |
-| **Series** | Chosen. Tasks share ids only within a series, which has a random number, lives in one epoch's memory, and takes no task that its floor has passed or that would pass another. To forget one is always safe. |
+| **Series** | Built first, and since removed. Tasks share ids only within a series, which has a random number, lives in one epoch's memory, and takes no task that its floor has passed or that would pass another. To forget one is always safe. |
+
+But a receiver forgets a numbered update after 20 minutes, so an ordinary long cut stranded every task that had one in flight ([E220](bugs/E220-a-long-cut-strands-a-task-with-no-key.md)).
+
+| option | why not |
+| --- | --- |
+| Ask the receiver to keep an outcome once it is in doubt | By then it is out of reach. |
+| Send the first attempt's date with every repeat | That makes a repeat safe, but a busy receiver has forgotten that date all the same. |
+| Keep a series' last outcome for a week | Each match is a new actor, so the peak load would keep nine billion. |
+| Await only what crosses a region | An id is fixed before anybody knows where its actor is, and a store group can be down for as long as a cut lasts. |
+| Have regions tell each other the date of their oldest unheard update | It costs an update nothing, and is the way to get the speed back. It needs a minimum over all shards, which marks that move must not slip past. |
+| **Await every update** | Chosen. Tasks with a key already did, and series and floors go. |
+
+COSTS
 
 ## Giving up
 
@@ -42,6 +55,9 @@ To make a stuck task a dead letter would have needed no new command. But a dead 
 a task at a copy is not in its actor's region. To reject a task whose work keeps failing would end it, and lose the gold whenever a bank was down for long enough.
 
 Callers were told that they may retry an unfinished task for days. If the shard had finished it and forgotten the outcome after 20 minutes, that retry would pay twice. So such an outcome lasts a week.
+
+A run that ends its node counts no fault, and the next host used to start another at once ([E221](bugs/E221-a-tasks-work-ended-node-after-node.md)). On the loop such a run earns a ban. Blocking work does not, and a dying node cannot tell which piece filled its heap.
+So the mark says whether work is under way, and how many runs have not come back from it. To count every run would have held up each task that a crash met while it waited out a cut.
 
 A retry used to replace a run that was over a minute old. Now it always waits, the run ends after three minutes, and the shard starts the next. That let a task wait for another without limit.
 
@@ -64,7 +80,6 @@ once in twenty and is not caught would then have rejected one task in twenty. No
 
 ## What is left
 
-- A task with no key whose update stays in doubt for 16 minutes is stuck. Awaited ids for those too would cost each of their updates a record and a release.
 - Every task that is unfinished at a restore is stuck, in all regions, since Tern does not know which actors it called went back.
-- Marks are bounded for each actor, and not for a shard. A long cut keeps one in memory for each task that waits.
+- A long cut keeps a mark in memory for each task that waits, and a host that is [full of them](bugs/E222-unfinished-tasks-had-no-bound.md) refuses new tasks.
 - A task of an older disk format has no mark until a caller retries it.

@@ -12,6 +12,8 @@ The log holds the first run's floor, so a retry neither changes the ids nor brin
 
 Holding the floor down was turned down. A callee keeps 32,768 outcomes of a client, so one slow task could have stopped the later ones.
 
+**Since** No task passes on a floor, for [all updates are awaited](E220-a-long-cut-strands-a-task-with-no-key.md). The cost below went with it.
+
 **Test** `SlowTaskTest` fails without the fix.
 
 **Cost** While a task runs past its deadline, each update of that client's later tasks at that actor leaves a record of its own for 20 minutes. A step of a task with no key is a few bytes longer.
