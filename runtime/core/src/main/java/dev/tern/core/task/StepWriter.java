@@ -106,7 +106,11 @@ final class StepWriter {
 
   /** Logs the answers to updates, so that a retry need not ask after they are forgotten. */
   void writeAnswers() {
-    if (heardOfUpdates && !runWasStopped && calls.isEmpty() && failures.isEmpty() && heard.fitOneStep()) {
+    if (heardOfUpdates
+        && !runWasStopped
+        && calls.isEmpty()
+        && failures.isEmpty()
+        && heard.fitOneStep()) {
       write();
     }
   }

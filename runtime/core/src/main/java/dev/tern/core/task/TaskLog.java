@@ -417,7 +417,8 @@ final class TaskLog {
     }
     byte[] inMark = hasLargeArguments() ? null : call.arguments();
     marks.put(
-        new TaskMark(name, call.method(), call.floor(), caller, bornMs(), origin.wallMs(), inMark, 0));
+        new TaskMark(
+            name, call.method(), call.floor(), caller, bornMs(), origin.wallMs(), inMark, 0));
   }
 
   private boolean hasLargeArguments() {

@@ -62,7 +62,9 @@ record TaskMark(
     name.id().write(out.writeVarLong(name.region()));
     out.writeInt(method).writeVarLong(floor).writeString(caller);
     out.writeLong(bornMs).writeLong(beganWallMs).writeBoolean(arguments != null);
-    return (arguments == null ? out : out.writeBytes(arguments)).writeVarLong(unendedWork).toBytes();
+    return (arguments == null ? out : out.writeBytes(arguments))
+        .writeVarLong(unendedWork)
+        .toBytes();
   }
 
   CallMessage.Call toCall(byte[] allArguments) {

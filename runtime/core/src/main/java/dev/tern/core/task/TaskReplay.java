@@ -29,7 +29,13 @@ final class TaskReplay {
   private final RunCloser closer;
   private final Run run;
 
-  TaskReplay(Shard shard, List<TaskStep> steps, TaskCalls code, StepWriter writer, RunCloser closer, Run run) {
+  TaskReplay(
+      Shard shard,
+      List<TaskStep> steps,
+      TaskCalls code,
+      StepWriter writer,
+      RunCloser closer,
+      Run run) {
     this.shard = shard;
     this.steps = steps;
     this.code = code;

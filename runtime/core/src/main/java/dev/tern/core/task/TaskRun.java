@@ -264,7 +264,8 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
 
   private void noteWork() {
     log.noteWork(
-        !closer.closed() && open.values().stream().anyMatch(it -> it.kind == Kind.BLOCKING && it.underWay()));
+        !closer.closed()
+            && open.values().stream().anyMatch(it -> it.kind == Kind.BLOCKING && it.underWay()));
   }
 
   private void hear(TaskCall call, Answer answer) {
@@ -358,8 +359,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   }
 
   private void finishOrStall() {
-    if (result != null
-        && open.values().stream().noneMatch(it -> it.updates() && !it.tentative)) {
+    if (result != null && open.values().stream().noneMatch(it -> it.updates() && !it.tentative)) {
       finish(result);
     } else if (!open.isEmpty() && open.values().stream().noneMatch(TaskCall::underWay)) {
       nothingUnderWay();

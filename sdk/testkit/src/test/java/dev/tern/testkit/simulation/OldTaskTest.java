@@ -139,7 +139,11 @@ final class OldTaskTest {
     StoredOutcome stored =
         StoredOutcome.read(scenario.west.store().peek(CROWN.shard(), key).orElseThrow());
     byte[] step = result(stored.answer());
-    byte[] old = new Output().writeRaw(Arrays.copyOf(step, step.length - lessBytes)).writeRaw(ending).toBytes();
+    byte[] old =
+        new Output()
+            .writeRaw(Arrays.copyOf(step, step.length - lessBytes))
+            .writeRaw(ending)
+            .toBytes();
     StoredOutcome rewritten =
         new StoredOutcome(
             stored.keptAtS(),

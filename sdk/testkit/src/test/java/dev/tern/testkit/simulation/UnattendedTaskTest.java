@@ -53,7 +53,8 @@ final class UnattendedTaskTest {
           asked++;
           if (askingEndsTheNode) {
             scenario.west.nodes().forEach(SimNode::crash);
-            scenario.world.after(3000 * World.MS, () -> scenario.west.nodes().forEach(SimNode::start));
+            scenario.world.after(
+                3000 * World.MS, () -> scenario.west.nodes().forEach(SimNode::start));
           }
           if (bankIsDown) {
             throw new IOException("the bank is down");
