@@ -122,7 +122,8 @@ final class ForgottenTaskTest {
     drill.confirm("west", SingleProbeRef.Requests.look("ana"));
     drill.confirm("east", SingleProbeRef.Requests.look("ana"));
     drill.confirm("west", SingleProbeRef.Requests.look("bo"));
-    SimProcess sender = new SimProcess(drill.world, "east", "sender", SimProcess.Role.CLIENT);
+    // Routes date a call by their own process's monotonic clock.
+    SimProcess sender = drill.client("east").process();
     Network network = drill.cluster.internet().bind(sender, new Address("east", "sender", 0, 0));
     List<Message> sent = new ArrayList<>();
     Network holding =
