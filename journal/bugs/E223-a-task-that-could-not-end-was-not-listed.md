@@ -4,6 +4,6 @@
 
 **Found by** running the cases of `UnheardUpdateTest` with the task's mark left on.
 
-**Fix** Those two answers end the run as a fault, so the task is listed after three.
+**Fix** Such an answer now reaches the run, where its caller used to put a general doubt in its place. It ends the run as a fault, so the task is listed after three.
 
 **Test** `UnattendedUpdateTest#itIsListedAndPaysNothingAgainAfterAHiddenOutageOfWeeks` failed before.

@@ -11,6 +11,13 @@ public final class AnswerCodec {
   public static final Answer OLD_POSTMARK =
       new Answer.InDoubt("this update of a task came so long ago that its key may be forgotten");
 
+  public static final Answer NEVER_COLLECTED =
+      new Answer.InDoubt("this update of a task had its outcome over a week ago");
+
+  public static final Answer DAY_FORGOTTEN =
+      new Answer.InDoubt(
+          "this update is of a task that began over a week ago, and its outcome may be forgotten");
+
   /** What a caller says of an update when no host has told it more. */
   public static final Answer UNANSWERED =
       new Answer.InDoubt(
@@ -20,6 +27,13 @@ public final class AnswerCodec {
   public static final String OUT_OF_TIME = "the store or the actor's region did not answer in time";
 
   private AnswerCodec() {}
+
+  /** Whether an answer says that the outcome of a task's update may be gone for good. */
+  public static boolean saysForgotten(@Nullable Answer answer) {
+    return OLD_POSTMARK.equals(answer)
+        || NEVER_COLLECTED.equals(answer)
+        || DAY_FORGOTTEN.equals(answer);
+  }
 
   /** Whether a call is in doubt only for want of an answer, and so may still be under way. */
   public static boolean timedOut(Answer answer) {

@@ -77,7 +77,7 @@ abstract class PendingRequest {
 
   /** The last doubt, if its host knows better than the caller whether a retry can help. */
   @Nullable Answer explainedDoubt() {
-    return isTask() || AnswerCodec.OLD_POSTMARK.equals(doubt) ? doubt : null;
+    return isTask() || AnswerCodec.saysForgotten(doubt) ? doubt : null;
   }
 
   boolean isTask() {

@@ -4,6 +4,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
+import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.store.Store;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -20,9 +21,7 @@ import java.util.Arrays;
 public record ExpiredTaskDays(BigInteger bits, int lossDay) {
   static final ExpiredTaskDays NONE = new ExpiredTaskDays(BigInteger.ZERO, 0);
 
-  static final Answer DOUBT =
-      new Answer.InDoubt(
-          "this update is of a task that began over a week ago, and its outcome may be forgotten");
+  static final Answer DOUBT = AnswerCodec.DAY_FORGOTTEN;
 
   private static final long WEEK_MS = 1000 * StoredOutcome.LASTING_S;
 

@@ -1,5 +1,7 @@
 package dev.tern.core.shard;
 
+import static dev.tern.core.call.AnswerCodec.NEVER_COLLECTED;
+
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
@@ -35,14 +37,6 @@ public record StoredOutcome(
   public static final Answer OTHER_METHOD =
       new Answer.Invalid(
           Answer.Flaw.MALFORMED, "this idempotency key was used for another method; use a new key");
-
-  private static final Answer NEVER_COLLECTED =
-      new Answer.InDoubt("this update of a task had its outcome over a week ago");
-
-  /** Whether an answer stands for the outcome of a task's update that is gone for good. */
-  public static boolean saysForgotten(Answer answer) {
-    return answer.equals(NEVER_COLLECTED) || answer.equals(ExpiredTaskDays.DOUBT);
-  }
 
   /** For how long a memory is kept. Ordinals are on disk. */
   public enum Term {

@@ -2,7 +2,6 @@ package dev.tern.core.task;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.call.AnswerCodec;
-import dev.tern.core.shard.StoredOutcome;
 
 /** What a caller is told when a run of a task ends with no outcome. */
 final class UnfinishedTaskAnswers {
@@ -79,7 +78,7 @@ final class UnfinishedTaskAnswers {
     if (failure instanceof Answer.Confirmed || failure.equals(RESULT_LOST)) {
       return RESULT_LOST;
     }
-    if (failure.equals(AnswerCodec.OLD_POSTMARK) || StoredOutcome.saysForgotten(failure)) {
+    if (AnswerCodec.saysForgotten(failure)) {
       return STRANDED;
     }
     return failure.equals(DIVERGED)
