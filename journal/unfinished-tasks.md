@@ -45,7 +45,16 @@ But a receiver forgets a numbered update after 20 minutes, so an ordinary long c
 | Have regions tell each other the date of their oldest unheard update | It costs an update nothing, and is the way to get the speed back. It needs a minimum over all shards, which marks that move must not slip past. |
 | **Await every update** | Chosen. Tasks with a key already did, and series and floors go. |
 
-COSTS
+The bench's `match_end` was run alone, 300 times a second with ten payouts each, on three nodes that shared three cores with the load. Each row is one run of 20 s on a busy machine, and the builds differ by other changes too.
+
+| | p50, ms | p99, ms | p99.9, ms | on time | server cores |
+| --- | --- | --- | --- | --- | --- |
+| series | 27 | 47 | 56 | 100% | 1.27 |
+| every update awaited | 20 | 39 | 116 | 99.69% | 1.32 |
+
+The guess had been 40% more CPU. So light a load may hide most of that. Neither the peak load nor the sweep of 20 minutes' records was measured.
+
+On real processes, 8,927 tasks that nobody retried met six kills, a cut and a pause in two regions. They were nested, ran at copies, blocked, or moved their actors. 32 were half done when the load ended, and none 40 s later. No update was applied twice, and no refused task made any.
 
 ## Giving up
 

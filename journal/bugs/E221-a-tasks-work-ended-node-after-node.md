@@ -12,4 +12,5 @@
 
 **Cost** Two small writes for each stretch of blocking work. A task whose host ends or hands its shard on during such work goes on 15 to 30 s later, unless its caller retries.
 
-**What remains** Such a task still costs three nodes, one at a time, before it is listed, and one for each later run until it is dropped. A region whose nodes nobody restarts does not survive that. A caller's retry does not wait.
+**What remains** A caller's retry does not wait, and nor does the one that an HTTP node makes by itself within the call's deadline. On real processes that retry still ended a second node at once, and the region was out until they had restarted. To hold retries back would leave in doubt every task whose work meets an ordinary crash.
+The shard's own runs then ended two more nodes, one at a time, while the region served. The task was listed after 90 s, and dropped. Until then it costs a node for each later run, so nodes need a supervisor.
