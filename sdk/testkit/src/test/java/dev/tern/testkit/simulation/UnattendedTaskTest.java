@@ -168,6 +168,33 @@ final class UnattendedTaskTest {
   }
 
   @Test
+  void norDoOtherCallsUnderItsKey() {
+    Request task = TreasuryRef.Requests.paySlowly("crown", "far", 0).withIdempotencyKey("once");
+    Request update = TreasuryRef.Requests.change("crown", 0).withIdempotencyKey("once");
+    stopHalfWay(task);
+    Request other = TreasuryRef.Requests.payWhim("crown", "far").withIdempotencyKey("once");
+    assertThat(scenario.settled(scenario.inWest, other)).isInstanceOf(Answer.Invalid.class);
+    assertThat(scenario.confirmed(scenario.inWest, update)).isEqualTo(0L);
+    scenario.heal();
+
+    assertPaid(scenario.inWest, 1);
+    assertThat(scenario.confirmed(scenario.inWest, task)).isEqualTo(-1L);
+    assertThat(scenario.confirmed(scenario.inWest, update)).isEqualTo(0L);
+    assertPaid(scenario.inWest, 1);
+  }
+
+  @Test
+  void norARetryThatBringsNoFloor() {
+    bankIsDown = true;
+    Request task = TellerRef.Requests.payByBank("crown", "far");
+    send(task, 5);
+    scenario.inWest.caller().call(task, CallId.numbered(7, 5), 0, _ -> {});
+    bankIsDown = false;
+
+    assertPaid(scenario.inWest, 1);
+  }
+
+  @Test
   void aRetryDaysLaterIsToldHowItEnded() {
     Request task = TreasuryRef.Requests.paySlowly("crown", "far", 0).withIdempotencyKey("once");
     stopHalfWay(task);
