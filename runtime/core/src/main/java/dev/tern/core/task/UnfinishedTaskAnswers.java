@@ -78,7 +78,7 @@ final class UnfinishedTaskAnswers {
     if (failure instanceof Answer.Confirmed || failure.equals(RESULT_LOST)) {
       return RESULT_LOST;
     }
-    if (failure.equals(AnswerCodec.OLD_POSTMARK)) {
+    if (AnswerCodec.saysForgotten(failure)) {
       return STRANDED;
     }
     return failure.equals(DIVERGED)

@@ -24,6 +24,7 @@ import dev.tern.testkit.treasury.TellerType;
 import dev.tern.testkit.treasury.TreasuryRef;
 import dev.tern.testkit.treasury.TreasuryType;
 import dev.tern.testkit.world.SimStore;
+import dev.tern.testkit.world.World;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,7 @@ final class UnattendedTaskTest {
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private boolean bankIsDown;
+  private boolean askingEndsTheNode;
   private int asked;
   private long whim = 1;
 
@@ -49,6 +51,11 @@ final class UnattendedTaskTest {
     Bank bank =
         () -> {
           asked++;
+          if (askingEndsTheNode) {
+            scenario.west.nodes().forEach(SimNode::crash);
+            scenario.world.after(
+                3000 * World.MS, () -> scenario.west.nodes().forEach(SimNode::start));
+          }
           if (bankIsDown) {
             throw new IOException("the bank is down");
           }
@@ -161,6 +168,33 @@ final class UnattendedTaskTest {
   }
 
   @Test
+  void norDoOtherCallsUnderItsKey() {
+    Request task = TreasuryRef.Requests.paySlowly("crown", "far", 0).withIdempotencyKey("once");
+    Request update = TreasuryRef.Requests.change("crown", 0).withIdempotencyKey("once");
+    stopHalfWay(task);
+    Request other = TreasuryRef.Requests.payWhim("crown", "far").withIdempotencyKey("once");
+    assertThat(scenario.settled(scenario.inWest, other)).isInstanceOf(Answer.Invalid.class);
+    assertThat(scenario.confirmed(scenario.inWest, update)).isEqualTo(0L);
+    scenario.heal();
+
+    assertPaid(scenario.inWest, 1);
+    assertThat(scenario.confirmed(scenario.inWest, task)).isEqualTo(-1L);
+    assertThat(scenario.confirmed(scenario.inWest, update)).isEqualTo(0L);
+    assertPaid(scenario.inWest, 1);
+  }
+
+  @Test
+  void norARetryThatBringsNoFloor() {
+    bankIsDown = true;
+    Request task = TellerRef.Requests.payByBank("crown", "far");
+    send(task, 5);
+    scenario.inWest.caller().call(task, CallId.numbered(7, 5), 0, _ -> {});
+    bankIsDown = false;
+
+    assertPaid(scenario.inWest, 1);
+  }
+
+  @Test
   void aRetryDaysLaterIsToldHowItEnded() {
     Request task = TreasuryRef.Requests.paySlowly("crown", "far", 0).withIdempotencyKey("once");
     stopHalfWay(task);
@@ -187,6 +221,32 @@ final class UnattendedTaskTest {
   }
 
   @Test
+  void oneWhoseWorkEndsItsNodeLeavesTimeForARestartAndIsSoonListed() {
+    askingEndsTheNode = true;
+    scenario.inWest.caller().call(TellerRef.Requests.payByBank("crown", "far"), _ -> {});
+    scenario.world.runForMs(15_000);
+    assertThat(asked).isOne();
+    scenario.world.runForMs(120_000);
+
+    assertThat(asked).isEqualTo(3);
+    assertThat(stuck()).singleElement().matches(it -> it.reason().contains("host has ended"));
+    askingEndsTheNode = false;
+    scenario.world.runForMs(5 * 60_000);
+    assertPaid(scenario.inWest, 1);
+  }
+
+  @Test
+  void oneWhoseWorkHasEndedIsNotHeldUpByACrash() {
+    stopHalfWay(TellerRef.Requests.payByBank("crown", "far"));
+    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.heal();
+    scenario.west.nodes().forEach(SimNode::start);
+    scenario.world.runForMs(14_000);
+
+    assertThat(scenario.taskMarks()).isZero();
+  }
+
+  @Test
   void oneThatWouldGoAnotherWayIsListedThroughACrashUntilItIsDropped() {
     stopHalfWay(TreasuryRef.Requests.payWhim("crown", "far"));
     whim = 2;
@@ -209,14 +269,14 @@ final class UnattendedTaskTest {
   }
 
   @Test
-  void oneWhoseUpdateMayBeForgottenIsListedAndNeverRunsAnew() {
+  void oneThatWaitsForWeeksIsListedAndNeverRunsAnew() {
     scenario
         .cluster
         .links()
         .add((from, to) -> from.region().equals("east") && to.region().equals("west"));
     scenario.call(scenario.inWest, TreasuryRef.Requests.paySlowly("crown", "far", 0));
     scenario.world.runForMs(20 * 60_000);
-    assertThat(stuck()).singleElement().matches(it -> it.reason().contains("16 minutes"));
+    assertThat(scenario.taskMarks()).isOne();
 
     scenario.cluster.nodes().forEach(node -> node.process().pause(20 * 86_400_000L));
     scenario.world.runForMs(20 * 86_400_000L + 25 * 60_000);
