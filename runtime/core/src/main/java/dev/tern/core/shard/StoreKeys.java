@@ -106,7 +106,7 @@ public final class StoreKeys {
   }
 
   /** The note of {@link UnsavedViews}, which that scan finds too. */
-  static byte[] unsavedViews() {
+  public static byte[] unsavedViews() {
     return new byte[] {'w', 'u'};
   }
 

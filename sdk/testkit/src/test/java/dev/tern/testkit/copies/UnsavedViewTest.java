@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -163,22 +166,30 @@ final class UnsavedViewTest {
     return stall;
   }
 
-  /** The copy waits for its own store, and its sequencer is active and has lost the far one. */
+  /**
+   * After a cold start the shard waits for the far region, whose sequencer is active and has lost
+   * its store.
+   */
   private List<Answer> readAfterALateMove(Consumer<SimNode> end) {
     ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
     SimNode last = ownerOf(KEY);
+    byte[] note = storedNote();
     end.accept(last);
     ticker.cutOff(ticker.farClient.region().store().process());
     ticker.farClient.region().nodes().getFirst().process().pause(900);
     assertThat(world.runUntil(() -> ownerOf(KEY) != last, 1000)).isTrue();
-    world.runForMs(50); // The last host's note is saved, and the shard opens.
-    SimLinks.Cut stall = ticker.cutOff(ticker.near.store().process());
+    BooleanSupplier ended = () -> !last.process().alive() || !Arrays.equals(note, storedNote());
+    assertThat(world.runUntil(ended, 1000)).isTrue();
+    ticker.near.store().coldStart();
     List<Answer> answers = new ArrayList<>();
     ticker.client.caller().callOnce(TickerRef.Requests.headline(KEY), false, answers::add);
-    world.runForMs(600);
-    ticker.cluster.links().remove(stall);
     world.runForMs(2000);
     return answers;
+  }
+
+  private byte[] storedNote() {
+    int shard = ActorId.of(TickerType.INSTANCE.id(), KEY).shard();
+    return ticker.near.store().peek(shard, StoreKeys.unsavedViews()).orElse(new byte[0]);
   }
 
   private SimLinks.Cut showUnsaved(String key) {
