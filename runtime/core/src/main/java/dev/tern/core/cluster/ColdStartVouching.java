@@ -11,12 +11,15 @@ import java.util.SequencedMap;
 
 /**
  * The cold starts of Tern's own store that this host's shards wait on, and those that an operator
- * or a founder has vouched for. Such a word never lapses, since a store that goes back has a cold
- * start with another id.
+ * has vouched for. Such a word never lapses, since a store that goes back has a cold start with
+ * another id. A founder does not learn every group's id, so its word names none.
  */
 final class ColdStartVouching {
   /** One for each group that there can be. */
   private static final int MOST_KEPT = Limits.SHARDS;
+
+  /** Stands among the ids for a founder's word. */
+  private static final long FOUNDING = Store.NO_COLD_START;
 
   private final Loop loop;
   private final long[] awaited = new long[Limits.SHARDS];
@@ -38,6 +41,14 @@ final class ColdStartVouching {
 
   boolean vouchedFor(long coldStart) {
     return vouchedAtMs.containsKey(coldStart);
+  }
+
+  boolean vouchedForFounding() {
+    return vouchedFor(FOUNDING);
+  }
+
+  void vouchForFounding() {
+    vouchedAtMs.putIfAbsent(FOUNDING, loop.millis());
   }
 
   long vouchedAtMs(long coldStart) {

@@ -49,7 +49,6 @@ public final class RollbackState {
   private long firstWaitAtMs = Long.MAX_VALUE;
 
   private long contentAtMs;
-  private boolean founderSpoke;
   private volatile String evidence = "";
   private boolean ticking;
   private int asked;
@@ -106,6 +105,11 @@ public final class RollbackState {
   /** Whether an operator or a host has spoken for the shard, as of a cold start if it has any. */
   public boolean vouchedFor(int shard, long coldStart) {
     return hosts.vouchesFor(shard) || coldStarts.vouchedFor(coldStart);
+  }
+
+  /** Whether a host that saw Tern's own store blank has spoken for shards not yet trusted once. */
+  public boolean vouchedForFounding() {
+    return coldStarts.vouchedForFounding();
   }
 
   public long vouchedAtMs(int shard, long coldStart) {
@@ -243,9 +247,8 @@ public final class RollbackState {
     if (ofDatabase.getAsBoolean()) {
       hosts.attend(founded);
       hosts.unheard(ASKED_AT_ONCE).forEach(this::ask);
-    } else if (founded && !founderSpoke) {
-      founderSpoke = true;
-      coldStarts.vouchForAwaited();
+    } else if (founded) {
+      coldStarts.vouchForFounding();
     }
     boolean waits = coldStarts.waits() || hosts.waits();
     warnIfLong(waits);

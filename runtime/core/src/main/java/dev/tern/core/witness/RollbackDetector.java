@@ -466,7 +466,12 @@ public final class RollbackDetector {
 
   private boolean vouchedFor() {
     return cluster.storeTrust().vouchedFor(shard.number(), coldStart)
-        || (!local.ofDatabase() && (trusted || answeredEnough));
+        || (!local.ofDatabase() && (trusted || answeredEnough || newlyFounded()));
+  }
+
+  private boolean newlyFounded() {
+    return shard.meta().trustedColdStart() == Store.NO_COLD_START
+        && cluster.storeTrust().vouchedForFounding();
   }
 
   private boolean reachable(int region) {

@@ -39,7 +39,7 @@ public final class SimStore {
   private boolean database;
   private int scansToFail;
 
-  /** Stands for the id of the latest. A count will do, since it does not go back with a copy. */
+  /** Each group's id is made of this. A count will do, since it does not go back with a copy. */
   private long coldStarts = 1;
 
   public SimStore(World world, SimLinks links, String region, int groups) {
@@ -148,7 +148,8 @@ public final class SimStore {
     if (epoch != Store.DECLINED) {
       grantNanos.computeIfAbsent(shard, _ -> new HashMap<>(4)).put(epoch, world.nanos());
     }
-    return new Result.Ok<>(new Store.Fence(epoch, database ? Store.NO_COLD_START : coldStarts));
+    long ofGroup = coldStarts * groups + Store.groupOf(shard, groups);
+    return new Result.Ok<>(new Store.Fence(epoch, database ? Store.NO_COLD_START : ofGroup));
   }
 
   private boolean failsScan() {
