@@ -30,7 +30,10 @@ A warm member holds all that it ever acknowledged. So a leader that only warm me
 | Letting hosts that ran on vouch after a cold start, as before | That is what needed the 2.2 s. The price: a group whose replicas restart under running hosts now waits for the other regions. |
 | Counting every region as asked in a warm epoch | A region that an operator's word passed over would be told a later mark, and lose the one that shows the gap. |
 
-An operator's word and a founder's are given for an id, so they never lapse, and never cover a later cold start.
+An operator's word is given for an id, and a founder's [for shards that have never been trusted](bugs/S220-a-new-region-waited-for-an-absent-one.md). So they never lapse, and never cover a later cold start.
+
+To end every epoch has a price under hosts that ran on. The tentative updates that they took while the group was away are rejected as lost, where they used to be saved once it was back.
+And an idle host [finds out late](bugs/S221-an-idle-host-learns-late-of-a-cold-start.md).
 
 A database knows of no cold starts, so beside PostgreSQL the hosts vouch as before. The 2.2 s went there too. A commit counts only once most of the shard's witnesses have synced its mark, so a sleeper's word does harm only if those disks go back as well, within 2 s.
 

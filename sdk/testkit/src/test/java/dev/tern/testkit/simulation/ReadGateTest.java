@@ -130,7 +130,8 @@ final class ReadGateTest {
     scenario.west.store().slowDown(8);
     commitsUnderLoad(200);
     checksInTurn(0);
-    commitsUnderLoad(2); // After calls in turn, up to three commits do not wait for the beat.
+    // After calls in turn, up to three commits do not wait for the beat.
+    assertThat(commitsUnderLoad(2)).isBetween(2, 5);
     assertThat(commitsUnderLoad(30)).isBetween(29, 31);
 
     checksInTurn(4);

@@ -259,9 +259,11 @@ final class UnheardWitnessTest {
     fillThePurse();
     bystander().crash();
     world.runForMs(600);
-    inEast.caller().call(append(2).withMoveHere(), _ -> {});
+    List<Answer> move = new ArrayList<>();
+    inEast.caller().call(append(2).withMoveHere(), move::add);
     world.runForMs(600);
 
+    assertThat(move).singleElement().isInstanceOf(Answer.Confirmed.class);
     assertThat(cluster.count(HostStats.Event.HANDOVER_TAKEN)).isOne();
   }
 

@@ -10,6 +10,7 @@ import dev.tern.core.link.ShardMessage;
 import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.world.SimStore;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard asks about its store's past after a cold start, and only then. */
 final class WarmFailoverTest {
@@ -92,6 +94,36 @@ final class WarmFailoverTest {
     it.world.runForMs(5000);
 
     assertThat(it.cluster.count(HostStats.Event.SHARD_OPENED) - opened).isEqualTo(Limits.SHARDS);
+  }
+
+  @Test
+  @ExpectedToFail("S221")
+  void andSoAreThoseOfAHostThatIsWhollyIdle() {
+    west.store().coldStart();
+    it.world.runForMs(60_000);
+    it.cutOff(west);
+    it.append(west);
+    it.world.runForMs(10_000);
+
+    assertThat(it.append(west)).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  /** The cold start ends the epoch in which the host had accepted it. */
+  @Test
+  void aTentativeUpdateThatAwaitedTheStoreIsRejectedAfterAColdStart() {
+    it.ask(west, MultiProbeRef.Requests.append("lobby", 1, 0));
+    it.world.runForMs(3000);
+    it.cut((from, to) -> from == west.store().process() || to == west.store().process());
+    it.world.runForMs(3000);
+    List<Answer> answers = new ArrayList<>();
+    Request update = MultiProbeRef.Requests.append("lobby", 2, 0);
+    west.clients().getFirst().caller().call(update, answers::add);
+    it.world.runForMs(3000);
+    west.store().coldStart();
+    it.heal();
+    it.world.runForMs(15_000);
+
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Rejected.class);
   }
 
   @ParameterizedTest
