@@ -1,5 +1,7 @@
 # G110. After a second directory had given way, its actors lived twice
 
+**A limit.** What is left takes [two bad disks](../two-bad-disks.md#g60-g61-and-g110) from before any other region joined, and a second reading found no way to close it.
+
 Partly fixed. The region now stops and claims those names again. Another that asks before then is still granted them.
 
 **Showed** The founding region came back, cut off, on a snapshot from before the others had joined, and created 20 actors under unused names. The cut healed, and its directory [gave way](G61-a-second-directory-runs-on.md).
@@ -26,7 +28,7 @@ A claim wins only over nothing, so it does so again at each start. Those actors 
 If neither is so, it does lead a second directory, and the region stops though its other two disks are sound. Nothing tells the region which names that granted, or to whom, so the stop stays. Three cases of `OldFounderTest` show that it goes on, and one that it stops. They also found [G150](G150-a-second-directory-was-never-told.md).
 
 **Left** Only disks from before any other region joined, since later ones [grant nothing](../directory-check.md). A name that another region uses before the claims have arrived is granted to it, and its actor lacks the updates that the stopped region had confirmed. Before the healing the true directory cannot know better, so no fix is possible.
-`OldDirectoryTest#norBeforeTheCutHasHealed` is expected to fail. After the healing the claims take a few seconds, and longer for millions of names. They are not made if the region's nodes are stopped first.
+`OldDirectoryTest#butBeforeTheCutHasHealedBothGrantItAndThenTheTrueOneStands` shows it. After the healing the claims take a few seconds, and longer for millions of names. They are not made if the region's nodes are stopped first.
 
 By reading, the stop is also forgotten if the whole region restarts while every node that has the file is down or emptied. And if only nodes with no host have it, restarted hosts may serve until one of those has told them, which it does five times a second.
 

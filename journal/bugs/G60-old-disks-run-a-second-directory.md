@@ -1,5 +1,7 @@
 # G60. Old disks of the founding region ran a second directory, which gave away other regions' names
 
+**A limit.** What is left takes [two bad disks](../two-bad-disks.md#g60-g61-and-g110) from before any other region joined, and a second reading found no way to close it.
+
 Partly fixed. What is left is [G61](G61-a-second-directory-runs-on.md), for disks from before any other region joined.
 
 **Showed** In the store's simulator, a region came back, cut off, on disks from before two others had joined. Its three replicas were a whole directory, and elected a leader.

@@ -1,5 +1,7 @@
 # G61. A second directory on old disks ran on, stopped the true one, and could grant a name twice
 
+**A limit.** What is left takes [two bad disks](../two-bad-disks.md#g60-g61-and-g110) from before any other region joined, and a second reading found no way to close it.
+
 Partly fixed. Until it hears from another, the region that went back can be granted such a name itself.
 
 It was what was left of [G60](G60-old-disks-run-a-second-directory.md).
@@ -27,7 +29,7 @@ A member that misses the spread may reopen once. In a cluster of two regions the
 
 **Left** Only disks from before any other region joined. Later ones [wait for that region](../directory-check.md), which gives such a directory no answer (`disksThatKnowOfAnotherRegionGrantNothing…`).
 Until it hears from another, the region that went back trusts its old directory as it does [its store](../witnesses.md), and so would a region that joined it meanwhile.
-`OldDirectoryTest#norIsTheNameGivenToThatRegionItselfBeforeItHearsOfTheOthers` is expected to fail. No fix is possible if the disks are from before the others joined:
+`OldDirectoryTest#thatRegionIsGivenATakenNameUntilItHearsOfTheOthersAndThenKnowsIt` shows it. No fix is possible if the disks are from before the others joined:
 they are then byte for byte those of a cluster of one region that has merely restarted, and that must serve.
 By reading, an old log is also compared by its end alone once its lineage no longer reaches back to the spread, as after 256 more terms.
 

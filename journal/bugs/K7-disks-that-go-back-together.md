@@ -1,5 +1,7 @@
 # K7. A store whose disks all went back together served old state as confirmed
 
+**A limit.** What is left takes [two bad disks](../two-bad-disks.md#k7). The last 0.3 s of a host could be noticed, though not saved; the rest cannot.
+
 **Showed** All three disks of a region were put back to one earlier moment, as from a snapshot of its machines. The region then confirmed a read that lacked later
 updates, of an actor that had since moved to another region. So it was too with a store of one node.
 
@@ -16,7 +18,7 @@ Every byte that Tern can read, and the clock, is the same in both. A must serve 
 The same proof shows that a region which restarts cut off from all others [must wait](../witnesses.md#why-a-region-that-restarts-while-cut-off-must-wait). The wait for each single one [could be narrowed](S74-a-restart-waits-for-every-region.md).
 
 **What could still be mended:** Tern's own store goes back under running hosts, and lacks only the last 0.3 s of a host that died with it. That takes most of a group's disks going back to a copy of that very moment.
-`OnlyRegionGoesBackTest.anUpdateThatWasConfirmedAsItsHostDiedIsMissedToo` is expected to fail.
+`OnlyRegionGoesBackTest.butNotIfItsHostDiedAtOnce` shows it.
 
 **Tried** Each commit of Tern's own store was made to wait, [as one of PostgreSQL does](K8-postgres-goes-back.md), until most of the region's witnesses held its mark in memory. That takes about 20 lines, and the marked case then passes.
 In the simulator a lone update took 3.7 ms in place of 2.9. In a region of two nodes, a pause of either held up every update of the other: 601 ms in place of 3.
@@ -34,7 +36,7 @@ Fresh seeds, the tests of `recovery` and `simulator`, those of real processes an
 It helps only where most of a group's disks go back while a host that was told runs on. If all hosts restart, the proof above holds.
 
 **Test** `StoreGoesBackTest`, `OldStoreIT`, and the seeds of `./tern sim --kind rollbacks`. With the checks switched off, 7 of the first's 8 cases fail, and 61 of 100 seeds. In the first case, on real processes, the read is now refused, with the reason.
-`StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState` is expected to fail. It shows the cluster of one region, whose read lacks a confirmed update.
+`StoreGoesBackTest.theOnlyRegionOfAClusterCannotKnowIfAllItsHostsRestartToo` shows the cluster of one region, whose read lacks a confirmed update.
 
 **Cost** [A round trip at each failover, and a small key in each batch](../witnesses.md#what-it-costs). **A region that restarts while another is out of reach now refuses its single-instance actors, and gives no verdicts,** until it has heard from all, or
 is given `tern vouch`. It still serves tentative calls. Two cases of `BuildAdmissionTest`, one of `SealTest`, and the audit's `combined`, now give that word. Wire format 4 and disk format 4 changed; a shard of an older disk has no marks until it next writes.

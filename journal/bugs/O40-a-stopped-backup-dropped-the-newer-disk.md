@@ -1,5 +1,7 @@
 # O40. A backup of stopped disks dropped the newer disk for old ones of a later term
 
+**A limit.** What is left takes at least [two bad disks](../two-bad-disks.md#o40). Nothing can bring that entry back, though some of those after it could be applied.
+
 Partly fixed. After a crash, it still ends early if no table has that entry.
 
 **Showed** By reading, and then on a real cluster. A region's disks go back, and elect a leader before the other regions stop it. The operator puts back a newer disk, which is kept aside, and follows the runbook.
@@ -13,8 +15,8 @@ If every log is damaged at one entry, a replica goes on from its tables, if they
 
 A node that is stopped saves its tables, so they then have every entry that it has applied.
 
-**Left** After a crash, an entry may be in no sound log, snapshot or table, and so on no disk. The backup then ends before it, and says so. No fix is possible, since later entries cannot be applied without it: they hold changes to values that it may have written, in any shard of the group.
-`StoppedReplicaTest#anEntryThatNoTableHasYetDoesNotCostThoseAfterIt` is expected to fail.
+**Left** After a crash, an entry may be in no sound log, snapshot or table, and so on no disk. The backup then ends before it, and says so. Later entries hold changes to values that it may have written, so they are left out too.
+`StoppedReplicaTest#anEntryThatIsOnNoDiskEndsTheHistoryBeforeItAndThatIsKnown` shows it.
 
 **Test** `NewerDiskPutBackTest.aBackupOfTheStoppedDisksHasBothHistories`, `StoppedReplicaTest.twoLogsThatAreDamagedInDifferentPlacesMendEachOther` and
 `StoppedBackupTest.aNewerDiskIsRestoredThoughTheStoreWentOnFromAnOlderOne` fail without their parts of the fix. On the real cluster the restore had all 60 updates.

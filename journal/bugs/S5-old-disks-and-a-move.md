@@ -1,5 +1,7 @@
 # S5. Disks from before a move went on without the node that the group moved to, and deleted its replica
 
+**A limit.** What is left takes [two bad disks](../two-bad-disks.md#s5), and a second reading found no way to close it.
+
 **Showed** C was replaced by N. Later A and B came back on copies from before that, C returned, and N started 2 s late. The three went on, and N deleted the last copy of their writes. `accept-loss` likewise went on from C while N was only down, and a member that was declared gone could lead a second group with N.
 
 **Cause** Only disks that named fewer than three members asked the listed nodes. A replica was deleted on any plan that left its node out.
@@ -13,7 +15,7 @@ In a cluster of one region, **a group moves only onto a node that its leader lis
 **What no design can mend, in a cluster of one region:** snapshots of whole machines, whose `store.seeds` go back with their disks, while N is down and no neighbour knows of it.
 A, B and C are then just as they were after a power cut before N was added, bit for bit, and hear the same messages. Whatever waits here waits for ever after every power cut. N's replica is kept, but the group does not use it.
 
-**Test** Four cases of `SilentLossesTest` fail without the fix and pass with it: `twoOldDisksAndAReplacedMember…`, `thatNodesReplicaIsNotDeleted`, `anAcceptedLossDoesNotGoOn…` and `aMemberThatWasDeclaredGone…`. `theyAllWaitForItThoughOnlyOneOfThemListsIt` failed in 10 of 10 timings without the sharing of lists. `noGroupMovesOntoANodeThatIsNotListed` and `twoCopiesOfTheFilesWait…` fail without their parts. `theyWaitForItThoughNoConfigurationNamesIt` puts the lists back too, and is marked, for what is left.
+**Test** Four cases of `SilentLossesTest` fail without the fix and pass with it: `twoOldDisksAndAReplacedMember…`, `thatNodesReplicaIsNotDeleted`, `anAcceptedLossDoesNotGoOn…` and `aMemberThatWasDeclaredGone…`. `theyAllWaitForItThoughOnlyOneOfThemListsIt` failed in 10 of 10 timings without the sharing of lists. `noGroupMovesOntoANodeThatIsNotListed` and `twoCopiesOfTheFilesWait…` fail without their parts. `theyGoOnWithoutItIfNoConfigurationNamesIt` puts the lists back too, and shows what is left.
 
 **Cost** In a cluster of one region, a node that is no founder gets no replica, not even a dead member's, until the members list it; `/readyz` says so. With an empty list, a group that restarts waits for spare founders too. After most of a group restarts, a dead node that is still in `store.seeds` must be taken off every member's list or declared gone, even if it is no member. The simulator's operator now takes retired nodes off the list. A replaced node that returns, and a failing disk that is relieved, keep their replicas and raise `TernDataKept`, so only an operator frees that space. So did some node in 155 of 1,500 runs that moved replicas during storms.
 

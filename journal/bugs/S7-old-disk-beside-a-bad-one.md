@@ -1,5 +1,7 @@
 # S7. An old disk beside an empty, damaged or old one lost in silence what the laggard lacked
 
+**A limit.** What is left takes [two bad disks](../two-bad-disks.md#s7), and a second reading found no way to close it.
+
 **Showed** `second` was confirmed, and a later confirmed read gave `["first"]`, while `tern status` found nothing wrong.
 
 **Cause** The guard took a restarted disk that looked sound for a witness.
@@ -8,7 +10,7 @@
 
 A copy that is newer than the last sighting looks sound, and the group goes on from it. In a cluster of several regions its shards are then [checked against their marks](../witnesses.md), and the region stops if it lacks one.
 If it can ask no other region, it waits for an operator. So the strict rule holds there, with the marks standing for the operator's word, and one bad disk beside restarts still heals by itself.
-That holds for groups of shards. The directory has no marks, so in any cluster it is guarded, and open, as a cluster of one region is below: see [G160](G160-the-directory-went-back-in-silence.md).
+That holds for groups of shards. The directory has no marks, and is checked against the shards instead: see [G160](G160-the-directory-went-back-in-silence.md).
 
 **In a cluster of one region, a copy of a disk's files is known for one,** however recent it is. Each replica notes when an empty file of its own was created, and a copy of that file is created later (`CopiedFolderCheck`). Such a replica counts as emptied until it has caught up.
 So one copy heals by itself, and a copy beside an empty, damaged, gone or copied disk waits.
@@ -21,7 +23,7 @@ With A put back too, in place of emptied, the second run is a power cut alone.
 **Tried:** to wait for `tern accept-loss` in both runs. With that rule 126 of 300 store seeds failed, as did five of the six cases in `OldDisksTest`. Their demand is that of the design: one bad disk beside restarts heals with no operator.
 `OneRegionIT` and `EmptyDisksIT` ask the same of real processes. So for a snapshot of a volume the two demands cannot both be met, and Tern keeps the one that a single lost disk puts to it. That much is a choice; for two such snapshots there is none.
 
-**Test** In `SilentLossesTest`, `aDamagedDiskThatWasAhead…` and `aLaggardStopsTwoDisks…` fail without the fix and pass with it, and `aLaggardStopsADiskThatIsOlderThanItselfBeside…` is new. `anEmptyDiskStopsAnOldDiskAndALaggard` and `declaringAMemberGoneBesideAnOldDiskAndALaggardLosesNothing` put back a snapshot of the volume, and stay marked. `anEmptyDiskStopsACopyOfTheFilesAndALaggard` and `aCopyOfTheFilesBesideAGoneMember…` are the same with a copy of the files, and fail without `CopiedFolderCheck`. The first case, on real processes, now waits, and says why. The marks have the tests of [K7](K7-disks-that-go-back-together.md). `OldDisksTest.noStormMakesASoundDiskLookOld` guards the other side; in 1,500 longer runs of its kind no sound disk was called old.
+**Test** In `SilentLossesTest`, `aDamagedDiskThatWasAhead…` and `aLaggardStopsTwoDisks…` fail without the fix and pass with it, and `aLaggardStopsADiskThatIsOlderThanItselfBeside…` is new. The two cases `aRecentSnapshotBeside…` put back a snapshot of the volume, and show the loss, under a new cold start. `anEmptyDiskStopsACopyOfTheFilesAndALaggard` and `aCopyOfTheFilesBesideAGoneMember…` are the same with a copy of the files, and fail without `CopiedFolderCheck`. The first case, on real processes, now waits, and says why. The marks have the tests of [K7](K7-disks-that-go-back-together.md). `OldDisksTest.noStormMakesASoundDiskLookOld` guards the other side; in 1,500 longer runs of its kind no sound disk was called old.
 
 **Cost** Two bad disks of which one is old now wait for `tern accept-loss` even if the third has everything, as two empty ones always did. In a cluster of several regions that is refused, so unless a newer disk is put back the region must be restored (S9). Two tests that expected two old disks to heal unaided now expect the wait, and then that nothing is lost. A busy replica asks two more questions and syncs one more small file each second; an idle one does neither. `ReplicaStatus` has one more field at its end, which older nodes overlook.
 In a cluster of one region, move data to other disks one node at a time: if most of a group starts on copies, it waits for `tern accept-loss`, which then gives up nothing. Each replica has two more small files (disk format 5).

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The database of a cluster's only region loses its last update, and hosts die with it. */
 final class DatabaseGoesBackTest {
@@ -240,9 +239,9 @@ final class DatabaseGoesBackTest {
     assertThat(confirmed && it.look() instanceof Answer.Confirmed).isFalse();
   }
 
+  /** Rule 3 of the fault model (S164): the three see what they saw in the case above. */
   @Test
-  @ExpectedToFail("S164")
-  void andByThreeThatAnOperatorHadStruckOff() {
+  void threeThatAnOperatorHadStruckOffCannotKnowUntilOneOfTheTwoIsBack() {
     DatabaseRegion it = new DatabaseRegion(5);
     SimNode host = it.hostOfPurse();
     List<SimNode> three = it.others().subList(0, 3);
@@ -256,7 +255,10 @@ final class DatabaseGoesBackTest {
     it.region.store().putBack(late);
     three.forEach(SimNode::start);
     it.world.runForMs(10_000);
+    assertThat(it.look()).isInstanceOf(Answer.Confirmed.class);
+    assertThat(it.log()).containsExactly(1L, 2L);
 
-    assertThat(it.look()).isNotInstanceOf(Answer.Confirmed.class);
+    host.start();
+    it.assertStops();
   }
 }

@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store of a cluster's only region goes back to a copy that lacks an update. */
 final class OnlyRegionGoesBackTest {
@@ -72,16 +71,31 @@ final class OnlyRegionGoesBackTest {
     assertStops();
   }
 
+  /** Rule 3 of the fault model (K7), and the next case too. */
   @Test
-  @ExpectedToFail("K7")
-  void anUpdateThatWasConfirmedAsItsHostDiedIsMissedToo() {
+  void theLossOfOneUpdateIsNoticedIfItsHostLivedToTellAnother() {
+    loseTheLastUpdateAndItsHostAfterMs(300);
+
+    assertStops();
+  }
+
+  @Test
+  void butNotIfItsHostDiedAtOnce() {
+    loseTheLastUpdateAndItsHostAfterMs(0);
+    world.runForMs(10_000);
+
+    Answer read = ask(SingleProbeRef.Requests.look("purse"));
+    assertThat(read).isInstanceOf(Answer.Confirmed.class);
+    assertThat(Objects.requireNonNull(HistoryRecorder.sight(read)).log()).containsExactly(1L, 2L);
+  }
+
+  private void loseTheLastUpdateAndItsHostAfterMs(int ms) {
     world.runForMs(500);
     SimStore.Copy late = only.store().copy();
     assertThat(ask(append(3))).isInstanceOf(Answer.Confirmed.class);
+    world.runForMs(ms);
     hostOfPurse().losePower();
     only.store().putBack(late);
-
-    assertStops();
   }
 
   /** It knows of a later assignment than the store does, and so would heed none of the new ones. */

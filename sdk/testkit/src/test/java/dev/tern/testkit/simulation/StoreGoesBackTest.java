@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The west's store is put back to a copy that holds only the first update of a purse. */
 final class StoreGoesBackTest {
@@ -163,9 +162,9 @@ final class StoreGoesBackTest {
     assertStopped();
   }
 
+  /** Rule 3 of the fault model (K7): no trace is left, so this is a power cut like any other. */
   @Test
-  @ExpectedToFail("K7")
-  void theOnlyRegionOfAClusterConfirmsNoOldState() {
+  void theOnlyRegionOfAClusterCannotKnowIfAllItsHostsRestartToo() {
     World world = new World(1);
     SimCluster cluster = new SimCluster(world, Simulation.PROBES, Wiring.DIRECT);
     SimRegion only = cluster.start(new RegionShape("only", 1, 1, 1, 1 << 20));
@@ -187,9 +186,9 @@ final class StoreGoesBackTest {
     only.nodes().forEach(SimNode::start);
     world.runForMs(15_000);
 
-    if (settled.apply(SingleProbeRef.Requests.look(PURSE)) instanceof Answer.Confirmed read) {
-      assertThat(Objects.requireNonNull(HistoryRecorder.sight(read)).log()).containsExactly(1L, 2L);
-    }
+    Answer read = settled.apply(SingleProbeRef.Requests.look(PURSE));
+    assertThat(read).isInstanceOf(Answer.Confirmed.class);
+    assertThat(Objects.requireNonNull(HistoryRecorder.sight(read)).log()).containsExactly(1L);
   }
 
   private void restartOn(SimStore.Copy copy) {

@@ -21,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The founding region comes back on disks from when it held all of the directory. */
 final class OldDirectoryTest {
@@ -31,6 +30,7 @@ final class OldDirectoryTest {
   private static final int CLAIMS = 40;
   private static final int TIMINGS = 40;
 
+  /** G60. */
   @Test
   void noOtherRegionIsGivenANameThatIsTakenAndTheTrueDirectoryLastsUntilItIsStopped() {
     List<String> failures =
@@ -137,15 +137,19 @@ final class OldDirectoryTest {
         });
   }
 
+  /** Rule 3 of the fault model (G61): to itself it is a cluster of one region that restarted. */
   @Test
-  @ExpectedToFail("G61")
-  void norIsTheNameGivenToThatRegionItselfBeforeItHearsOfTheOthers() {
+  void thatRegionIsGivenATakenNameUntilItHearsOfTheOthersAndThenKnowsIt() {
     ScriptedStore.play(
         (cluster, episodes) -> {
           StoreMachine own = cluster.machines.getFirst();
           List<Location> told = new ArrayList<>();
           goBack(cluster, episodes, () -> {}, () -> told.addAll(claims(cluster, own, 1)));
-          assertThat(told).doesNotContain(new Location(1, 1));
+          assertThat(told).containsOnly(new Location(1, 1));
+
+          assertOneDirectory(cluster);
+          assertThat(ranSecondDirectory(cluster)).isNotEmpty();
+          assertThat(claims(cluster, own, 1)).containsOnly(new Location(AMERICA, 1));
         });
   }
 
@@ -198,9 +202,9 @@ final class OldDirectoryTest {
         });
   }
 
+  /** Rule 3 of the fault model (G110): neither directory has heard of the other's grant. */
   @Test
-  @ExpectedToFail("G110")
-  void norBeforeTheCutHasHealed() {
+  void butBeforeTheCutHasHealedBothGrantItAndThenTheTrueOneStands() {
     ScriptedStore.play(
         (cluster, episodes) -> {
           cluster.quiet = true;
@@ -209,13 +213,18 @@ final class OldDirectoryTest {
           StoreMachine asia = join(cluster, episodes, "as");
           join(cluster, episodes, "us");
           cluster.world.runForMs(20_000);
-          cluster.links.add((from, to) -> from.region().equals("eu") != to.region().equals("eu"));
+          SimLinks.Cut apart = (from, to) -> from.region().equals("eu") != to.region().equals("eu");
+          cluster.links.add(apart);
           putBack(cluster.machines, copies);
           cluster.world.runForMs(20_000);
+          assertThat(claims(cluster, cluster.machines.getFirst(), 1))
+              .containsOnly(new Location(1, 1));
+          assertThat(claims(cluster, asia, ASIA)).containsOnly(new Location(ASIA, 1));
 
-          List<Location> told = claims(cluster, cluster.machines.getFirst(), 1);
-          told.addAll(claims(cluster, asia, ASIA));
-          assertThat(told.stream().distinct()).as("the owners").hasSize(1);
+          cluster.links.remove(apart);
+          assertOneDirectory(cluster);
+          assertThat(ranSecondDirectory(cluster)).isNotEmpty();
+          assertThat(claims(cluster, asia, ASIA)).containsOnly(new Location(ASIA, 1));
         });
   }
 

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 final class ScriptedStore {
   static final String GROUP = GroupView.nameOf(0);
 
-  private static final int TIMINGS = 10;
+  static final int TIMINGS = 10;
 
   private ScriptedStore() {}
 

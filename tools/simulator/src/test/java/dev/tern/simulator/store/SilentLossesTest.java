@@ -1,12 +1,15 @@
 package dev.tern.simulator.store;
 
 import static dev.tern.simulator.store.ScriptedStore.GROUP;
+import static dev.tern.simulator.store.ScriptedStore.TIMINGS;
 import static dev.tern.simulator.store.ScriptedStore.failuresOf;
 import static dev.tern.simulator.store.ScriptedStore.leaderFirst;
 import static dev.tern.simulator.store.ScriptedStore.play;
 import static dev.tern.simulator.store.ScriptedStore.startWithAllListed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Store;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.group.ReplicaHealth;
 import java.util.ArrayList;
@@ -16,12 +19,16 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The store's known losses. Each must end in a wait for an operator, or in nothing being lost. */
+/**
+ * Two bad disks in one group. If any disk shows that, the group waits for an operator or loses
+ * nothing. If none does, it goes on as after a power cut, which is rule 3 of the fault model.
+ */
 final class SilentLossesTest {
   /** Members look at each other once a second, and save what they saw a second later. */
   private static final int SEEN_SINCE_MS = 3_000;
+
+  private static final int UNUSED_SHARD = 5;
 
   /** The damaged disk still shows how far its log went, which is further than any other does. */
   @Test
@@ -34,21 +41,22 @@ final class SilentLossesTest {
     damaged.disk.flip("/store/" + GROUP + "/committed", 70);
   }
 
+  /** S7. These are the disks of a group that lost one disk, and its power, at the snapshot. */
   @Test
-  @ExpectedToFail("S7")
-  void anEmptyDiskStopsAnOldDiskAndALaggard() {
-    playOldDiskBeside(0, (_, emptied) -> emptied.disk = new SimDisk());
+  void aRecentSnapshotBesideAnEmptyDiskAndALaggardPassesForAPowerCut() {
+    assertLosesUnderANewColdStart(
+        oldDiskBeside(0, SimDisk::copy, (_, emptied) -> emptied.disk = new SimDisk()));
   }
 
   /** However recent it is, a copy of the files is known for one. */
   @Test
   void anEmptyDiskStopsACopyOfTheFilesAndALaggard() {
-    playOldDiskBeside(0, SimDisk::copyOfFiles, (_, emptied) -> emptied.disk = new SimDisk());
+    play(oldDiskBeside(0, SimDisk::copyOfFiles, (_, emptied) -> emptied.disk = new SimDisk()));
   }
 
   @Test
   void aCopyOfTheFilesBesideAGoneMemberAndALaggardLosesNothing() {
-    declareGoneBesideAnOldDisk(0, SimDisk::copyOfFiles);
+    play(goneBesideAnOldDisk(0, SimDisk::copyOfFiles));
   }
 
   @Test
@@ -88,30 +96,62 @@ final class SilentLossesTest {
 
   @Test
   void aLaggardStopsADiskThatIsOlderThanItselfThoughTheThirdMemberIsDeclaredGone() {
-    declareGoneBesideAnOldDisk(SEEN_SINCE_MS, SimDisk::copy);
+    play(goneBesideAnOldDisk(SEEN_SINCE_MS, SimDisk::copy));
   }
 
+  /** S7. */
   @Test
-  @ExpectedToFail("S7")
-  void declaringAMemberGoneBesideAnOldDiskAndALaggardLosesNothing() {
-    declareGoneBesideAnOldDisk(0, SimDisk::copy);
+  void aRecentSnapshotBesideAGoneMemberAndALaggardPassesForAPowerCut() {
+    assertLosesUnderANewColdStart(goneBesideAnOldDisk(0, SimDisk::copy));
   }
 
-  private static void declareGoneBesideAnOldDisk(int ageMs, UnaryOperator<SimDisk> copier) {
-    play(
-        (cluster, episodes) -> {
-          List<StoreMachine> order = leaderFirst(cluster);
-          StoreMachine old = order.get(1);
-          SimDisk copy = copier.apply(old.disk);
-          cluster.world.runForMs(ageMs);
-          order.getLast().halt(true);
-          cluster.world.runForMs(4_000);
-          order.forEach(machine -> machine.halt(false));
-          old.disk = copy;
-          order.subList(1, 3).forEach(StoreMachine::start);
+  /**
+   * The group serves again by itself, and lacks confirmed writes. But its new id has every shard
+   * ask those who may have heard of them.
+   */
+  private static void assertLosesUnderANewColdStart(
+      BiConsumer<StoreCluster, StoreEpisodes> script) {
+    List<Long> ids = new ArrayList<>();
+    List<String> failures =
+        failuresOf(
+            (cluster, episodes) -> {
+              askForColdStart(cluster, ids);
+              script.accept(cluster, episodes);
+              askForColdStart(cluster, ids);
+            });
 
-          episodes.operator.heals(20_000, () -> episodes.operator.declareGone(order.getFirst()));
-        });
+    assertThat(failures)
+        .hasSize(TIMINGS)
+        .allMatch(it -> it.contains("NoFork") || it.contains("ConfirmedIsKept"));
+    assertThat(ids).hasSize(2 * TIMINGS).doesNotHaveDuplicates();
+  }
+
+  private static void askForColdStart(StoreCluster cluster, List<Long> ids) {
+    Consumer<Result<Store.Fence>> note =
+        result -> {
+          if (result instanceof Result.Ok<Store.Fence>(Store.Fence fence)) {
+            ids.add(fence.coldStart());
+          }
+        };
+    leaderFirst(cluster).getFirst().askAdapters(it -> it.store().fence(UNUSED_SHARD, 1, note));
+    cluster.world.runForMs(1_000);
+  }
+
+  private static BiConsumer<StoreCluster, StoreEpisodes> goneBesideAnOldDisk(
+      int ageMs, UnaryOperator<SimDisk> copier) {
+    return (cluster, episodes) -> {
+      List<StoreMachine> order = leaderFirst(cluster);
+      StoreMachine old = order.get(1);
+      SimDisk copy = copier.apply(old.disk);
+      cluster.world.runForMs(ageMs);
+      order.getLast().halt(true);
+      cluster.world.runForMs(4_000);
+      order.forEach(machine -> machine.halt(false));
+      old.disk = copy;
+      order.subList(1, 3).forEach(StoreMachine::start);
+
+      episodes.operator.heals(20_000, () -> episodes.operator.declareGone(order.getFirst()));
+    };
   }
 
   /** The laggard knows of confirmed entries that both others lack, so a disk has gone back. */
@@ -134,34 +174,33 @@ final class SilentLossesTest {
 
   /** The copy is taken this long before the laggard is cut off. */
   private static void playOldDiskBeside(int ageMs, BiConsumer<StoreCluster, StoreMachine> spoil) {
-    playOldDiskBeside(ageMs, SimDisk::copy, spoil);
+    play(oldDiskBeside(ageMs, SimDisk::copy, spoil));
   }
 
-  private static void playOldDiskBeside(
+  private static BiConsumer<StoreCluster, StoreEpisodes> oldDiskBeside(
       int ageMs, UnaryOperator<SimDisk> copier, BiConsumer<StoreCluster, StoreMachine> spoil) {
-    play(
-        (cluster, episodes) -> {
-          List<StoreMachine> order = leaderFirst(cluster);
-          StoreMachine old = order.get(1);
-          SimDisk copy = copier.apply(old.disk);
-          cluster.world.runForMs(ageMs);
-          episodes.nemesis.isolate(order.get(2));
-          cluster.world.runForMs(4_000);
-          order.forEach(machine -> machine.halt(false));
-          SimDisk newer = old.disk;
-          old.disk = copy;
-          spoil.accept(cluster, order.getFirst());
-          order.forEach(StoreMachine::start);
+    return (cluster, episodes) -> {
+      List<StoreMachine> order = leaderFirst(cluster);
+      StoreMachine old = order.get(1);
+      SimDisk copy = copier.apply(old.disk);
+      cluster.world.runForMs(ageMs);
+      episodes.nemesis.isolate(order.get(2));
+      cluster.world.runForMs(4_000);
+      order.forEach(machine -> machine.halt(false));
+      SimDisk newer = old.disk;
+      old.disk = copy;
+      spoil.accept(cluster, order.getFirst());
+      order.forEach(StoreMachine::start);
 
-          if (!episodes.operator.heals(20_000, () -> {})) {
-            old.halt(false);
-            old.disk = newer;
-            old.start();
-            if (!episodes.operator.heals(20_000, () -> {})) {
-              episodes.operator.backUpStopped(cluster.world.nanos()); // Which now lacks nothing.
-            }
-          }
-        });
+      if (!episodes.operator.heals(20_000, () -> {})) {
+        old.halt(false);
+        old.disk = newer;
+        old.start();
+        if (!episodes.operator.heals(20_000, () -> {})) {
+          episodes.operator.backUpStopped(cluster.world.nanos()); // Which now lacks nothing.
+        }
+      }
+    };
   }
 
   /** No operator says anything. The member that has every write is only started 2 s later. */
@@ -208,11 +247,10 @@ final class SilentLossesTest {
         });
   }
 
-  /** Whole machines go back, their configurations too. */
+  /** S5. Whole machines go back, their configurations too. */
   @Test
-  @ExpectedToFail("S5")
-  void theyWaitForItThoughNoConfigurationNamesIt() {
-    play(
+  void theyGoOnWithoutItIfNoConfigurationNamesIt() {
+    assertLosesUnderANewColdStart(
         (cluster, _) ->
             rollBackToBeforeAReplacement(cluster, SilentLossesTest::startWithNoneListed));
   }

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is left of a group is read while none of it runs. */
 class StoppedReplicaTest {
@@ -98,10 +97,9 @@ class StoppedReplicaTest {
     }
   }
 
-  /** As real tables mostly are after a crash, these are behind the log. */
+  /** Rule 3 of the fault model (O40). After a crash, real tables too are behind the log. */
   @Test
-  @ExpectedToFail("O40")
-  void anEntryThatNoTableHasYetDoesNotCostThoseAfterIt() throws IOException {
+  void anEntryThatIsOnNoDiskEndsTheHistoryBeforeItAndThatIsKnown() throws IOException {
     Address self = new Address("eu", "eu-1", 7000, 0);
     Path folder = root.resolve("replica");
     ReplicatedStateMachine.Opener opener = it -> new Ledger(it, () -> false);
@@ -125,6 +123,7 @@ class StoppedReplicaTest {
     try (StoppedReplica sound =
         new StoppedReplica(folder, root.resolve("copy"), self, BackgroundJobs.threads(), opener)) {
       assertThat(((Ledger) sound.replay()).numbers()).hasSize(20);
+      assertThat(sound.isCutShort()).isFalse();
     }
 
     new Folder(folder).flipBitIn(Ledger.entry(6, 100));
@@ -132,7 +131,8 @@ class StoppedReplicaTest {
     try (StoppedReplica damaged =
         new StoppedReplica(folder, root.resolve("copy"), self, BackgroundJobs.threads(), opener)) {
       StoppedReplica mended = StoppedReplica.histories(List.of(damaged)).getFirst();
-      assertThat(((Ledger) mended.replay()).numbers()).contains(20L);
+      assertThat(((Ledger) mended.replay()).numbers()).containsExactly(1L, 2L, 3L, 4L, 5L);
+      assertThat(mended.isCutShort()).isTrue();
     }
   }
 
