@@ -64,8 +64,8 @@ final class Vouching {
     }
     host.vouch();
     return latest instanceof Result.Ok && host.directoryCheck().vouching()
-        ? new Progress(false, "the region confirms again; the directory has yet to take the word")
-        : new Progress(true, "the region confirms again");
+        ? new Progress(false, "waiting shards confirm again; the directory has yet to take the word")
+        : new Progress(true, "the shards that were waiting confirm again");
   }
 
   private void refuseIfEnded(Topology topology) {
