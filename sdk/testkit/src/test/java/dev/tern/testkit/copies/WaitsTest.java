@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.testkit.world.SimLinks;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,11 +28,13 @@ final class WaitsTest {
 
   @Test
   void forTheCopyToLoadAndThenForItsSequencer() {
-    SimLinks.Cut stall = ticker.cutOff(ticker.near.store().process());
+    long calls = ticker.cluster.count(HostStats.Event.CALL);
     send(TickerRef.Requests.headline(COLD));
-    world.runForMs(600);
-    ticker.cluster.links().remove(stall);
-    world.runForMs(2000);
+    assertThat(world.runUntil(() -> ticker.cluster.count(HostStats.Event.CALL) > calls, 100))
+        .isTrue();
+    // The call has its deadline, and the store's answer is on its way.
+    ticker.near.nodes().getFirst().process().pause(600);
+    world.runForMs(2600);
 
     assertThat(answers).hasExactlyElementsOfTypes(Answer.Confirmed.class);
   }
