@@ -64,7 +64,8 @@ final class Vouching {
     }
     host.vouch();
     return latest instanceof Result.Ok && host.directoryCheck().vouching()
-        ? new Progress(false, "waiting shards confirm again; the directory has yet to take the word")
+        ? new Progress(
+            false, "waiting shards confirm again; the directory has yet to take the word")
         : new Progress(true, "the shards that were waiting confirm again");
   }
 

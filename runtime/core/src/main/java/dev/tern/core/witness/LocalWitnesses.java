@@ -74,6 +74,7 @@ final class LocalWitnesses {
   private long openedAtMs;
   private long round;
   private long heardRound;
+  private boolean passesOn;
   private boolean trusted;
   private boolean tooFew;
 
@@ -137,6 +138,11 @@ final class LocalWitnesses {
   }
 
   /** Has {@link #attend} tell them that they may vouch for a database by this shard's marks. */
+  void passOnMark() {
+    passesOn = ofDatabase;
+  }
+
+  /** Lets {@link #attend} change the set, which is a write. */
   void trust() {
     trusted = ofDatabase;
   }
@@ -256,7 +262,7 @@ final class LocalWitnesses {
   }
 
   private boolean trusts(Neighbour it) {
-    return trusted && it.ofRegion && !withholdsFrom(it);
+    return passesOn && it.ofRegion && !withholdsFrom(it);
   }
 
   /**

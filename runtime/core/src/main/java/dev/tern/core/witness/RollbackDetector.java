@@ -140,12 +140,18 @@ public final class RollbackDetector {
 
   private void trust() {
     trusted = true;
-    exchange.remember(shard.number(), history.committed());
+    passOnMark();
     cluster.storeTrust().awaitsNoWord(shard.number());
-    cluster.storeTrust().holdsMarkOf(shard.number());
     local.trust();
     review();
     exchange.watch(this);
+  }
+
+  /** The mark is known to cover every handover, so those who hold it may go on vouching. */
+  private void passOnMark() {
+    exchange.remember(shard.number(), history.committed());
+    cluster.storeTrust().holdsMarkOf(shard.number());
+    local.passOnMark();
   }
 
   /** Has a batch store what a shard that is trusted has learned. */
@@ -293,6 +299,9 @@ public final class RollbackDetector {
     }
     if (!trusted) {
       weighAnswers();
+      if (local.ofDatabase() && witnessed()) {
+        passOnMark(); // Its last holder may stop while a silent region is given its time.
+      }
     }
     boolean unfinished = opening == null && !trusted();
     unfinished |= local.attend();
