@@ -45,6 +45,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Backup, restore and upgrades](recovery.md)
 - [What a restore must not believe](restore-eras.md)
 - [Cold starts](cold-start.md)
+- [Two bad disks in one group](two-bad-disks.md)
 
 ## Speed, and speed under faults
 

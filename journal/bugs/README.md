@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) say what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 391 bugs, 350 are fixed, 37 are partly fixed and 4 are open. What is left of the other 0 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
+Of 399 bugs, 356 are fixed, 31 are partly fixed and 4 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -112,10 +112,10 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
-| [S7](S7-old-disk-beside-a-bad-one.md) | An old disk beside an empty, damaged or old one lost in silence what the laggard lacked. | **partly fixed** | `SilentLossesTest` |
+| [S7](S7-old-disk-beside-a-bad-one.md) | An old disk beside an empty, damaged or old one lost in silence what the laggard lacked. | limit | |
 | [G160](G160-the-directory-went-back-in-silence.md) | With several regions, an old disk beside a bad one took the directory back in silence, and actors lived twice. | fixed | |
 | [S6](S6-gone-beside-an-old-disk.md) | Declaring a node gone could put a single-instance actor in two regions. | fixed | |
-| [S5](S5-old-disks-and-a-move.md) | Disks from before a move went on without the node that the group moved to, and deleted its replica. | **partly fixed** | `SilentLossesTest` |
+| [S5](S5-old-disks-and-a-move.md) | Disks from before a move went on without the node that the group moved to, and deleted its replica. | limit | |
 | [S20](S20-sighting-beyond-every-log.md) | A group went on without an entry that one of its members knew to be committed. | fixed | |
 | [S120](S120-a-forgotten-name-was-granted-again.md) | After an accepted loss, a region that joined created a second instance of actors that had lost nothing. | fixed | |
 | [S121](S121-letters-after-an-accepted-loss-were-dropped.md) | After an accepted loss, the letters of new confirmed updates were dropped in silence. | fixed | |
@@ -123,11 +123,11 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S150](S150-an-awaited-task-ran-again-after-a-loss.md) | After an accepted loss, a task that another awaited ran again, and paid twice. | fixed | |
 | [S181](S181-a-letter-gets-a-second-turn-after-a-loss.md) | After an accepted loss, a reminder or letter got a second turn at an actor that lost nothing. | fixed | |
 | [S123](S123-a-loss-was-accepted-beside-a-leaver.md) | A loss was accepted while the only other region was leaving, and actors forked. | fixed | |
-| [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart on old disks too. | **partly fixed** | `StoreGoesBackTest.theOnlyRegionOfAClusterConfirmsNoOldState`, of which no fix is possible, and `OnlyRegionGoesBackTest` |
+| [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart on old disks too. | limit | |
 | [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. | fixed | |
 | [S130](S130-a-lone-node-spoke-for-the-database.md) | One node of three counted as most, and a late standby went unnoticed. | fixed | |
 | [S131](S131-witnesses-that-share-no-node.md) | With more than three nodes, or new ones, a late standby went unnoticed while all that saved a mark were away. | fixed | |
-| [S164](S164-witnesses-that-were-struck-off-return.md) | Witnesses that `tern vouch` had struck off can return beside an older standby, and confirm old state. | **open, tried** | `DatabaseGoesBackTest` |
+| [S164](S164-witnesses-that-were-struck-off-return.md) | Witnesses that `tern vouch` had struck off can return beside an older standby, and confirm old state. | limit | |
 | [S132](S132-a-host-that-slept-read-an-old-database.md) | A host that had been paused confirmed old reads from a late standby. | fixed | |
 | [S160](S160-an-emptied-witness-counted.md) | A witness with an empty disk counted towards most, and a late standby went unnoticed. | fixed | |
 | [S161](S161-a-read-did-not-ask-the-witnesses.md) | A host that was away for a second, or slept with two others, confirmed old reads from a late standby. | fixed | |
@@ -146,7 +146,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that was put back after an unnoticed loss was overwritten, or served another history. | fixed | |
 | [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md) | A disk of another history won the election, and two sound replicas were kept aside. | fixed | |
 | [S9](S9-the-third-disk-is-useless.md) | With several regions, two lost disks made the sound third one useless. | fixed | |
-| [O40](O40-a-stopped-backup-dropped-the-newer-disk.md) | A backup of stopped disks dropped the newer disk for old ones of a later term, and ended early if every log was damaged at one entry. After a crash it still ends early if no table has that entry. | **partly fixed** | `StoppedReplicaTest` |
+| [O40](O40-a-stopped-backup-dropped-the-newer-disk.md) | A backup of stopped disks dropped the newer disk for old ones of a later term, and ended early if every log was damaged at one entry. After a crash it still ends early if no table has that entry. | limit | |
 | [U7](U7-letter-between-two-reads-of-a-backup.md) | A letter that was delivered between two reads of a backup was lost by a restore. | fixed | |
 | [D21](D21-old-build-with-the-same-schema.md) | An old build served on if the release that moved its value changed no schema. | fixed | |
 | [U42](U42-old-code-built-again-passed-for-new.md) | Old code that was built again served in place of the release that had moved its value. | fixed | |
@@ -175,9 +175,9 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M83](M83-a-stand-ins-view-goes-back.md) | A state that only a stand-in had shown was taken back by a failover. | fixed | |
 | [M84](M84-last-updates-move-a-bequeathed-verdict.md) | A leaving region's last updates could have its heir call a decided update lost. | fixed | |
 | [W60](W60-a-tasks-version-is-not-remembered.md) | After a task of a shared actor, its caller was shown an older view. | fixed | |
-| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | **partly fixed** | What is left is [G61](G61-a-second-directory-runs-on.md). |
-| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks ran on, stopped the true one, and could grant a name twice. It still can to its own region, until that hears from another. | **partly fixed** | `OldDirectoryTest` |
-| [G110](G110-names-of-a-second-directory-were-granted-again.md) | After a second directory had given way, its actors lived twice. Their region now stops and claims their names, but until then another can create them anew. | **partly fixed** | `OldDirectoryTest`, of which no fix is possible |
+| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | limit | |
+| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks ran on, stopped the true one, and could grant a name twice. It still can to its own region, until that hears from another. | limit | |
+| [G110](G110-names-of-a-second-directory-were-granted-again.md) | After a second directory had given way, its actors lived twice. Their region now stops and claims their names, but until then another can create them anew. | limit | |
 | [G150](G150-a-second-directory-was-never-told.md) | A second directory that shared no member with the true one never gave way. | fixed | |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | fixed | |
@@ -223,6 +223,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [U224](U224-a-restored-dead-letter-passed-for-unapplied.md) | A restored dead letter passed for unapplied. | fixed | |
 | [U226](U226-a-restored-letters-fallback-was-sent-again.md) | A restored letter's fallback was sent again. | fixed | |
 | [G221](G221-a-sighting-waited-a-round-to-be-saved.md) | A sighting waited a whole round to be saved, so a snapshot of 3 s ago passed for sound. | fixed | |
+| [G220](G220-a-lost-regions-names-were-granted-before-its-restore.md) | After the directory went back, a lost region's actors were created again before their restore. | fixed | |
+| [E220](E220-a-long-cut-strands-a-task-with-no-key.md) | A cut of over 16 minutes left a task with no key half done for good. | fixed | |
 
 ## 4. Other security holes, crashes and hangs
 
@@ -320,6 +322,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [X200](X200-a-login-key-made-operators.md) | A login service's key could make an operator. | fixed | |
 | [X222](X222-the-example-fence-looked-once.md) | The example fence could exit with 0 while a node ran. | fixed | |
 | [X223](X223-a-rotation-listed-a-login-key.md) | A rotation could list a login service's key as an operator's. | fixed | |
+| [E222](E222-unfinished-tasks-had-no-bound.md) | A host's unfinished tasks had no bound. | fixed | |
+| [E221](E221-a-tasks-work-ended-node-after-node.md) | One task's blocking work ended one node after another. | **partly fixed** | |
 
 ## 5. Other broken promises
 
@@ -409,6 +413,10 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [X224](X224-lose-did-not-wait-for-a-survivor.md) | `tern lose` did not wait for a survivor that was restarting. | fixed | |
 | [U225](U225-a-new-clusters-own-disks-were-refused.md) | A new cluster's own disks were refused. | fixed | |
 | [U222](U222-a-journal-with-large-results-could-not-be-restored.md) | A journal with large results could not be restored. | **partly fixed** | |
+| [E223](E223-a-task-that-could-not-end-was-not-listed.md) | A task whose receiver had forgotten its update was not listed. | fixed | |
+| [S220](S220-a-new-region-waited-for-an-absent-one.md) | A region of several store groups that joined while another was away refused most of its actors. | fixed | |
+| [S222](S222-quick-restarts-beside-a-database.md) | Beside PostgreSQL, quick restarts in turn could make a region wait for an absent one. | fixed | |
+| [S221](S221-an-idle-host-learns-late-of-a-cold-start.md) | An idle host learns of a cold start only at its next call, and may then have to wait. | **open, not tried** | `WarmFailoverTest` |
 
 ## 6. Faults of the checks
 
