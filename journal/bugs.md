@@ -167,7 +167,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 | reading `Restore` | A new cluster took the backups of two unrelated clusters in one restore. | The backups' region tokens must agree with each other. | `RestoreTest` |
 | the same | A restore into a new cluster was cut short, and repeated with a backup of another cluster alone. It was not refused, so the two clusters' actors could be mixed. | Each attempt notes in the topology which cluster it restores, and the next must name the same. | `RestoreTest` |
 | reading `TaskLog` | A task had no idempotency key, and its first attempt was held up while its retry ran and its region was lost and restored. The first attempt then **ran the task again**. | An attempt names the latest restore that its caller knew of, and is refused if its actor has had a later one. | `ForgottenTaskTest` |
-| reading the generated code | During an upgrade, an old node started a task **without a new component** of its argument, and confirmed it. | It refuses the task, as it does an update. An old caller that passes on a record still sends only the components that it knows, which is [what it means to send](../docs/operating/upgrades.md#old-callers-and-new-components). | `NewComponentTest` |
+| reading the generated code | During an upgrade, an old node started a task **without a new component** of its argument, and confirmed it. | It refuses the task, as it does an update. An old caller that passes on a record still sends only the components that it knows, which is [what it means to send](../docs/operating/upgrades.md). | `NewComponentTest` |
 | store seed 6156282, on d34b641 | A lone founder came back empty after its group had grown, and both other logs were damaged. It salvaged the group's first entries, which name it alone, and they reached its log just after the guard had checked its disk. JRaft elected it, and **the group forked**. | The disk is checked again just before JRaft starts, when no salvage can be under way. | `StoreRegressionTest` |
 | store seed 7068394, on f19276f0 | A group had grown from two members to three. One disk came back old and another damaged, both from before the growth, while the third was down. The old one passed for the sound half of two, and **confirmed entries were lost**, although the damaged one knew that it had held more. | Sound disks that have restarted must be a majority before what damage took is given up. | `RejoinGuardTest` |
 | store seed 8071913, on 7a708b64 | Two disks were emptied just after a move, and the loss was accepted. The survivor was admitted, but the member that had left won with a shorter log. The survivor's log was overwritten while its machine kept the entries that were given up, and **the group forked** when it came to lead. | A replica ends its run when a leader has an entry from after a loss in the place of one of its own from before it. The next run sets the disk aside. | `StoreRegressionTest` |
