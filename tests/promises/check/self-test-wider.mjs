@@ -135,4 +135,35 @@ const LOSS_FLAWS = [
   ["R74", "a repeat is confirmed for an update that was undone", (r) => set(r.repeat, confirmed(1, 2))],
 ];
 
-export const WIDER_RECORDS = [[clientsRecord, CLIENT_FLAWS], [ordealsRecord, ORDEAL_FLAWS], [backupRecord, BACKUP_FLAWS], [lossRecord, LOSS_FLAWS]];
+function dutiesRecord() {
+  const [far, old] = [{ type: "Ledger", key: "far" }, { type: "Ledger", key: "old" }];
+  const due = (start, update, line, ...entries) => at(start, "east", append(ledger, update, { due: { line, by: start + 100 }, ...confirmed(...entries, update) }));
+  return {
+    task: at(100, "east", { type: "Errand", key: "e", method: "run", args: [1, "l", "b", "far"], update: 1, status: "in_doubt" }),
+    progress: { event: "abandoned", at: 150, task: 1, times: [1, 1, 1] },
+    cut: { event: "fault", kind: "cut", nodes: [], regions: ["west"], from: 0, on: 0, off: 150, until: 150 },
+    dated: at(200, "east", append(ledger, 2, { date: 1, minutesAgo: 0, ...confirmed(1, 2) })),
+    early: at(300, "east", append(ledger, 3, { date: 1, wrong: true, minutesAgo: -10, status: "invalid" })),
+    failover: due(400, 4, "R90", 1, 2),
+    restart: due(600, 5, "R91", 1, 2, 4),
+    replaced: { event: "replaced", region: "west", at: 800 },
+    inOldRegion: at(900, "west", append(old, 6, { tag: "hostile", status: "refused" })),
+    status: { event: "status", node: "east-1", at: 1000, lacking: true, problems: [{ runbook: "TernNodeDown" }, { runbook: "TernReplicaMissing" }] },
+    lastLedger: last(ledger, [1, 2, 4, 5]),
+    lastBoard: last(board, [1]),
+    lastFar: last(far, [1]),
+    finished,
+  };
+}
+
+const DUTY_FLAWS = [
+  ["R87", "a task stays half done", (r) => (r.progress.times[2] = 0)],
+  ["R88", "a dated call is applied twice", (r) => endsAs(r.lastLedger, [1, 2, 4, 5, 2])],
+  ["R88", "a call from the future is applied", (r) => endsAs(r.lastLedger, [1, 2, 4, 5, 3])],
+  ["R89", "a replaced region confirms", (r) => set(r.inOldRegion, confirmed(6))],
+  ["R90", "a failover waits for the cut to heal", (r) => (r.failover.end += 150)],
+  ["R91", "a restarted region confirms nothing", (r) => set(r.restart, failed("refused"))],
+  ["R92", "a group that lacks a replica is called well", (r) => r.status.problems.pop()],
+];
+
+export const WIDER_RECORDS = [[clientsRecord, CLIENT_FLAWS], [ordealsRecord, ORDEAL_FLAWS], [backupRecord, BACKUP_FLAWS], [lossRecord, LOSS_FLAWS], [dutiesRecord, DUTY_FLAWS]];

@@ -82,8 +82,8 @@ export class Cluster {
     return execute(TERN, [command, "--dir", this.dir, ...args], command === "upgrade" ? 400 : 150);
   }
 
-  async up(basePort, jar, ...options) {
-    await this.tern("up", "--regions", 3, "--nodes", 3, "--loops", 2, "--heap-mib", 512, "--fault-shim",
+  async up(basePort, jar, regions, ...options) {
+    await this.tern("up", "--regions", regions, "--nodes", 3, "--loops", 2, "--heap-mib", 512, "--fault-shim",
       "--base-port", basePort, "--app", jar, ...options);
     if (options.includes("--rules")) {
       this.ca = fs.readFileSync(path.join(this.dir, "security/ca.pem"));

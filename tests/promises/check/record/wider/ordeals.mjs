@@ -36,7 +36,7 @@ export class Ordeals {
   }
 
   /** An update of a list that is read back in the end. `more` are the arguments behind its number. */
-  update(region, type, key, method, more = [], { keyed = false, ...options } = {}) {
+  update(region, type, key, method, more = [], /** @type {Record<string, unknown>} */ { keyed = false, ...options } = {}) {
     return this.updates.create(region, { ...this.load.use(region, type, key), method, args: (number) => [number, ...more], ...options }, { keyed });
   }
 

@@ -1,11 +1,12 @@
 // The scenarios that add other kinds of request to the load. They run on the wider build of the actors.
 //
 // Each has `during`, which is run under the load. `prepare` is run before its cluster starts, and `afterwards` once all is read back.
-// `secure` asks for TLS and tokens, and `scale` multiplies the load. `goesBack` says that a restore undoes updates, so that some doubts and letters never end.
+// `secure` asks for TLS and tokens, `regions` for more than three, and `scale` multiplies the load. `goesBack` says that a restore undoes updates, so that some doubts and letters never end.
 
 import { backlogs, large } from "./backlogs.mjs";
 import { backup, lost } from "./backups.mjs";
 import { clients } from "./clients.mjs";
+import { abandoned, alone, five, replaced } from "./duties.mjs";
 import { players, runaway } from "./players.mjs";
 
-export const WIDER_SCENARIOS = { clients, backup, lost, players, runaway, backlogs, large };
+export const WIDER_SCENARIOS = { clients, backup, lost, players, runaway, backlogs, large, abandoned, alone, replaced, five };
