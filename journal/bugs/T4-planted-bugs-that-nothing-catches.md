@@ -28,7 +28,7 @@ On `5699c756` each patch that names a test was tried on that test, and 183 were 
 `./tern test` now checks that every patch applies, compiles and names a test that exists. `./tern mutate` no longer builds the tree for each patch, runs tests of real processes too,
 and counts a test only if it passes without the bug ([how](../quick-tests.md)).
 
-On `5cce837b`, 146 of the 215 patches that name a unit test were tried in 21 minutes, on eight busy cores. Their tests caught 140, and three did not apply or compile.
+On `9ec13a2f`, 146 of the 215 patches that name a unit test were tried in 21 minutes, on eight busy cores. Their tests caught 140, and three did not apply or compile.
 `A5-snapshot-not-renewed`, `B8-failing-replica-forgets` and `call-forwarded-after-long-pause` **passed their tests**. The first two name `DamagedDiskTest`, which had just lost its use of `accept-loss`.
 The seeds gave no verdict on the three, because seed 176 failed `BackupIsKept` on that commit with no patch.
 
