@@ -18,7 +18,7 @@ All figures are from one 32-core machine that other work kept at a load of 30 to
 | 131 unit classes in real time, and 21 `*IT` | 403 s in four lanes on 10 cores (1,800 CPU-seconds) |
 | Checking 325 planted bugs | 307 s, two at a time |
 
-So on 32 cores each pool should need about nine minutes, after a build of under two. That is reckoned, and the floor is `EmptyDisksIT`: its nine cases could run side by side.
+So on 32 cores each pool should need about nine minutes, after a build of under two. Whole runs from a fresh clone took 750 s and 797 s. The longest were `SimulationTest` (665 s), the check of the planted bugs and `PlantedBugTest` (641 s each). The real pool's floor is `EmptyDisksIT`: its nine cases could run side by side.
 
 ## Options
 
