@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) say what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 400 bugs, 356 are fixed, 31 are partly fixed and 5 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
+Of 400 bugs, 357 are fixed, 31 are partly fixed and 4 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -417,7 +417,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S220](S220-a-new-region-waited-for-an-absent-one.md) | A region of several store groups that joined while another was away refused most of its actors. | fixed | |
 | [S222](S222-quick-restarts-beside-a-database.md) | Beside PostgreSQL, quick restarts in turn could make a region wait for an absent one. | fixed | |
 | [S221](S221-an-idle-host-learns-late-of-a-cold-start.md) | An idle host learns of a cold start only at its next call, and may then have to wait. | **open, not tried** | `WarmFailoverTest` |
-| [M200](M200-a-copy-stayed-without-its-store.md) | A copy went on refusing updates for want of a store that was answering. | **open, not tried** | None. |
+| [M200](M200-a-copy-stayed-without-its-store.md) | A copy went on refusing updates for want of a store that was answering. | fixed | |
 
 ## 6. Faults of the checks
 

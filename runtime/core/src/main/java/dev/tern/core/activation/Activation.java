@@ -243,7 +243,8 @@ public abstract class Activation implements PendingWork.Chore {
     enlist();
   }
 
-  private void load(int place) {
+  /** Starts to read the actor from the store, unless that has begun. */
+  protected final void load(int place) {
     if (phase != Phase.UNLOADED) {
       return;
     }

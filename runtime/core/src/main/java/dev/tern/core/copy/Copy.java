@@ -117,6 +117,8 @@ public final class Copy extends Activation {
     }
     if (standIn == null || !standIn.serves(attempt)) {
       submit(attempt.place(), () -> call(attempt));
+    } else {
+      load(attempt.place());
     }
   }
 
