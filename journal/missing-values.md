@@ -16,7 +16,7 @@ The guards grew to 840 lines, and still left [K11](bugs/K11-old-caller-erased-a-
   and the host would refuse the call for ever, as one from a newer build. So arguments no longer carry them. A task's result still does.
 - A backup of an earlier release may be restored across a parameter that grew, since that release allowed it. Otherwise no later build could take it.
 - A component may still be dropped from a parameter. While that rolls out, an old host refuses the calls that lack it.
-- What an earlier release stored may still lack a field. To read a zero erased a value, so such a call is now rejected, unless the field is optional.
+- What an earlier release stored may still lack a field. To read a zero erased a value, so such a call is now rejected. JSON that leaves an optional field out says so with a mark.
 
 ## States: the value is made once
 

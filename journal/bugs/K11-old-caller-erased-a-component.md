@@ -10,7 +10,11 @@ If the latest build has dropped a field that the host still uses, the call is re
 
 `OlderCallTest` has the reminder, the call, the task and the tentative update, and `NewComponentTest` has the drop. The planted bug `K11-lacking-field-is-invented` removes the check.
 
-**Left** A lacking `Optional` or `@Nullable` field cannot be told from one that JSON left out, so it is read as empty, and may replace a value.
+A lacking `Optional` or `@Nullable` field was at first excused, since JSON may leave one out. So an old reminder still erased it. Now `FromJson` marks a struct that it leaves fields out of (`Field.LEFT_OUT`),
+and only such a struct is excused. To write `null` for each would have needed no mark, but a class's field would then be null where the documents promise its initial value.
+`OlderCallTest#aReminderThatLacksAnOptionalFieldErasesNothing` failed before, and `JsonCallsTest` has the updates that leave fields out.
+
+**Cost** Earlier releases wrote no mark. So a call that they stored from JSON with a field left out is not run either, and the changelog says to let those drain.
 A dead letter stores only its kind of cause, so it is the receiver's log that names the field. A host that has yet to hear of a drop rejects the call.
 
 The rest of this page is the history of the earlier fixes.

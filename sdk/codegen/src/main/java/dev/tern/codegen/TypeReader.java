@@ -280,6 +280,7 @@ final class TypeReader {
   private void checkIds(List<StructModel.Member> members, TypeElement struct) {
     Map<Integer, String> byId = new HashMap<>();
     byId.put(Field.idIn(Links.FIELD.tag()), Links.FIELD.name());
+    byId.put(Field.idIn(Field.LEFT_OUT.tag()), Field.LEFT_OUT.name());
     for (StructModel.Member member : members) {
       StoredNames.checkNotDropped(member.storedName(), struct, mistakes);
       String other = byId.put(Field.idOf(member.storedName()), member.name());

@@ -198,7 +198,12 @@ final class FromJson {
       }
     }
     // What is left out is read as empty or null, or in a class as its initial value.
-    Sizes.write(value.size(), out);
+    boolean leavesOut = value.size() < fields.size();
+    Sizes.write(value.size() + (leavesOut ? 1 : 0), out);
+    if (leavesOut) {
+      Field.LEFT_OUT.writeHeader(out);
+      out.writeBoolean(true);
+    }
     for (Field field : fields) {
       JsonNode given = value.get(field.name());
       if (given != null) {

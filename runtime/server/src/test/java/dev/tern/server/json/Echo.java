@@ -3,6 +3,7 @@ package dev.tern.server.json;
 import dev.tern.api.Actor;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
+import dev.tern.api.Update;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -27,8 +28,18 @@ class Echo {
 
   record Moment(Instant at, UUID id, Duration lasting) {}
 
+  static final class Banner {
+    @Nullable String motto = "onward";
+    Optional<String> crest = Optional.empty();
+  }
+
   @Query
   void nothing() {}
+
+  @Update
+  Banner banner(Banner value) {
+    return value;
+  }
 
   @Query
   int number(int value) {
@@ -75,7 +86,7 @@ class Echo {
     return value;
   }
 
-  @Query
+  @Update
   Card card(Card value) {
     return value;
   }

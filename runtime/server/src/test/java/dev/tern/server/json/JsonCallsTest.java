@@ -101,6 +101,12 @@ class JsonCallsTest {
   }
 
   @Test
+  void whatIsLeftOutOfAClassHasItsInitialValue() throws IOException {
+    assertThat(call("banner", "[{}]")).isEqualTo("{\"motto\":\"onward\",\"crest\":null}");
+    assertThat(call("banner", "[{\"motto\":null}]")).isEqualTo("{\"motto\":null,\"crest\":null}");
+  }
+
+  @Test
   void aNumberThatIsNotFiniteIsAStringThatNoRealStringLooksLike() throws IOException {
     assertThat(call("quotients", "[1, 0]"))
         .isEqualTo("[\"\\u0049nfinity\",\"\\u002DInfinity\",\"\\u004EaN\"]");

@@ -209,24 +209,34 @@ final class OlderCallTest {
     assertThat(shown()).isEqualTo("0 1");
   }
 
-  /** JSON may leave out an optional field. So may a letter that an earlier release stored. */
   @ParameterizedTest
-  @EnumSource
-  void aCallThatLeavesAnOptionalFieldOutIsTakenThoughTheActorHoldsSuchAValue(Instances kind) {
+  @CsvSource({
+    "SINGLE, Optional<String>, Optional.of(\"ice\")",
+    "MULTI, Optional<String>, Optional.of(\"ice\")",
+    "SINGLE, @org.jspecify.annotations.Nullable String, \"ice\""
+  })
+  void aReminderThatLacksAnOptionalFieldErasesNothing(Instances kind, String type, String ice) {
+    String shared =
+        """
+        Sword sword;
+        @Update void wield(Sword given) { sword = given; }
+        @Query String show() { return sword.toString(); }
+        @Update void later(UpdateContext context, Sword it) {
+          context.remind("wield", Duration.ofSeconds(60), KnightRef.self().wield(it));
+        }
+        """;
+    deployAndCarve(kind, shared + "record Sword(long edge) {} @Update void carve() {}");
+    assertThat(call(withOlderSword("ana", "later"))).isInstanceOf(Answer.Confirmed.class);
     deployAndCarve(
         kind,
-        """
-        record Sword(long edge, Optional<String> rune) {}
-        final List<Sword> rack = new ArrayList<>();
-        @Update void carve() { rack.add(new Sword(0, Optional.of("ice"))); }
-        @Update void keep(Sword given) { rack.add(given); }
-        @Query String show() { return rack.toString(); }
-        """);
+        shared
+            + "record Sword(long edge, %s rune) {} @Update void carve() { sword = new Sword(6, %s); }"
+                .formatted(type, ice));
 
-    assertThat(call(withOlderSword("ana", "keep"))).isInstanceOf(Answer.Confirmed.class);
+    scenario.world.runForMs(120_000);
 
-    assertThat(shown())
-        .isEqualTo("[Sword[edge=0, rune=Optional[ice]], Sword[edge=5, rune=Optional.empty]]");
+    assertThat(shown()).contains("edge=6", "ice");
+    assertThat(scenario.cluster.nodes().stream().mapToLong(SimNode::deadLetters).sum()).isOne();
   }
 
   private static SchemaHistory after(String source) {

@@ -15,6 +15,12 @@ import java.util.Arrays;
 public record Field(
     String owner, String name, String storedName, Shape shape, int tag, byte[] typeArguments) {
 
+  /**
+   * Says of a struct in a call that its caller left out the optional fields which it lacks, as JSON
+   * may. No Java field has this name, and the compiler lets none have its id.
+   */
+  public static final Field LEFT_OUT = of("", "(left out)", Shape.Primitive.BOOLEAN);
+
   public static Field of(String owner, String name, Shape shape) {
     return of(owner, name, name, shape);
   }
@@ -49,7 +55,7 @@ public record Field(
     Signatures.skip(Signatures.read(tag & 0xFF, in, 0), in, 0);
   }
 
-  /** Whether a call may leave it out. */
+  /** Whether a call may {@linkplain #LEFT_OUT leave it out}. */
   public boolean isOptional() {
     return shape instanceof Shape.OrNull || shape instanceof Shape.OptionalOf;
   }

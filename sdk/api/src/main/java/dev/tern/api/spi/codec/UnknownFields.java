@@ -47,7 +47,7 @@ public final class UnknownFields {
   /** Whether a newer field holds an object that is also held elsewhere. */
   private boolean sharesWithNewerField;
 
-  /** The first field that this build declares and the input lacked, unless it is optional. */
+  /** The first field that this build declares and the input lacked, unless on purpose. */
   private @Nullable Field lacking;
 
   private UnknownFields() {}
@@ -57,8 +57,8 @@ public final class UnknownFields {
       int tag, boolean dropped, Input in, @Nullable Remainder earlier) {
     int start = in.position();
     int places = Signatures.skip(Signatures.read(tag & 0xFF, in, 0), in, 0);
-    if (tag == Links.FIELD.tag()) {
-      // Each save finds the links anew.
+    if (tag == Links.FIELD.tag() || tag == Field.LEFT_OUT.tag()) {
+      // Each save finds the links anew, and leaves nothing out.
       return earlier;
     }
     if (in.sharing() instanceof SharedReading sharing && sharing.pass(places) && !dropped) {
@@ -88,9 +88,11 @@ public final class UnknownFields {
       return;
     }
     List<Field> needed = new ArrayList<>(((Shape.Struct) struct.shape()).fields().get());
-    needed.removeIf(Field::isOptional);
     for (int left = count; left > 0; left--) {
       int tag = stored.readInt();
+      if (tag == Field.LEFT_OUT.tag()) {
+        needed.removeIf(Field::isOptional);
+      }
       needed.removeIf(it -> Field.idIn(it.tag()) == Field.idIn(tag));
       Field.skip(tag, stored);
     }
