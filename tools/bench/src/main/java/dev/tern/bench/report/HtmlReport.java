@@ -53,6 +53,7 @@ public final class HtmlReport {
     html.append("<div class='figures'>");
     figure(whole(report.callsPerSecond()), "calls a second");
     figure(decimal(report.serverCpuCores()), "server cores");
+    figure(decimal(report.jitCores()), "of them compiling");
     figure(whole(report.callsPerServerCpuSecond()), "calls a server CPU-second");
     figure(whole((double) report.safetyViolations()), "safety violations");
     html.append("</div>");

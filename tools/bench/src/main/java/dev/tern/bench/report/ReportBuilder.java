@@ -10,6 +10,7 @@ import dev.tern.bench.score.TallyKind;
 import dev.tern.bench.score.Totals;
 import dev.tern.bench.workload.Fault;
 import dev.tern.bench.workload.Kind;
+import dev.tern.bench.workload.Timeline;
 import dev.tern.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -75,6 +76,8 @@ public final class ReportBuilder {
         callsPerSecond,
         cores,
         cores == 0 ? 0 : callsPerSecond / cores,
+        steady.stream().mapToDouble(this::jitCores).average().orElse(0),
+        cores == 0 ? null : CostFit.of(secondsWithoutFault()),
         rules,
         Explainer.explain(totals, evidence.clues()),
         faults(),
@@ -89,7 +92,29 @@ public final class ReportBuilder {
         failures(),
         evidence.notes(),
         totals.regions().stream().map(this::series).toList(),
-        bySecond(this::cores));
+        bySecond(this::cores),
+        bySecond(this::jitCores));
+  }
+
+  private List<CostFit.Second> secondsWithoutFault() {
+    List<Integer> seconds = new ArrayList<>(totals.allSeconds());
+    seconds.removeAll(totals.seconds(Workload.Check.OVERLOAD));
+    workload
+        .faults()
+        .forEach(it -> seconds.removeAll(totals.seconds(it.startMs(), it.recoveredMs())));
+    return seconds.stream().map(this::perRegion).toList();
+  }
+
+  private CostFit.Second perRegion(int second) {
+    Timeline timeline = totals.rulebook().timeline();
+    int regions = Long.bitCount(timeline.membersAt(second * 1000));
+    long calls =
+        totals.sum(TallyKind.SUCCEEDED, List.of(second))
+            + totals.sum(TallyKind.NESTED, List.of(second));
+    return new CostFit.Second(
+        ratio(calls, regions),
+        (cores(second) - jitCores(second)) / regions,
+        timeline.phaseAt(second * 1000).check() == Workload.Check.STEADY);
   }
 
   private RuleResult safety(int rule) {
@@ -122,7 +147,8 @@ public final class ReportBuilder {
         fault.recoveredMs() / 1000.0,
         totals.lostSeconds(seconds),
         totals.sum(TallyKind.OFFERED, seconds) - totals.sum(TallyKind.SUCCEEDED, seconds),
-        totals.latencies(seconds).percentileMs(100));
+        totals.latencies(seconds).percentileMs(100),
+        totals.longestWaitsMs(seconds));
   }
 
   private List<BenchReport.OpResult> ops() {
@@ -225,6 +251,10 @@ public final class ReportBuilder {
 
   private double cores(int second) {
     return evidence.usages().stream().mapToDouble(it -> it.cores(second)).sum();
+  }
+
+  private double jitCores(int second) {
+    return evidence.usages().stream().mapToDouble(it -> it.jitCores(second)).sum();
   }
 
   private long resident(int second) {

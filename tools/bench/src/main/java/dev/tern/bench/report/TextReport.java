@@ -12,6 +12,7 @@ public final class TextReport {
   private static final int MISSES_SHOWN = 6;
   private static final int FAILURES_SHOWN = 5;
   private static final int WINDOWS_SHOWN = 4;
+  private static final int OPS_SHOWN = 3;
   private static final double MIB = 1 << 20;
 
   private final StringBuilder text = new StringBuilder();
@@ -88,8 +89,13 @@ public final class TextReport {
         .forEach(
             it ->
                 line(
-                    "lost %6.2f s to %s; %,d calls failed, and the longest wait was %.0f ms",
-                    it.lostSeconds(), it.fault(), it.failedCalls(), it.longestWaitMs()));
+                    "lost %6.2f s to %s; %,d calls failed, and the longest wait was %.0f ms (%s)",
+                    it.lostSeconds(),
+                    it.fault(),
+                    it.failedCalls(),
+                    it.longestWaitMs(),
+                    slowestOps(it)));
+    cpu(report);
     explanation(report.explanation());
     report.voidBecause().forEach(it -> line("void: %s", it));
     line(
@@ -101,6 +107,30 @@ public final class TextReport {
         report.callsPerSecond(),
         report.serverCpuCores(),
         report.callsPerServerCpuSecond());
+  }
+
+  private static String slowestOps(BenchReport.FaultCost fault) {
+    return fault.longestWaitMsByOp().entrySet().stream()
+        .limit(OPS_SHOWN)
+        .map(it -> it.getKey() + " " + it.getValue())
+        .collect(Collectors.joining(", "));
+  }
+
+  private void cpu(BenchReport report) {
+    if (report.callsPerServerCpuSecond() > 0) {
+      line(
+          "cpu: %.1f us a call, of which the JIT %.1f (%.2f cores)",
+          1e6 / report.callsPerServerCpuSecond(),
+          1e6 * report.jitCores() / report.callsPerSecond(),
+          report.jitCores());
+    }
+    if (report.cost() instanceof CostFit fit) {
+      line(
+          "cpu without the JIT: %.2f cores a region, and %.1f us for each further call%s",
+          fit.fixedCoresPerRegion(),
+          fit.microsPerFurtherCall(),
+          fit.includesWarmUp() ? " (rough: the load varied only while warming up)" : "");
+    }
   }
 
   private void explanation(Explanation why) {

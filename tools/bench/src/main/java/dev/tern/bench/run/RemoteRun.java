@@ -88,7 +88,11 @@ public final class RemoteRun {
       for (Usage it : meter.usages()) {
         BenchJson.replace(
             new Usage(
-                it.node(), it.cpuSeconds(), it.residentBytes(), clues.stalls(workload, clock)),
+                it.node(),
+                it.cpuSeconds(),
+                it.jitSeconds(),
+                it.residentBytes(),
+                clues.stalls(workload, clock)),
             file);
       }
     }

@@ -19,6 +19,7 @@ final class UsageMeter {
 
   private final Supplier<Map<String, Long>> pidsByNode;
   private final Map<String, Map<Long, Double>> cpuSecondsByPid = new HashMap<>();
+  private final Map<String, CompilerThreads> compilers = new HashMap<>();
   private final Map<String, Usage> usages = new TreeMap<>();
   private Map<String, Long> lastPids = Map.of();
 
@@ -33,7 +34,9 @@ final class UsageMeter {
         new Usage(
             earlier.node(),
             new ArrayList<>(earlier.cpuSeconds()),
+            new ArrayList<>(earlier.jitSeconds()),
             new ArrayList<>(earlier.residentBytes())));
+    compilers.put(earlier.node(), new CompilerThreads(earlier.jitSeconds().getLast()));
     cpuSecondsByPid.put(
         earlier.node(), new HashMap<>(Map.of(ENDED_PROCESSES, earlier.cpuSeconds().getLast())));
   }
@@ -84,19 +87,24 @@ final class UsageMeter {
         (node, processes) -> {
           Usage usage =
               usages.computeIfAbsent(
-                  node, _ -> new Usage(node, new ArrayList<>(), new ArrayList<>()));
+                  node,
+                  _ -> new Usage(node, new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
           while (usage.cpuSeconds().size() < second) {
-            usage
-                .cpuSeconds()
-                .add(usage.cpuSeconds().isEmpty() ? 0.0 : usage.cpuSeconds().getLast());
+            repeatLast(usage.cpuSeconds());
+            repeatLast(usage.jitSeconds());
             usage.residentBytes().add(0L);
           }
           usage.cpuSeconds().add(processes.values().stream().mapToDouble(it -> it).sum());
-          usage
-              .residentBytes()
-              .add(
-                  procBytes(Path.of("/proc/" + pids.getOrDefault(node, 0L) + "/status"), "VmRSS:"));
+          long pid = pids.getOrDefault(node, 0L);
+          CompilerThreads jit = compilers.computeIfAbsent(node, _ -> new CompilerThreads(0));
+          jit.read(pid);
+          usage.jitSeconds().add(jit.cpuSeconds());
+          usage.residentBytes().add(procBytes(Path.of("/proc/" + pid + "/status"), "VmRSS:"));
         });
+  }
+
+  private static void repeatLast(List<Double> sums) {
+    sums.add(sums.isEmpty() ? 0.0 : sums.getLast());
   }
 
   /** A size from a file in /proc, or 0 if there is no such file or line. */

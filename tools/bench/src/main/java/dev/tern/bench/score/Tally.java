@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  *
  * @param counts by second, then op, then {@link TallyKind}
  * @param latencies of the calls that succeeded, by second
+ * @param longestMs the slowest of those, by second and then op
  * @param lag how long after their time calls were sent
  * @param backlogs tentative updates without a verdict, by hot actor and second
  * @param unresolved by fault: updates accepted during it that outlasted its recovery
@@ -25,6 +26,7 @@ public record Tally(
     int ops,
     long[] counts,
     List<Latencies> latencies,
+    double[] longestMs,
     Latencies lag,
     Latencies confirmation,
     Latencies visibility,
@@ -44,6 +46,7 @@ public record Tally(
         ops,
         new long[seconds * ops * COUNTERS],
         new ArrayList<>(Stream.generate(Latencies::new).limit(seconds).toList()),
+        new double[seconds * ops],
         new Latencies(),
         new Latencies(),
         new Latencies(),
@@ -57,6 +60,7 @@ public record Tally(
   public void add(Tally other) {
     add(counts, other.counts);
     add(unresolved, other.unresolved);
+    Arrays.setAll(longestMs, i -> Math.max(longestMs[i], other.longestMs[i]));
     for (int second = 0; second < latencies.size(); second++) {
       latencies.get(second).add(other.latencies.get(second));
     }
@@ -87,6 +91,15 @@ public record Tally(
 
   void add(TallyKind counter, int timeMs, int op, long more) {
     counts[index(counter, Math.clamp(timeMs / 1000, 0, latencies.size() - 1), op)] += more;
+  }
+
+  public double longestMs(int second, int op) {
+    return longestMs[second * ops + op];
+  }
+
+  void addLatency(int second, int op, double tookMs) {
+    latencies.get(second).record(tookMs);
+    longestMs[second * ops + op] = Math.max(longestMs(second, op), tookMs);
   }
 
   void addSilence(String node, int slot, long count) {

@@ -60,7 +60,7 @@ public final class TallyRecorder {
       tally.late().add(call.duty().held, call.op(), isFar(call), call.atMs(), dueMs(call));
     }
     tally.add(TallyKind.NESTED, call.atMs(), call.op(), nestedCalls);
-    tally.latencies().get(call.atMs() / 1000).record(nowMs - call.scheduledMs());
+    tally.addLatency(call.atMs() / 1000, call.op(), nowMs - call.scheduledMs());
   }
 
   /** A rejection is never a success, so it takes back what the tentative answer earned. */

@@ -1,7 +1,9 @@
 package dev.tern.bench.score;
 
 import dev.tern.bench.workload.Workload.Check;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -62,6 +64,25 @@ public final class Totals {
     Latencies all = new Latencies();
     regions.forEach(tally -> all.add(which.apply(tally)));
     return all;
+  }
+
+  /** The slowest success of each op that had any, in whole milliseconds, slowest first. */
+  public Map<String, Long> longestWaitsMs(List<Integer> seconds) {
+    List<String> names = rulebook.opNames();
+    Map<String, Long> waits = new LinkedHashMap<>();
+    IntStream.range(0, names.size())
+        .mapToObj(op -> Map.entry(names.get(op), (long) Math.ceil(longestMs(op, seconds))))
+        .filter(it -> it.getValue() > 0)
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .forEachOrdered(it -> waits.put(it.getKey(), it.getValue()));
+    return waits;
+  }
+
+  private double longestMs(int op, List<Integer> seconds) {
+    return regions.stream()
+        .flatMapToDouble(tally -> seconds.stream().mapToDouble(it -> tally.longestMs(it, op)))
+        .max()
+        .orElse(0);
   }
 
   /** Calls that were not on time, excused or not, in seconds of the offered load. */

@@ -30,6 +30,7 @@ class ResultMergerTest {
   }
 
   private static Usage usage(String node, int samples) {
-    return new Usage(node + ".toml", nCopies(samples, 0.0), nCopies(samples, 0L));
+    return new Usage(
+        node + ".toml", nCopies(samples, 0.0), nCopies(samples, 0.0), nCopies(samples, 0L));
   }
 }
