@@ -8,7 +8,7 @@
 
 **Fix** A task is not told of a confirmation that lacks a result which its method has. It stays in doubt, and says why.
 
-**Test** `LargeRepeatsTest#aTaskIsNotToldThatSuchARepeatFailed` fails without the fix.
+**Test** `LargeRepeatsTest#aTaskIsNotToldThatARepeatWithoutAResultFailed`. Such repeats now get their results, so it stores their outcomes as earlier releases did.
 
 **Cost** Such a task cannot be finished.
 

@@ -6,18 +6,21 @@
 
 **Cause** A copy ends a batch by the results that its view foresees. The view objected to the repeats, so it foresaw none. Past 8 MiB of verdicts in a batch the sequencer answered *in doubt*, and the copy kept that as the key's outcome.
 
-**Fix** A batch holds at most 16 keyed updates for which the view has no result, so such repeats get their results, up to 512 KiB each.
+**First fix** A batch holds at most 16 keyed updates for which the view has no result, so such repeats get their results, up to 512 KiB each.
 At first each ended its batch. That made their verdicts so late that `AccessTest` failed. And where a batch is still too full, the sequencer says *confirmed*, with the true version, and leaves out only the result.
 
 **Test** `LargeRepeatsTest#repeatsToWhichTheViewObjectsGetTheirResults` and `#repeatsThatReturnFarMoreThanTheViewForesawAreConfirmed`.
 
-**Still open** If the view foresees small results or none, and the first ones pass 8 MiB in one batch, the last repeats are confirmed without a result in that region. The region that first took the key has it.
-The marked case is `#repeatsThatReturnFarMoreThanTheViewForesawGetTheirResults`. One fix was tried and undone: a batch of at most 16 keys, whatever the view foresees. The marked case passed, though not with results of 700 KB.
+**What that left** If the view foresaw small results or none, and the first ones passed 8 MiB in one batch, the last repeats were confirmed without a result in that region.
+The case is `#repeatsThatReturnFarMoreThanTheViewForesawGetTheirResults`. One fix was tried and undone: a batch of at most 16 keys, whatever the view foresees. The marked case passed, though not with results of 700 KB.
 But in the simulator a backlog of 8,000 keyed updates then took 15 s to drain, and not 1.4 s, and `UpdateOrderTest#theOrderHoldsThroughPowerCuts` failed. Most of that is the simulator's delay for each batch that is ordered beside the loop.
 Two others were weighed, and not built. The sequencer could stop within a batch, but both ends resolve and resend only whole ones.
 Or the copy could ask again, but the key may have expired by then, and would be called lost, as in [L20](L20-an-applied-key-was-called-lost.md).
 
-**Cost** One more batch for every 16 updates with a key, or over HTTP, to which the view objects. Its speed was not measured. No format has changed.
+**Fix** The sequencer does stop within a batch, once its verdicts pass 1 MiB, and the rest is a batch of its own. A copy takes verdicts up to any position, and sends only what follows them.
+The copy's forecast, the limit of 16 keys and the rejection of updates that followed large results are all gone.
+
+**Cost** Each split packs the batch's 64 KiB again. No stored record has changed its form.
 
 
 **Attacked again** A task repeated 40 keys with results of 500 KB through another region. Where the view objected to them, it got every result. In the open case, up to four futures failed for want of a result, and the task refunded those applied updates and was confirmed, where before this fix it stayed in doubt. That is [E160](E160-a-task-refunded-an-applied-update.md).

@@ -13,8 +13,8 @@ The script now has all 150 confirmed.
 
 **Cost** While one batch waits, so do all the actor's updates: until a backup ends, or for up to about 15 s once a receiver is out of reach.
 
-**Left** One batch whose own letters pass 1 MiB still has its last updates rejected: `SharedOutboxTest#soIsOneThatWasAcceptedAllAtOnce` is expected to fail.
-The sequencer would have to save part of a batch, which was not tried.
+**Second fix** One batch whose own letters passed 1 MiB still had its last updates rejected. Now the sequencer ends a batch before the update that lacks room, and the rest is a batch of its own.
+So a copy's verdicts may end in the middle of a stored batch, of which it then sends only the rest. `SharedOutboxTest#soIsOneThatWasAcceptedAllAtOnce` failed before.
 
 **Attacked** One letter that had been failing during the cut brought the bug back: [M36](M36-one-failing-letter-had-a-backlog-rejected.md), and [M37](M37-a-backlog-outruns-the-next-delivery.md). Both are fixed.
 

@@ -13,7 +13,7 @@ The fix alone would have brought [M9](M9-outcomes-expire-in-a-partition.md)'s do
 
 **Cost** A filter lookup and a write at the sequencer for each update with a key or over HTTP; the speed of that was not measured. Such an update that was lost or overtaken is now
 first answered as tentative, with an objection, and rejected by the sequencer, so in a cut-off region only after healing. A second region's view may show the update twice until its verdict.
-A repeat gets no result if the verdicts before it in its batch pass 8 MiB ([M120](M120-large-repeats-got-no-verdict.md)). The keys move with their actor, which lengthens a handover. Keys that an older build ordered are known only to their own region.
+The keys move with their actor, which lengthens a handover. Keys that an older build ordered are known only to their own region.
 
 **Attacked** By reading: stops, handovers, failovers, restores and open lookups leave a key one verdict, and a player's name is part of the id before a copy sees it. A sequencer moves only in a leave, and only one region leaves at a time, so its keys have neither G10 nor O4. A key that an older build journaled, and not only ordered, is still known to its own region alone. A withdrawal could outlive its key: [L20](L20-an-applied-key-was-called-lost.md).
 

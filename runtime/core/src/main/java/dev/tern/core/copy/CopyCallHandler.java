@@ -365,7 +365,7 @@ record CopyCallHandler(
       journal.marks().note(shard, copy.id(), position, copy.usedAtS());
       journal.marks().raise(position, copy.usedAtS());
     }
-    journal.add(update, answer);
+    journal.add(update);
     if (update.id().named()) {
       shard.memories().keep(receipts.key(update.id()), update.method(), answer);
     }

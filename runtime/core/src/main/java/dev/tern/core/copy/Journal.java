@@ -4,7 +4,6 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
-import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.link.Backoff;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.sequencer.UpdateBatch;
@@ -29,12 +28,6 @@ final class Journal {
 
   private static final int MAX_RESIDENT_BYTES = 32 << 20;
   private static final int BATCH_BYTES = 64 << 10;
-
-  /** The sequencer orders a batch whole, so its verdicts, too, must not be many megabytes. */
-  private static final int BATCH_VERDICT_BYTES = 1 << 20;
-
-  /** For a key to which the view objects, since another region may have had it confirmed. */
-  private static final int UNFORESEEN_BYTES = BATCH_VERDICT_BYTES / 16;
 
   static final int REFILL_BYTES = 512 << 10;
 
@@ -80,7 +73,6 @@ final class Journal {
   private @Nullable Entry newest;
   private @Nullable Entry unsent;
   private UpdateBatch.@Nullable Builder open;
-  private int openVerdictBytes;
 
   /** Positions: of the last update with a verdict, and of the last one accepted. */
   private long resolved;
@@ -204,10 +196,12 @@ final class Journal {
     return open == null ? null : open.build();
   }
 
-  /** Takes up a batch that an earlier epoch journaled. */
+  /** Takes up a batch that an earlier epoch journaled. The first may be resolved in part. */
   void restore(UpdateBatch batch) {
-    Check.that(batch.first() == accepted + 1, "a stored journal has a gap, or a batch twice");
-    batch.forEach((update, _) -> note(update));
+    Check.that(
+        Math.max(batch.first(), resolved + 1) == accepted + 1 && batch.last() > accepted,
+        "a stored journal has a gap, or a batch twice");
+    batch.after(accepted).forEach((update, _) -> note(update));
     marks.restore(batch.trailer());
     journaled(link(batch));
   }
@@ -216,21 +210,18 @@ final class Journal {
   UpdateBatch.Builder joining() {
     if (open == null) {
       open = new UpdateBatch.Builder(accepted + 1);
-      openVerdictBytes = 0;
+
       shard.beforeCommit(activation.pinned(this::closeBatch));
     }
     return open;
   }
 
-  void add(RecordedUpdate update, Answer.Tentative forecast) {
+  void add(RecordedUpdate update) {
     UpdateBatch.Builder batch = joining();
     batch.add(update);
     note(update);
     throttle.accepted();
-    boolean unforeseen = update.id().named() && forecast.result() == null;
-    openVerdictBytes +=
-        id.keyBytes() + (unforeseen ? UNFORESEEN_BYTES : AnswerCodec.payloadBytes(forecast));
-    if (batch.sizeBytes() >= BATCH_BYTES || openVerdictBytes >= BATCH_VERDICT_BYTES) {
+    if (batch.sizeBytes() >= BATCH_BYTES) {
       closeBatch();
     }
   }
@@ -392,7 +383,7 @@ final class Journal {
         refill(unsent);
         return;
       }
-      if (!sender.test(unsent.batch)) {
+      if (!sender.test(unsent.batch.after(resolved))) {
         return;
       }
       sentBytes += unsent.sizeBytes;

@@ -23,6 +23,11 @@ public record StoppedCopy(
     byte[] header,
     List<UpdateBatch> journal,
     List<Store.Entry> archive) {
+  /** Leaves out of the first batch the updates that had their verdicts. */
+  public StoppedCopy {
+    long decided = CopyHeader.read(header).position();
+    journal = journal.stream().map(batch -> batch.after(decided)).toList();
+  }
 
   /** The memories from which an heir answers for its receipts, given the sequencer's verdicts. */
   public List<Store.Entry> bequest(List<VerdictPage> verdicts) {

@@ -13,14 +13,11 @@ import org.jspecify.annotations.Nullable;
  * and the judge of its keys, so it can be carried on by any thread that has those to itself.
  */
 final class BatchExecution {
-  /** A copy ends a batch well before this, unless the results that it foresaw were far smaller. */
-  private static final int MAX_VERDICT_BYTES = 8 << 20;
+  /** The rest of a batch whose verdicts have passed this is a batch of its own. */
+  private static final int MAX_VERDICT_BYTES = 1 << 20;
 
   /** A verdict with no result cannot share a run, and takes about this much. */
   private static final int SMALL_RESULT_BYTES = 24;
-
-  private static final Answer TOO_MUCH_AT_ONCE =
-      new Answer.Rejected("the updates before this one returned too much; submit it again", false);
 
   final CopyProgress from;
   final UpdateBatch batch;
@@ -80,12 +77,17 @@ final class BatchExecution {
     return metUnknownMethod;
   }
 
-  /** Whether an update was rejected because the actor has too many letters waiting. */
+  /** Whether its one update was rejected because the actor has too many letters waiting. */
   boolean lackedRoom() {
     return lackedRoom;
   }
 
-  /** The position of the update that was run last. */
+  /** Whether it ended before the batch did, so that the rest has yet to be ordered. */
+  boolean endedEarly() {
+    return latestPosition() < batch.last();
+  }
+
+  /** The position of the update that got the last verdict. */
   long latestPosition() {
     return batch.first() + index;
   }
@@ -100,13 +102,22 @@ final class BatchExecution {
     }
     RecordedUpdate update = updates.next();
     index++;
-    boolean full = verdictBytes() > MAX_VERDICT_BYTES;
     Answer verdict =
         update.id().named() && batch.hasKeys()
-            ? keys.decide(update, full, () -> apply(live, update, full))
-            : apply(live, update, full);
+            ? keys.decide(update, () -> apply(live, update))
+            : apply(live, update);
+    if (lackedRoom && index > 0 && live.stop() == null) {
+      // The letters of those before it must be saved, and leave, before it can be judged.
+      lackedRoom = false;
+      index--;
+      keys.reopen(update.id());
+      return false;
+    }
     page.add(update, sheddingResults ? withNoLargeResult(verdict) : verdict);
-    return index + 1 < batch.count() && live.stop() == null;
+    return endedEarly()
+        && !lackedRoom
+        && verdictBytes() <= MAX_VERDICT_BYTES
+        && live.stop() == null;
   }
 
   private static Answer withNoLargeResult(Answer verdict) {
@@ -117,13 +128,11 @@ final class BatchExecution {
         : verdict;
   }
 
-  private Answer apply(LiveState live, RecordedUpdate update, boolean full) {
+  private Answer apply(LiveState live, RecordedUpdate update) {
     if (!stopped.isEmpty() && stopped.get(latestPosition()) instanceof Answer verdict) {
       return verdict;
     }
-    if (full) {
-      return TOO_MUCH_AT_ONCE;
-    }
+
     live.setOrigin(update);
     Answer answer = checkingSize ? live.applyAndEncode(update) : live.apply(update, batch, index);
     live.setOrigin(UpdateOrigin.UNKNOWN);

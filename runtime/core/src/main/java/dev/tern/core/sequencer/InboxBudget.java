@@ -58,6 +58,10 @@ final class InboxBudget {
         || (held.takenBytes() < bytes && from.awaitsBuildAt == Long.MAX_VALUE);
   }
 
+  void split(UpdateBatch whole, UpdateBatch head, UpdateBatch rest) {
+    held.take(weightBytes(head) + weightBytes(rest) - weightBytes(whole));
+  }
+
   void saved(UpdateBatch batch) {
     held.take(-weightBytes(batch));
   }

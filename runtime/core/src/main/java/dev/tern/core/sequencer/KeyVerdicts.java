@@ -51,12 +51,8 @@ final class KeyVerdicts {
     private int tooOld;
     private long forgottenThroughMs;
 
-    /**
-     * Gives a named update the verdict that its key has, or else has it run.
-     *
-     * @param full whether its page has no room for another result, so that a repeat gets none
-     */
-    Answer decide(RecordedUpdate update, boolean full, Supplier<Answer> run) {
+    /** Gives a named update the verdict that its key has, or else has it run. */
+    Answer decide(RecordedUpdate update, Supplier<Answer> run) {
       StoredOutcome first = earlier.getOrDefault(update.id(), decided.get(update.id()));
       if (first == null && update.bornMs() != 0 && update.bornMs() <= forgottenThroughMs) {
         tooOld++;
@@ -72,9 +68,12 @@ final class KeyVerdicts {
       if (first.method() != update.method()) {
         return OTHER_METHOD;
       }
-      return full && first.answer() instanceof Answer.Confirmed it
-          ? new Answer.Confirmed(it.version(), null)
-          : first.answer();
+      return first.answer();
+    }
+
+    /** Takes back the verdict of an update that has just been run, and changed nothing. */
+    void reopen(CallId id) {
+      decided.remove(id);
     }
   }
 

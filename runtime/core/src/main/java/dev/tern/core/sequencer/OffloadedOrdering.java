@@ -163,6 +163,7 @@ final class OffloadedOrdering {
           doneBatches == planned.size()
               || ruling.metUnknownMethod()
               || ruling.lackedRoom()
+              || ruling.endedEarly()
               || live.stop() != null
               || verdictBytes >= MOST_VERDICT_BYTES
               || workedNanos >= LONGEST_NANOS;

@@ -89,7 +89,7 @@ public final class Sequencer {
   private final SaveCosts costs = new SaveCosts();
 
   /** What has been ordered since the last save, in case it has to be done again. */
-  private final List<BatchExecution> unsaved = new ArrayList<>();
+  private final List<FairBatchScheduler.Turn> unsaved = new ArrayList<>();
 
   private long unsavedNanos;
 
@@ -211,8 +211,12 @@ public final class Sequencer {
     }
   }
 
-  private boolean receive(CopyProgress follower, UpdateBatch batch) {
-    if (batch.first() != follower.received + 1 || !room.admits(follower, batch)) {
+  private boolean receive(CopyProgress follower, UpdateBatch whole) {
+    if (whole.first() > follower.received + 1 || whole.last() <= follower.received) {
+      return false;
+    }
+    UpdateBatch batch = whole.after(follower.received);
+    if (!room.admits(follower, batch)) {
       return false;
     }
     follower.inbox.add(batch);
@@ -380,10 +384,15 @@ public final class Sequencer {
       CopyProgress from = ruling.from;
       UpdateBatch ordered = from.inbox.remove();
       Check.that(ordered == ruling.batch, "an inbox changed while it was being ordered");
-      FairBatchScheduler.count(feed.followers(), from, ordered);
       sharedKeys.ordered(ordered);
+      if (ruling.endedEarly() && seat.live().stop() == null) {
+        ordered = ordered.through(ruling.latestPosition());
+        from.inbox.addFirst(ruling.batch.after(ruling.latestPosition()));
+        room.split(ruling.batch, ordered, from.inbox.element());
+      }
+      FairBatchScheduler.count(feed.followers(), from, ordered);
       feed.fill(from, ruling.page());
-      unsaved.add(ruling);
+      unsaved.add(new FairBatchScheduler.Turn(from, ordered));
     }
     sharedKeys.adopt(ended.keys);
     unsavedNanos += ended.workedNanos();
@@ -396,7 +405,7 @@ public final class Sequencer {
       putBack(last);
     } else if (last.lackedRoom() && roomWait.putsOff(unsaved.size() - 1)) {
       // It keeps its turn, or other regions would take whatever room comes free.
-      last.from.servedUpdates -= last.batch.count();
+      last.from.servedUpdates--;
       takeBack();
     }
   }
@@ -459,7 +468,7 @@ public final class Sequencer {
     seat.revert();
     feed.revertVerdicts();
     sharedKeys.revert();
-    unsaved.reversed().forEach(each -> each.from.inbox.addFirst(each.batch));
+    unsaved.reversed().forEach(each -> each.from().inbox.addFirst(each.batch()));
     unsaved.clear();
     unsavedNanos = 0;
   }
@@ -488,7 +497,7 @@ public final class Sequencer {
   }
 
   private long unsavedUpdates() {
-    return unsaved.stream().mapToLong(each -> each.batch.count()).sum();
+    return unsaved.stream().mapToLong(each -> each.batch().count()).sum();
   }
 
   private void staged() {
@@ -534,11 +543,11 @@ public final class Sequencer {
     }
     shard.site().stats().add(HostStats.Event.UPDATE_SEQUENCED, unsavedUpdates());
     feed.saveVerdicts();
-    unsaved.forEach(each -> suspects.saved(each.from));
-    unsaved.forEach(each -> room.saved(each.batch));
+    unsaved.forEach(each -> suspects.saved(each.from()));
+    unsaved.forEach(each -> room.saved(each.batch()));
     sharedKeys.save();
     long versionBefore = seat.savedVersion();
-    long updateBytes = unsaved.stream().mapToLong(it -> it.batch.bytes().length).sum();
+    long updateBytes = unsaved.stream().mapToLong(it -> it.batch().bytes().length).sum();
     byte[] change = costs.change(seat.savedState(), state, updateBytes);
     seat.saveLive(state, change);
     feed.saved(versionBefore, change);

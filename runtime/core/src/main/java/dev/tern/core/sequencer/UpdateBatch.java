@@ -3,6 +3,7 @@ package dev.tern.core.sequencer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.core.Check;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.RecordedUpdates;
@@ -52,6 +53,28 @@ public record UpdateBatch(long first, int count, byte[] bytes) implements Record
     for (int i = 0; i < count; i++) {
       action.accept(updates.next(), i);
     }
+  }
+
+  /** The updates that follow a position, of which there must be one. A part has no trailer. */
+  public UpdateBatch after(long position) {
+    return position < first ? this : part(position + 1, last());
+  }
+
+  /** The updates up to a position. */
+  UpdateBatch through(long position) {
+    return position >= last() ? this : part(first, position);
+  }
+
+  private UpdateBatch part(long from, long to) {
+    Check.that(from <= to, "a batch was cut down to nothing");
+    Builder part = new Builder(from);
+    forEach(
+        (update, index) -> {
+          if (first + index >= from && first + index <= to) {
+            part.add(update);
+          }
+        });
+    return part.build();
   }
 
   public Cursor cursor() {

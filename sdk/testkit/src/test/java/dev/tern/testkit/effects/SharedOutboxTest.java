@@ -16,7 +16,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shared actor's update that finds no room for its letters waits, if that can help. */
 final class SharedOutboxTest {
@@ -54,7 +53,6 @@ final class SharedOutboxTest {
   }
 
   @Test
-  @ExpectedToFail("M18")
   void soIsOneThatWasAcceptedAllAtOnce() {
     inEast.cry(bo, 0).join();
     var accepted =

@@ -4,16 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.copies.TroveRef;
 import dev.tern.testkit.copies.TroveType;
+import dev.tern.testkit.world.SimStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Keys with large results are confirmed in one region, and repeated together through another. */
 final class LargeRepeatsTest {
@@ -32,14 +35,14 @@ final class LargeRepeatsTest {
   }
 
   @Test
-  @ExpectedToFail("M120")
   void repeatsThatReturnFarMoreThanTheViewForesawGetTheirResults() {
     assertThat(repeat(i -> TroveRef.Requests.search("t", i))).allMatch(it -> it.result() != null);
   }
 
   @Test
-  void aTaskIsNotToldThatSuchARepeatFailed() {
-    confirmInTheWest(i -> TroveRef.Requests.search("t", i));
+  void aTaskIsNotToldThatARepeatWithoutAResultFailed() {
+    repeat(i -> TroveRef.Requests.search("t", i));
+    dropResultsInTheEast();
 
     assertThat(
             scenario
@@ -48,6 +51,23 @@ final class LargeRepeatsTest {
         .isInstanceOfSatisfying(
             Answer.InDoubt.class,
             it -> assertThat(it.reason()).contains("result is no longer kept"));
+  }
+
+  /** Leaves the keys' outcomes as earlier releases stored the last of such repeats. */
+  private void dropResultsInTheEast() {
+    ActorId trove = ActorId.of(TroveType.INSTANCE.id(), "t");
+    SimStore store = scenario.east.store();
+    for (byte[] key : store.keys(trove.shard(), StoreKeys.memories(trove))) {
+      StoredOutcome stored = StoredOutcome.read(store.peek(trove.shard(), key).orElseThrow());
+      if (stored.answer() instanceof Answer.Confirmed it && it.result() != null) {
+        Answer bare = new Answer.Confirmed(it.version(), null);
+        store.poke(
+            trove.shard(),
+            key,
+            new StoredOutcome(stored.keptAtS(), stored.method(), bare).toBytes());
+      }
+    }
+    scenario.deploy(new Catalog(List.of(TroveType.INSTANCE)));
   }
 
   /** Returns what the repeats' receipts say, which must be the first versions. */
