@@ -27,6 +27,28 @@ Meanwhile outcomes are kept four times as long, and an HTTP caller must take its
 
 **Two nodes whose clocks disagree** both date by the later clock, since a late date is harmless.
 
+## A leap between a call and its repeat
+
+The 15 minutes of margin were counted in dates. A program's own repeat of a key gets a new date, so after a leap of the region's time it lay beyond the margin.
+Held until the first outcome had gone, it was applied again. This was found by reading, and `HeldAttemptTest#norIsARepeatThatWasDatedAfterALeap` shows it.
+
+Now each node notes where its dates ran ahead of its monotonic clock by over 10 s (`DateLeaps`). A call of the 15 minutes before a leap counts as later by the leap,
+both for the date that is saved and for when it may be forgotten. So after a true correction nothing is kept longer. After a wrong leap that was undone,
+15 minutes' worth of outcomes stay until the clock gets there, and no call is turned away.
+
+| option (reasoned, and not built) | why not |
+| --- | --- |
+| Raise the saved date to the region's date of four monotonic minutes ago | It misses a leap that has been undone, and one that came before the node started. |
+| Raise it to the highest date ever given out | Two minutes of clocks that are a week ahead would leave every rightly dated HTTP call in doubt for a week. |
+| The client remembers the first date of each key | The repeat that matters comes from another process, after a crash. |
+| Count a call as made at the end of the leap | Each reopening of a shard is a small leap, so frequent ones would keep outcomes for ever. A shift costs only the time that the shard's clock has lost anyway. |
+
+One trap: a later call may now be forgotten before an earlier one. An actor's header holds only the latest date of its keys, so it asks whether *all* dates up to that one are covered.
+
+**A region that is cut off** cannot tell of its leap until the first outcome may have gone. Once it has told, a call from just after the leap is in doubt if it is four minutes old.
+If that leap was also undone, the repeat bears a date that the true time reaches later. It then has the same bytes as a call made at that time, when the key has lapsed, which must be applied.
+Only the first outcome tells them apart, and a shard that kept all outcomes for as long as any region is out of reach would have no bound on its size.
+
 ## Dates from outside
 
 - **A UUIDv7 key is not read as a date unasked.** An order's id may be an hour old at its first use, or come from a device whose clock is wrong. Such a call works today, and would be in doubt for ever.
@@ -43,6 +65,7 @@ Meanwhile outcomes are kept four times as long, and an HTTP caller must take its
 | a write on the wire | 6 |
 | each client in an actor's or a copy's header | 5 |
 | a keyed outcome | 9, and 5 in its actor's header |
+| a shard's own record | 7, and about 9 for each of at most 8 leaps. A handover and a clock reading carry the leaps too. |
 | a journal | 5 when the second changes |
 
 A client read the wall clock twice for each call, and now does so once a millisecond. A host no longer reads it to admit a call. These are counts from the code; no benchmark was run.
@@ -50,8 +73,7 @@ A client read the wall clock twice for each call, and now does so once a millise
 ## What is left
 
 - The keyed updates of a region that is cut off may be in doubt, if most of its clocks are then set back by over four minutes.
-- The 15 minutes of margin are counted in dates. If the region's time leaps ahead between a call and a later repeat of its key, and that repeat is then held for over 20 minutes, it can lie beyond the margin and run.
-  The attempts of one call all bear one date, so this takes a program's own repeat, by the Java client or as a key given to the TypeScript client.
+- A repeat that was dated in a cut-off region whose time had leapt ahead is a new call, if the partition outlasts the first outcome and the leap is undone (or all that region's nodes restart) before it arrives. [See above](#a-leap-between-a-call-and-its-repeat).
 - The floor is known only once the shards have opened. If the clocks were ahead for long, and all nodes then restart with right ones, a call in the first moments may be in doubt.
 - While the floor is in force, an HTTP call that is dated by a right clock is in doubt. A shard cannot tell clocks that were ahead from clocks that are now behind, and under those the call would be a held one.
 - An update that is rejected as lost before any attempt of it has come is dated by the host. That its held attempt never runs rests on that clock being no more than 15 minutes behind the caller's date.

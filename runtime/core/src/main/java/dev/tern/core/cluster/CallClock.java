@@ -1,5 +1,10 @@
 package dev.tern.core.cluster;
 
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
 /**
  * The time by which calls are dated. A date that is too early leaves a call in doubt, and one that
  * is too late only keeps its outcome longer. So this is the latest of the region's time, the time
@@ -16,6 +21,16 @@ public final class CallClock {
   private long regionOffsetMs;
   private long floorMs;
   private long raisedAtMs;
+  private DateLeaps leaps = DateLeaps.NONE;
+  private final Set<Runnable> leapListeners = new LinkedHashSet<>();
+
+  /** The least that the date has been above the monotonic clock since the last leap. */
+  private long leastOffsetMs = Long.MAX_VALUE;
+
+  private long lastDateMs;
+
+  /** By monotonic time, the dates from which it was set back within the lifetime of a key. */
+  private final TreeMap<Long, Long> setBackFromMs = new TreeMap<>();
 
   CallClock() {}
 
@@ -38,12 +53,27 @@ public final class CallClock {
     }
   }
 
+  /** All that this node has seen or heard of. */
+  public DateLeaps leaps() {
+    return leaps;
+  }
+
+  /** The listener runs whenever {@link #leaps} has changed, and must only schedule its work. */
+  public void addLeapListener(Runnable listener) {
+    leapListeners.add(listener);
+  }
+
+  public void removeLeapListener(Runnable listener) {
+    leapListeners.remove(listener);
+  }
+
   long floorMs(long steadyMs) {
     return floorMs == 0 ? 0 : floorMs + (steadyMs - raisedAtMs) / FLOOR_SLOWER_BY;
   }
 
-  void follow(long believedOffsetMs) {
+  void follow(long believedOffsetMs, long steadyMs) {
     regionOffsetMs = believedOffsetMs;
+    noticeLeap(steadyMs);
   }
 
   /** A node that has only its own clock to go by does not count against a majority. */
@@ -51,6 +81,36 @@ public final class CallClock {
     raiseFloor(theirs.floorMs(), steadyMs);
     if (theirs.agreed() || !hasMajority) {
       peers.hear(theirs.believedMs(), steadyMs);
+    }
+    learn(leaps.with(theirs.leaps()));
+    noticeLeap(steadyMs);
+  }
+
+  private void noticeLeap(long steadyMs) {
+    long nowMs = dateMs(steadyMs);
+    if (nowMs < lastDateMs - DateLeaps.LEAST_MS) {
+      // This node may have started ahead, and dated repeats of calls that the others dated rightly.
+      learn(leaps.with(nowMs, lastDateMs));
+      recentlySetBack(steadyMs).put(steadyMs, lastDateMs);
+    }
+    lastDateMs = nowMs;
+    leastOffsetMs = Math.min(leastOffsetMs, nowMs - steadyMs);
+    if (nowMs - steadyMs - leastOffsetMs > DateLeaps.LEAST_MS) {
+      learn(leaps.with(steadyMs + leastOffsetMs, nowMs));
+      recentlySetBack(steadyMs).values().forEach(fromMs -> learn(leaps.with(fromMs, nowMs)));
+      leastOffsetMs = nowMs - steadyMs;
+    }
+  }
+
+  private Map<Long, Long> recentlySetBack(long steadyMs) {
+    setBackFromMs.headMap(steadyMs - DateLeaps.KEY_LASTS_MS - DateLeaps.SLACK_MS).clear();
+    return setBackFromMs;
+  }
+
+  private void learn(DateLeaps known) {
+    if (!known.equals(leaps)) {
+      leaps = known;
+      leapListeners.forEach(Runnable::run);
     }
   }
 }

@@ -13,9 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param believedMs the same as {@code seenMs}, but for a step that has yet to last
  * @param floorMs of its {@link CallClock}
  * @param dateMs what that says, for clients
+ * @param leaps that it knows of
  */
 record ClockReading(
-    long wallMs, long seenMs, int majorityAgeMs, long believedMs, long floorMs, long dateMs) {
+    long wallMs,
+    long seenMs,
+    int majorityAgeMs,
+    long believedMs,
+    long floorMs,
+    long dateMs,
+    DateLeaps leaps) {
   static final int NO_MAJORITY = Integer.MAX_VALUE;
 
   /** Routine messages carry one only this often, since it would be a third of their bytes. */
@@ -36,7 +43,8 @@ record ClockReading(
             in.readVarInt(),
             wallMs ^ in.readVarLong(),
             in.readVarLong(),
-            wallMs ^ in.readVarLong());
+            wallMs ^ in.readVarLong(),
+            DateLeaps.read(in));
   }
 
   /** The times are nearly always the same, so only the bits that differ are sent. */
@@ -47,6 +55,7 @@ record ClockReading(
       out.writeVarLong(it.wallMs ^ it.believedMs)
           .writeVarLong(it.floorMs)
           .writeVarLong(it.wallMs ^ it.dateMs);
+      it.leaps.write(out);
     }
   }
 }

@@ -38,7 +38,7 @@ public final class RegionClock {
     this.majority = new ClockMajority(self);
     this.believedOffsetMs = loop.wallMs() - loop.millis();
     this.seenOffsetMs = believedOffsetMs;
-    calls.follow(believedOffsetMs);
+    calls.follow(believedOffsetMs, loop.millis());
   }
 
   public CallClock calls() {
@@ -72,7 +72,8 @@ public final class RegionClock {
         majority.ageMs(steadyMs),
         steadyMs + believedOffsetMs,
         calls.floorMs(steadyMs),
-        calls.dateMs(steadyMs));
+        calls.dateMs(steadyMs),
+        calls.leaps());
   }
 
   /** Whether three or more clocks were behind the last reading. */
@@ -93,7 +94,7 @@ public final class RegionClock {
     look(steadyMs, wallMs);
     // A machine that wakes from a suspend need not wait for a time that the others never doubted.
     if (theirs.agreed() && agree(theirs.believedMs(), steadyMs + seenOffsetMs)) {
-      believe(seenOffsetMs);
+      believe(seenOffsetMs, steadyMs);
     }
     calls.heard(theirs, hadMajority, steadyMs);
   }
@@ -111,14 +112,14 @@ public final class RegionClock {
     if (agree(offsetMs, believedOffsetMs)
         || steadyMs - steppedAtMs >= SETTLES_MS
         || (hasMajority && !hadMajority)) {
-      believe(offsetMs);
+      believe(offsetMs, steadyMs);
     }
     hadMajority = hasMajority;
   }
 
-  private void believe(long offsetMs) {
+  private void believe(long offsetMs, long steadyMs) {
     believedOffsetMs = offsetMs;
-    calls.follow(offsetMs);
+    calls.follow(offsetMs, steadyMs);
   }
 
   static boolean agree(long oneMs, long otherMs) {

@@ -84,7 +84,9 @@ final class ShardCapture extends ShardReader implements Commit.Visitor {
     present.addAll(ShardMeta.rowsOf(shard.acceptedLosses()));
     present.addAll(
         ForgottenCalls.entries(
-            shard.meta().forgottenThroughMs(), shard.meta().keysForgottenThroughMs()));
+            shard.meta().forgottenThroughMs(),
+            shard.meta().keysForgottenThroughMs(),
+            shard.meta().leaps()));
     List<byte[]> deleted = new ArrayList<>();
     for (long bytes = 0; scanned() && !recorded.isEmpty() && bytes < PAGE_BYTES; ) {
       Map.Entry<byte[], Optional<byte[]>> write = recorded.pollFirstEntry();

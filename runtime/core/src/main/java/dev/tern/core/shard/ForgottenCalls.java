@@ -1,8 +1,12 @@
 package dev.tern.core.shard;
 
+import static dev.tern.core.cluster.DateLeaps.KEY_LASTS_MS;
+import static dev.tern.core.cluster.DateLeaps.SLACK_MS;
+
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.cluster.CallClock;
+import dev.tern.core.cluster.DateLeaps;
 import dev.tern.core.store.Store;
 import java.util.List;
 
@@ -12,16 +16,13 @@ import java.util.List;
  * is saved in the same batch or an earlier one. No clock need be right for that: the clock only
  * puts forgetting off, until no call that is still being retried would be turned away for it.
  *
+ * <p>A repeat of a key bears a date of its own, so the date that is saved allows for the key's
+ * lifetime and for the {@link DateLeaps} within it.
+ *
  * <p>A sequencer's keys have a date of their own. An update may wait in a journal for as long as a
  * partition lasts, and only they are kept for that long.
  */
 public final class ForgottenCalls {
-  /** For so long a key names one call, so its repeats may bear dates that are so much later. */
-  public static final long KEY_LASTS_MS = 15 * 60_000;
-
-  /** For callers whose dates differ. Times are also rounded up to it, so that saves are few. */
-  private static final long SLACK_MS = 30_000;
-
   /** The longest deadline of a caller. */
   private static final long RETRIED_FOR_MS = 3 * 60_000;
 
@@ -29,29 +30,38 @@ public final class ForgottenCalls {
   private static final long KEPT_MS = KEY_LASTS_MS + 2 * SLACK_MS + RETRIED_FOR_MS;
 
   private final Shard shard;
+  private final Runnable leapListener;
 
   ForgottenCalls(Shard shard) {
     this.shard = shard;
+    this.leapListener = () -> shard.schedule(0, this::learnLeaps);
   }
 
   /** Whether a call of this date that has no outcome may have had one. 0 is no date. */
   public boolean mayInclude(long bornMs) {
-    return bornMs != 0 && bornMs <= shard.meta().forgottenThroughMs();
+    return bornMs != 0 && (bornMs <= shard.meta().forgottenThroughMs() || heldAfterLeap(bornMs));
   }
 
-  /** Whether the outcome of a call of this date can be dropped with no more ado. */
+  /** A region that was cut off may tell of its leap only after the first call is forgotten. */
+  private boolean heldAfterLeap(long bornMs) {
+    DateLeaps leaps = clock().leaps();
+    return leaps.mayRepeatAcross(bornMs, shard.meta().forgottenThroughMs() - KEY_LASTS_MS)
+        && leaps.shiftedMs(bornMs) + KEPT_MS - KEY_LASTS_MS <= dateMs();
+  }
+
+  /** Whether the outcomes of all calls up to this date can be dropped with no more ado. */
   public boolean cover(long bornMs) {
-    return bornMs == 0 || lastRepeatMs(bornMs) <= shard.meta().forgottenThroughMs();
+    return bornMs == 0 || covers(shard.meta().leaps().mostShiftedMs(bornMs));
   }
 
   /** Says whether an expired outcome of this date may be dropped, and if so takes note of it. */
   public boolean tryForget(long bornMs) {
-    if (cover(bornMs)) {
+    if (bornMs == 0 || covers(shiftedMs(bornMs))) {
       return true;
     }
     boolean old = isOld(bornMs, 0);
     if (old) {
-      raise(lastRepeatMs(bornMs), 0);
+      raise(lastRepeatMs(shiftedMs(bornMs)), 0);
     }
     return old;
   }
@@ -62,7 +72,8 @@ public final class ForgottenCalls {
   public boolean tryForgetKey(long bornMs, long resolvedAgoMs) {
     boolean old = isOld(bornMs, resolvedAgoMs);
     if (old && bornMs != 0) {
-      raise(lastRepeatMs(bornMs), lastRepeatMs(bornMs));
+      long throughMs = lastRepeatMs(shiftedMs(bornMs));
+      raise(throughMs, throughMs);
     }
     return old;
   }
@@ -75,20 +86,25 @@ public final class ForgottenCalls {
   /** What goes along with outcomes to another shard, the {@link ExpiredTaskDays} included. */
   public List<Store.Entry> entries() {
     ShardMeta meta = shard.meta();
-    return entries(meta.forgottenDays(), meta.forgottenThroughMs(), meta.keysForgottenThroughMs());
+    return entries(
+        meta.forgottenDays(),
+        meta.forgottenThroughMs(),
+        meta.keysForgottenThroughMs(),
+        meta.leaps());
   }
 
   /** What a backup holds. A restore leaves every earlier task in doubt, so it needs no days. */
-  public static List<Store.Entry> entries(long throughMs, long keysThroughMs) {
-    return entries(ExpiredTaskDays.NONE, throughMs, keysThroughMs);
+  public static List<Store.Entry> entries(long throughMs, long keysThroughMs, DateLeaps leaps) {
+    return entries(ExpiredTaskDays.NONE, throughMs, keysThroughMs, leaps);
   }
 
-  private static List<Store.Entry> entries(ExpiredTaskDays days, long throughMs, long keysMs) {
-    if (throughMs == 0 && days.equals(ExpiredTaskDays.NONE)) {
+  private static List<Store.Entry> entries(
+      ExpiredTaskDays days, long throughMs, long keysMs, DateLeaps leaps) {
+    if (throughMs == 0 && days.equals(ExpiredTaskDays.NONE) && leaps.equals(DateLeaps.NONE)) {
       return List.of();
     }
     Output out = new Output().writeRaw(days.toBytes()).writeVarLong(throughMs).writeVarLong(keysMs);
-    return List.of(new Store.Entry(ExpiredTaskDays.KEY, out.toBytes()));
+    return List.of(new Store.Entry(ExpiredTaskDays.KEY, leaps.write(out).toBytes()));
   }
 
   /** Takes on one of another shard's {@link #entries}. */
@@ -96,6 +112,21 @@ public final class ForgottenCalls {
     Input in = new Input(entry.value());
     shard.meta().forget(ExpiredTaskDays.read(in));
     raise(in.readVarLong(), in.readVarLong());
+    shard.meta().learn(DateLeaps.read(in));
+  }
+
+  /** Has each leap saved at once, since the clocks may be right again when the nodes next start. */
+  void watchLeaps() {
+    clock().addLeapListener(leapListener);
+    learnLeaps();
+  }
+
+  void close() {
+    clock().removeLeapListener(leapListener);
+  }
+
+  private void learnLeaps() {
+    shard.meta().learn(clock().leaps());
   }
 
   /** Has callers told a later date than any that is forgotten, whatever the clocks now say. */
@@ -113,11 +144,19 @@ public final class ForgottenCalls {
   }
 
   private boolean isOld(long bornMs, long agoMs) {
-    return bornMs + KEPT_MS <= clock().ownDateMs(shard.site().loop().millis()) - agoMs;
+    return shiftedMs(bornMs) + KEPT_MS <= clock().ownDateMs(shard.site().loop().millis()) - agoMs;
   }
 
   private CallClock clock() {
     return shard.site().regionClock().calls();
+  }
+
+  private long shiftedMs(long bornMs) {
+    return shard.meta().leaps().shiftedMs(bornMs);
+  }
+
+  private boolean covers(long shiftedMs) {
+    return lastRepeatMs(shiftedMs) <= shard.meta().forgottenThroughMs();
   }
 
   private static long lastRepeatMs(long bornMs) {

@@ -94,6 +94,7 @@ public final class Shard {
                 staged.dropLeftovers();
                 forgotten.announce();
                 memories.open(stored.hasMemories());
+                forgotten.watchLeaps();
                 opened.accept(senders);
               });
         });
@@ -375,6 +376,7 @@ public final class Shard {
   /** Ends the epoch here. What is not yet sealed is never written. */
   public void close() {
     closed = true;
+    forgotten.close();
     try {
       tracking.end();
       memories.discard();

@@ -3,6 +3,7 @@ package dev.tern.core.shard;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.cluster.Cluster;
+import dev.tern.core.cluster.DateLeaps;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.state.ClientOutcomes;
 import dev.tern.core.store.StoppedStore;
@@ -53,6 +54,8 @@ public final class ShardMeta {
    * @param coldStart see {@link #trustedColdStart}
    * @param forgottenThroughMs see {@link #forgottenThroughMs}
    * @param keysForgottenThroughMs see {@link #keysForgottenThroughMs}
+   * @param dateMs that of a call made when this was saved, or 0
+   * @param leaps see {@link #leaps}
    */
   record Stored(
       long clockS,
@@ -72,7 +75,9 @@ public final class ShardMeta {
       LossWindow lossWindow,
       long coldStart,
       long forgottenThroughMs,
-      long keysForgottenThroughMs) {
+      long keysForgottenThroughMs,
+      long dateMs,
+      DateLeaps leaps) {
     static final Stored FRESH =
         new Stored(
             1,
@@ -92,7 +97,9 @@ public final class ShardMeta {
             LossWindow.NONE,
             0,
             0,
-            0);
+            0,
+            0,
+            DateLeaps.NONE);
 
     static Stored read(Input in) {
       long clockS = in.readVarLong();
@@ -117,7 +124,9 @@ public final class ShardMeta {
           // And format 5 here.
           in.remaining() > 0 ? in.readLong() : 0,
           in.remaining() > 0 ? in.readVarLong() : 0,
-          in.remaining() > 0 ? in.readVarLong() : 0);
+          in.remaining() > 0 ? in.readVarLong() : 0,
+          in.remaining() > 0 ? in.readVarLong() : 0,
+          in.remaining() > 0 ? DateLeaps.read(in) : DateLeaps.NONE);
     }
 
     byte[] toBytes() {
@@ -140,6 +149,8 @@ public final class ShardMeta {
           .writeLong(coldStart)
           .writeVarLong(forgottenThroughMs)
           .writeVarLong(keysForgottenThroughMs)
+          .writeVarLong(dateMs)
+          .writeRaw(leaps.write(new Output()).toBytes())
           .toBytes();
     }
   }
@@ -155,6 +166,7 @@ public final class ShardMeta {
   private long coldStart;
   private long forgottenThroughMs;
   private long keysForgottenThroughMs;
+  private DateLeaps leaps = DateLeaps.NONE;
   private boolean savedInEpoch;
   private boolean copiesHeld;
 
@@ -186,7 +198,8 @@ public final class ShardMeta {
   /** What a backup of such a shard holds of its {@link ForgottenCalls}. */
   public static List<Store.Entry> forgottenIn(List<Store.Entry> entries) {
     Stored stored = storedIn(entries);
-    return ForgottenCalls.entries(stored.forgottenThroughMs(), stored.keysForgottenThroughMs());
+    return ForgottenCalls.entries(
+        stored.forgottenThroughMs(), stored.keysForgottenThroughMs(), stored.leaps());
   }
 
   private static Stored storedIn(List<Store.Entry> entries) {
@@ -354,6 +367,21 @@ public final class ShardMeta {
     }
   }
 
+  /** The leaps that may lie between a call whose outcome is here and a repeat of its key. */
+  public DateLeaps leaps() {
+    return leaps;
+  }
+
+  void learn(DateLeaps more) {
+    DateLeaps all = leaps.with(more);
+    if (!all.equals(leaps)) {
+      leaps = all;
+      if (stored.hasMemories()) {
+        save(true, stored.heir(), stored.topologyVersion());
+      }
+    }
+  }
+
   /** Whether a region is out of reach, or was in the last quarter of an hour, under any epoch. */
   public boolean latelyApart() {
     return clock.nowS() < outageCountsUntilS();
@@ -385,6 +413,11 @@ public final class ShardMeta {
     coldStart = found.coldStart();
     forgottenThroughMs = found.forgottenThroughMs();
     keysForgottenThroughMs = found.keysForgottenThroughMs();
+    // Every node may have restarted since, so that none can tell a leap from the time that passed.
+    leaps =
+        found.hasMemories() && found.dateMs() != 0
+            ? found.leaps().with(found.dateMs(), shard.forgotten().dateMs())
+            : found.leaps();
     clock.startAt(found.clockS(), found.receiptCapS());
     lossWindow = found.lossWindow().after(shard.acceptedLosses(), clock.nowS());
     if (!lossWindow.equals(found.lossWindow())) {
@@ -455,7 +488,9 @@ public final class ShardMeta {
             lossWindow,
             coldStart,
             forgottenThroughMs,
-            keysForgottenThroughMs);
+            keysForgottenThroughMs,
+            shard.forgotten().dateMs(),
+            leaps);
     savedInEpoch = true;
     stored = next;
     shard.put(StoreKeys.META, next.toBytes());

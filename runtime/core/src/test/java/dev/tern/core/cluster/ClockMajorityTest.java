@@ -27,7 +27,8 @@ class ClockMajorityTest {
   private void hear(int node, long sentMs, long nowMs) {
     long toldMs = OFFSET_MS + sentMs;
     ClockReading told =
-        new ClockReading(toldMs, toldMs, ClockReading.NO_MAJORITY, toldMs, 0, toldMs);
+        new ClockReading(
+            toldMs, toldMs, ClockReading.NO_MAJORITY, toldMs, 0, toldMs, DateLeaps.NONE);
     majority.heard(node(node), told, OFFSET_MS + nowMs, nowMs);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
+import dev.tern.core.cluster.DateLeaps;
 import dev.tern.core.state.ClientOutcomes;
 import java.util.HexFormat;
 import java.util.List;
@@ -52,7 +53,9 @@ final class OldRecordsTest {
                 LossWindow.NONE,
                 0,
                 0,
-                0));
+                0,
+                0,
+                DateLeaps.NONE));
   }
 
   @Test

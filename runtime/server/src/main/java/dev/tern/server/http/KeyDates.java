@@ -1,7 +1,7 @@
 package dev.tern.server.http;
 
 import dev.tern.api.spi.Request;
-import dev.tern.core.shard.ForgottenCalls;
+import dev.tern.core.cluster.DateLeaps;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +57,6 @@ final class KeyDates {
    * came still runs. After that it grows old, however late it arrives.
    */
   static Request dated(Request request, long keyDateMs, long nowMs) {
-    return request.withBornMs(
-        Math.clamp(nowMs, keyDateMs, keyDateMs + ForgottenCalls.KEY_LASTS_MS));
+    return request.withBornMs(Math.clamp(nowMs, keyDateMs, keyDateMs + DateLeaps.KEY_LASTS_MS));
   }
 }

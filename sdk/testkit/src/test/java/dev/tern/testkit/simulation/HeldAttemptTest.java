@@ -39,6 +39,7 @@ final class HeldAttemptTest {
   }
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private long clockErrorMs;
 
   static Stream<Arguments> calls() {
     return Stream.of(Kind.values())
@@ -170,6 +171,104 @@ final class HeldAttemptTest {
     deliver(scenario.inEast, held);
 
     assertThat(log(Kind.SINGLE)).containsExactly(1L, 9L);
+  }
+
+  /** What else happens around a leap of the region's time. */
+  enum Leap {
+    STAYS,
+    COMES_IN_STEPS,
+    FOLLOWS_A_STEP_BACK,
+    COMES_WHILE_ALL_NODES_ARE_DOWN,
+    IS_UNDONE,
+    IS_UNDONE_WHILE_ALL_NODES_ARE_DOWN
+  }
+
+  static Stream<Arguments> leaps() {
+    return Stream.of(Kind.values())
+        .flatMap(kind -> Stream.of(Leap.values()).map(leap -> Arguments.of(kind, leap)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("leaps")
+  void norIsARepeatThatWasDatedAfterALeap(Kind kind, Leap leap) {
+    Request keyed = first(kind, true);
+    scenario.settled(scenario.inWest, keyed);
+    switch (leap) {
+      case COMES_IN_STEPS -> {
+        for (int step = 1; step <= 10; step++) {
+          setAllClocks(step * 5 * MINUTE_MS);
+        }
+      }
+      case FOLLOWS_A_STEP_BACK -> setAllClocks(-HOUR_MS);
+      case COMES_WHILE_ALL_NODES_ARE_DOWN -> restartAll(50 * MINUTE_MS);
+      default -> {}
+    }
+    setAllClocks(50 * MINUTE_MS);
+    CallMessage.Call held = make(scenario.newClientInWest(), keyed);
+    switch (leap) {
+      case IS_UNDONE -> setAllClocks(0);
+      case IS_UNDONE_WHILE_ALL_NODES_ARE_DOWN -> restartAll(0);
+      default -> {}
+    }
+    forget(kind);
+
+    deliver(scenario.inWest, held);
+    scenario.world.runForMs(HOUR_MS);
+    deliver(scenario.inWest, held);
+
+    assertThat(log(kind)).containsExactly(1L, 9L);
+    assertThat(scenario.cluster.count(HostStats.Event.CALL_TOO_OLD)).isPositive();
+  }
+
+  /** A later key is forgotten while the first must still be kept. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 45})
+  void norIfTheLeapWasUndoneAndTheActorHasMoved(int afterMinutes) {
+    Request keyed = first(Kind.SINGLE, true);
+    scenario.settled(scenario.inWest, keyed);
+    setAllClocks(90 * MINUTE_MS);
+    Request held = datedNow(keyed);
+    setAllClocks(0);
+    scenario.world.runForMs(2 * MINUTE_MS);
+    scenario.settled(scenario.inWest, append(Kind.SINGLE, 2).withIdempotencyKey("later"));
+    scenario.deploy(Simulation.PROBES);
+    scenario.world.runForMs(afterMinutes * MINUTE_MS);
+    scenario.settled(scenario.inEast, append(Kind.SINGLE, 9).withMoveHere());
+    scenario.world.runForMs(40 * MINUTE_MS);
+
+    scenario.settled(scenario.inEast, held);
+
+    assertThat(log(Kind.SINGLE)).containsExactly(1L, 2L, 9L);
+  }
+
+  /** The actor's region has forgotten the first call by the time that it hears of the leap. */
+  @Test
+  void norIfTheLeapWasInARegionThatWasCutOff() {
+    Request keyed = first(Kind.SINGLE, true);
+    scenario.settled(scenario.inWest, keyed);
+    scenario.partition();
+    scenario.east.nodes().forEach(node -> node.process().stepWallClock(40 * MINUTE_MS));
+    scenario.world.runForMs(5 * MINUTE_MS);
+    Request held = keyed.withBornMs(scenario.inEast.dateMs());
+    scenario.world.runForMs(35 * MINUTE_MS);
+    scenario.heal();
+    scenario.world.runForMs(10_000);
+
+    assertThat(scenario.settled(scenario.inEast, held)).isEqualTo(CallDates.TOO_OLD);
+    assertThat(log(Kind.SINGLE)).containsExactly(1L);
+  }
+
+  /** As an HTTP caller with a right clock dates its calls. */
+  @Test
+  void aLeapThatWasSoonUndoneTurnsNoRightDateAway() {
+    scenario.settled(scenario.inWest, first(Kind.SINGLE, true));
+    setAllClocks(200 * HOUR_MS);
+    setAllClocks(0);
+    scenario.world.runForMs(HOUR_MS);
+    long trueMs = scenario.inWest.process().newLoop().wallMs();
+
+    assertThat(scenario.settled(scenario.inWest, append(Kind.SINGLE, 2).withBornMs(trueMs)))
+        .isInstanceOf(Answer.Confirmed.class);
   }
 
   /** The node has yet to find the actor, and then waits for its store. */
@@ -324,6 +423,19 @@ final class HeldAttemptTest {
 
   private void stepAllClocks(long byMs) {
     scenario.cluster.nodes().forEach(node -> node.process().stepWallClock(byMs));
+  }
+
+  /** Returns once the step is believed. */
+  private void setAllClocks(long errorMs) {
+    stepAllClocks(errorMs - clockErrorMs);
+    clockErrorMs = errorMs;
+    scenario.world.runForMs(75_000);
+  }
+
+  private void restartAll(long errorMs) {
+    scenario.cluster.nodes().forEach(node -> node.setClockErrorMs(errorMs));
+    clockErrorMs = errorMs;
+    scenario.deploy(Simulation.PROBES);
   }
 
   private List<Long> log(Kind kind) {

@@ -43,7 +43,7 @@ final class MessagesFuzzTest {
             ViewUpdate.NONE,
             Collections.nCopies(1000, Assignment.NONE),
             ClusterMessage.Lease.NONE,
-            new ClockReading(1, 1, 0, 1, 0, 1))
+            new ClockReading(1, 1, 0, 1, 0, 1, DateLeaps.NONE.with(1_000_000, 2_000_000)))
         .write(out);
     return Stream.concat(Stream.of(out.toBytes()), deepMessages().map(Decoding::encode));
   }
