@@ -272,7 +272,7 @@ public final class OwnershipRecord extends Activation {
         region(),
         location.generation(),
         occupied() ? resident().savedVersion() : 0,
-        occupied() && LiveState.marksDeletion(state()));
+        occupied() && LiveState.isDeleted(state()));
   }
 
   boolean singleInstance() {

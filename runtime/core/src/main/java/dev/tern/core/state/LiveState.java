@@ -1,25 +1,16 @@
 package dev.tern.core.state;
 
-import dev.tern.api.Rejected;
-import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.IncompleteArgument;
-import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.NewerArgument;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.RunStopped;
-import dev.tern.api.spi.codec.Codec;
-import dev.tern.api.spi.codec.HalfCharacters;
-import dev.tern.api.spi.codec.StateWriting;
-import dev.tern.api.spi.codec.UnknownFields;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.schema.SchemaHistory;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -46,10 +37,6 @@ import org.jspecify.annotations.Nullable;
  * update.
  */
 public final class LiveState {
-  private static final Answer RESULT_TOO_LARGE =
-      new Answer.Invalid(
-          Answer.Flaw.TOO_LARGE,
-          "the result passes " + Limits.RESULT_BYTES + " bytes; return less");
 
   public static final Answer NEWER_ARGUMENT =
       new Answer.Refused(
@@ -58,12 +45,6 @@ public final class LiveState {
 
   /** Bounds the turn that {@link #applyAndEncode} takes, over all its calls on one object. */
   private static final long MAX_CAREFUL_BYTES = 128 << 20;
-
-  /**
-   * The whole state of a deleted actor, which no codec writes. Being a state, it is stored, handed
-   * over and pushed to copies like any other.
-   */
-  private static final byte[] DELETED = {0, 'g', 'o', 'n', 'e'};
 
   public static final Answer WAS_DELETED = new Answer.Rejected("the actor was deleted", false);
   public static final Answer TOO_MANY_EFFECTS =
@@ -77,30 +58,13 @@ public final class LiveState {
   /** An unsavable update stays in a view if more would fail without it, as each costs an undo. */
   private static final int MOST_DEPENDANTS = 4;
 
-  private static final long DISCARDED = Long.MAX_VALUE;
-
-  private final ActorType<Object> type;
-  private final ActorId id;
-  private final ActorFailures failures;
-  private final Supplier<SchemaHistory> deployed;
-  private Output scratch;
-  private boolean ownsScratch;
   private final TurnContext context;
+  private final KeptEffects effects = new KeptEffects();
+  private final ActorObject object;
   private RedoLog sinceCheckpoint = new RedoLog();
-  private byte[] checkpoint;
   private long version;
-  private @Nullable Object actor;
-
-  /** What another build stored in the actor, and this one only carries. */
-  private @Nullable UnknownFields unknownFields;
 
   private long carefulBytes;
-
-  /** Why the state that was last written could not be read back, if it could not. */
-  private @Nullable Throwable readBackFailure;
-
-  /** Why it could not be written, if its codec threw. */
-  private @Nullable Throwable writeFailure;
 
   /** Whether the update under way has run before, so that its failure is not counted again. */
   private boolean repeating;
@@ -108,44 +72,16 @@ public final class LiveState {
   /** Whether {@link #leaveOutUnsavable} is under way. */
   private boolean searching;
 
-  private boolean loadFailed;
-  private boolean keepsHalves;
-
-  /** Whether the object is yet to have its first update. */
-  private boolean newborn;
-
-  private boolean deleted;
-
   /** Whether a query has had the object, which it may have changed, since the checkpoint. */
   private boolean queried;
-
-  /** Whether the object has had an unproved query, or an update: its maps may change when read. */
-  private boolean unfitToShare;
-
-  /** Whether an update has had the object since it was loaded, or its collections were checked. */
-  private boolean unchecked;
 
   /** Whether it has to be loaded anew, and could not be saved for that. */
   private boolean reloadFailed;
 
-  /** What the updates have asked for since {@link #takeEffects}, its weight, and the most. */
-  private List<Effect> effects = List.of();
-
-  private long effectBytes;
-  private long effectRoomBytes = DISCARDED;
-  private LetterBudgetCharges surcharges = LetterBudgetCharges.NONE;
-  private UpdateOrigin origin = UpdateOrigin.UNKNOWN;
-
   /** Whether what has been answered or asked for may be untrue of the state as it now is. */
   private boolean diverged;
 
-  private @Nullable StopCause stop;
-
-  /** The answer to the last run in which the actor's own code threw {@link Rejected}. */
-  private @Nullable Answer declined;
-
   /** Nothing is decoded until it is needed. The scratch buffer is used only within a call. */
-  @SuppressWarnings("unchecked") // Only objects that the type itself made are passed back to it.
   public LiveState(
       ActorType<?> type,
       ActorId id,
@@ -154,47 +90,34 @@ public final class LiveState {
       Supplier<SchemaHistory> deployed,
       Output scratch,
       ActorFailures failures) {
-    this.failures = failures;
-    this.type = (ActorType<Object>) type;
-    this.id = id;
-    this.checkpoint = state;
     this.version = version;
-    this.scratch = scratch;
     this.context = new TurnContext(id, deployed.get().secret());
-    this.deployed = deployed;
-    this.deleted = Arrays.equals(state, DELETED);
-  }
-
-  /** Whether a saved state is that of a deleted actor. */
-  public static boolean marksDeletion(byte[] state) {
-    return Arrays.equals(state, DELETED);
+    this.object = new ActorObject(type, id, deployed, scratch, failures, context, effects);
+    object.startFrom(state, version == 0);
   }
 
   /** Stops sharing the scratch buffer, so that this object can be lent to another thread. */
   public void useOwnScratch() {
-    if (!ownsScratch) {
-      ownsScratch = true;
-      scratch = new Output();
-    }
+    object.useOwnScratch();
   }
 
   /** What has spoiled this object, if anything has. Drop it then, or {@link #recover} it. */
   public @Nullable StopCause stop() {
-    return stop;
+    return object.stop();
   }
 
   /** For a state that is never saved: goes back to before a stop, unless that is stopped too. */
   public void recover() {
-    stop = null;
+    object.forgetStop();
     redo();
   }
 
   public static boolean isDeleted(byte[] savedState) {
-    return Arrays.equals(savedState, DELETED);
+    return ActorObject.isDeleted(savedState);
   }
 
   public boolean deleted() {
-    return deleted;
+    return object.deleted();
   }
 
   /**
@@ -202,43 +125,36 @@ public final class LiveState {
    * calls this, so nothing comes of a tentative run.
    */
   public void keepEffects(long roomBytes) {
-    effectRoomBytes = roomBytes;
+    effects.keepUpTo(roomBytes);
   }
 
   /** Says where the next updates come from. */
   public void setOrigin(UpdateOrigin next) {
-    origin = next;
+    effects.setOrigin(next);
   }
 
   public void setSurcharges(LetterBudgetCharges next) {
-    surcharges = next;
+    effects.setSurcharges(next);
   }
 
   /** Whether the answer just given is the actor's own decision, as its deletion was too. */
   @SuppressWarnings("ReferenceEquality") // A failure could have the same words.
   public boolean isDeliberate(Answer answer) {
-    return answer == declined || answer == WAS_DELETED;
+    return answer == object.declined() || answer == WAS_DELETED;
   }
 
   public boolean hasEffects() {
-    return !effects.isEmpty();
+    return effects.count() > 0;
   }
 
   /** What the updates since the last call have asked for, in order. */
   public List<Effect> takeEffects() {
-    List<Effect> taken = effects;
-    effects = List.of();
-    effectBytes = 0;
-    return taken;
+    return effects.take();
   }
 
   /** Whether the update is one that only another build has. */
   public boolean lacks(RecordedUpdate update) {
-    return !isUpdate(update.method()) && !type.hasDropped(update.method());
-  }
-
-  private boolean isUpdate(int method) {
-    return type.method(method) instanceof ActorMethod it && it.kind() == ActorMethod.Kind.UPDATE;
+    return object.lacks(update.method());
   }
 
   /**
@@ -247,24 +163,11 @@ public final class LiveState {
    * caller's. Only an update that could be rejected before they are read has them decoded here.
    */
   public @Nullable Answer refusalOfArguments(RecordedUpdate update) {
-    boolean readByRun = update.ifVersion() == Request.ANY_VERSION && version > 0 && !deleted;
-    if (readByRun || update.isWithdrawal() || !isUpdate(update.method())) {
+    boolean readByRun = update.ifVersion() == Request.ANY_VERSION && version > 0 && !deleted();
+    if (readByRun || update.isWithdrawal() || !object.isUpdate(update.method())) {
       return null;
     }
-    try {
-      type.checkArguments(update.method(), update.arguments(), context);
-      return null;
-    } catch (RunStopped e) {
-      spoil(e, StopCause.During.METHOD, update);
-      return StopCause.REFUSAL;
-    } catch (Malformed e) {
-      return awaitsBuild(e, type, deployed.get()) ? NEWER_ARGUMENT : null;
-    } catch (OutOfMemoryError e) {
-      throw e;
-    } catch (Throwable _) {
-      // The run meets the same, here or at the sequencer, and answers for it.
-      return null;
-    }
+    return object.checkArguments(update);
   }
 
   /** Whether a later build may take the arguments that this one could not. */
@@ -274,7 +177,7 @@ public final class LiveState {
   }
 
   public ActorId id() {
-    return id;
+    return object.id();
   }
 
   public long version() {
@@ -285,24 +188,7 @@ public final class LiveState {
    * Null if the state can be run; otherwise the refusal that says why this build cannot read it.
    */
   public Answer.@Nullable Refused unreadable() {
-    try {
-      if (!deleted && stop == null) {
-        actor();
-      }
-      return stop == null ? null : StopCause.REFUSAL;
-    } catch (RunStopped e) {
-      spoil(e, StopCause.During.DECODING, null);
-      return StopCause.REFUSAL;
-    } catch (OutOfMemoryError e) {
-      throw e;
-    } catch (Throwable e) {
-      String where = failures.report(type.name(), ActorFailures.LOADING, id.key(), e, !loadFailed);
-      loadFailed = true;
-      if (!isOwner() && (searching || !sinceCheckpoint.isEmpty())) {
-        stop = StateLoss.undoCutShort();
-      }
-      return StateLoss.unreadable(type, id, where);
-    }
+    return object.load(!isOwner() && (searching || !sinceCheckpoint.isEmpty()));
   }
 
   /**
@@ -311,29 +197,22 @@ public final class LiveState {
    */
   public Answer.@Nullable Refused unwritable() {
     Answer.Refused unreadable = unreadable();
-    if (unreadable != null
-        || deleted
-        || unknownFields == null
-        || !unknownFields.hasNewerWithin(actor())) {
-      return unreadable;
-    }
-    return StateLoss.unwritable(type, id, failures);
+    return unreadable != null ? unreadable : object.unwritable();
   }
 
   /** Answers {@code Confirmed}, as if this state were; or {@code Rejected} or {@code Invalid}. */
   public Answer query(int method, byte[] arguments, long wallMs) {
-    boolean mayChange = !type.onlyReads(method);
+    boolean mayChange = !object.onlyReads(method);
     if (isOwner() || mayChange) {
       fixCheckpoint();
     }
     reloadIfItWouldShow();
-    if (queried && (unfitToShare || checkpoint.length <= MAX_UNSHARED_BYTES)) {
-      actor = null;
+    if (queried && (!object.fitToShare() || checkpointBytes() <= MAX_UNSHARED_BYTES)) {
+      object.drop();
     }
     queried = sinceCheckpoint.isEmpty();
     Answer answer = invoke(RecordedUpdate.ofQuery(method, arguments, wallMs), false);
-    unfitToShare |= mayChange;
-    if (mayChange && !queried && stop == null && !isOwner()) {
+    if (mayChange && !queried && stop() == null && !isOwner()) {
       // No checkpoint could be taken.
       redo();
     }
@@ -366,33 +245,26 @@ public final class LiveState {
    * leaves a state which cannot be saved. That is slow, so after many it answers {@code Refused}.
    */
   public Answer applyAndEncode(RecordedUpdate update) {
-    carefulBytes += checkpoint.length;
+    carefulBytes += checkpointBytes();
     if (carefulBytes > MAX_CAREFUL_BYTES) {
       return StateLoss.TOO_MANY_TO_TRY;
     }
-    int effectsBefore = effects.size();
+    int effectsBefore = effects.count();
     repeating = true;
     Answer answer = apply(update);
     repeating = false;
     if (answer instanceof Answer.Confirmed && encode() == null) {
-      if (stop != null) {
-        return spoil(stop.error(), StopCause.During.SAVING, update).verdict();
+      if (stop() instanceof StopCause stop) {
+        return object.spoil(stop.error(), StopCause.During.SAVING, update).verdict();
       }
-      effects = new ArrayList<>(effects.subList(0, effectsBefore));
+      effects.truncate(effectsBefore);
       version--;
       sinceCheckpoint.removeLast();
-      carefulBytes += scratch.size();
-      answer = whyUnsaved(update);
+      carefulBytes += object.writtenBytes();
+      answer = object.whyUnsaved(update);
       undo();
     }
     return answer;
-  }
-
-  private Answer whyUnsaved(RecordedUpdate update) {
-    Throwable failure = writeFailure != null ? writeFailure : readBackFailure;
-    return failure == null
-        ? StateLoss.TOO_LARGE
-        : StateLoss.unsavable(writeFailure == null, report(update, failure, true));
   }
 
   /**
@@ -400,17 +272,19 @@ public final class LiveState {
    * answers so far describe; then start again, with {@link #applyAndEncode}.
    */
   public byte @Nullable [] encode() {
-    return stop == null && !diverged && checkpoint(Limits.STATE_BYTES) ? checkpoint : null;
+    return stop() == null && !diverged && checkpoint(Limits.STATE_BYTES)
+        ? object.checkpoint()
+        : null;
   }
 
   /** For a state that is never saved: takes a checkpoint of any size, unless its codec fails. */
   public boolean takeCheckpoint(boolean withHalfCharacters) {
-    keepsHalves = withHalfCharacters;
-    return stop == null && checkpoint(Integer.MAX_VALUE);
+    object.keepHalfCharacters(withHalfCharacters);
+    return stop() == null && checkpoint(Integer.MAX_VALUE);
   }
 
   public int checkpointBytes() {
-    return checkpoint.length;
+    return object.checkpoint().length;
   }
 
   /**
@@ -418,33 +292,13 @@ public final class LiveState {
    * collection that a load would replace, and a redo need not look.
    */
   private void reloadIfItWouldShow() {
-    if (!unchecked || actor == null || deleted || reloadFailed) {
-      return;
-    }
-    unchecked = false;
-    if (!isAsLoaded(actor) && stop == null) {
+    if (!reloadFailed && object.loadWouldShow() && stop() == null) {
       if (checkpoint(Integer.MAX_VALUE)) {
-        actor = null;
+        object.drop();
       } else {
         diverged = true;
         reloadFailed = true;
       }
-    }
-  }
-
-  private boolean isAsLoaded(Object whole) {
-    try {
-      return !(type.state().codec() instanceof Codec<?> codec)
-          || codec.isAlwaysAsLoaded()
-          || type.isAsLoaded(whole);
-    } catch (RunStopped e) {
-      spoil(e, StopCause.During.SAVING, null);
-      return false;
-    } catch (OutOfMemoryError e) {
-      throw e;
-    } catch (Throwable _) {
-      // The save meets the same, and answers for it.
-      return false;
     }
   }
 
@@ -460,12 +314,11 @@ public final class LiveState {
     }
     if (queried) {
       queried = false;
-      actor = null;
+      object.drop();
     }
     Answer answer = invoke(update, true);
     if (answer instanceof Answer.Confirmed && context.effects() instanceof List<Effect> asked) {
-      Answer objection = origin.objectionToEffects();
-      answer = objection != null ? objection : keep(asked) ? answer : TOO_MANY_EFFECTS;
+      answer = Objects.requireNonNullElse(effects.keep(asked, context), answer);
     }
     if (answer instanceof Answer.Confirmed) {
       version++;
@@ -476,7 +329,7 @@ public final class LiveState {
         repeating = true;
         answer = run(update);
         repeating = false;
-      } else if (!isOwner() && stop == null && !sinceCheckpoint.isEmpty() && !searching) {
+      } else if (!isOwner() && stop() == null && !sinceCheckpoint.isEmpty() && !searching) {
         // No other failure is journaled, so the sequencer would have nothing to undo.
         if (answer instanceof Answer.Rejected) {
           leaveOutUnsavable();
@@ -493,7 +346,7 @@ public final class LiveState {
    */
   private void leaveOutUnsavable() {
     RedoLog all = sinceCheckpoint;
-    byte[] first = checkpoint;
+    byte[] first = object.checkpoint();
     long lastVersion = version;
     List<RecordedUpdate> updates = all.updates();
     byte[] saved = first;
@@ -505,9 +358,9 @@ public final class LiveState {
       int middle = (good + bad) / 2;
       startFrom(saved, savedVersion, new RedoLog());
       updates.subList(good, middle).forEach(this::apply);
-      if (stop == null && checkpoint(Integer.MAX_VALUE)) {
+      if (stop() == null && checkpoint(Integer.MAX_VALUE)) {
         good = middle;
-        saved = checkpoint;
+        saved = object.checkpoint();
         savedVersion = version;
       } else {
         bad = middle;
@@ -519,9 +372,9 @@ public final class LiveState {
       failures += apply(updates.get(i)) instanceof Answer.Confirmed ? 0 : 1;
     }
     searching = false;
-    if (stop != null) {
+    if (stop() instanceof StopCause stop) {
       startFrom(first, lastVersion, all);
-      spoil(stop.error(), StopCause.During.REDO, null);
+      object.spoil(stop.error(), StopCause.During.REDO, null);
     } else if (failures > MOST_DEPENDANTS) {
       startFrom(first, lastVersion, all);
       redo();
@@ -529,12 +382,10 @@ public final class LiveState {
   }
 
   private void startFrom(byte[] state, long lastVersion, RedoLog since) {
-    checkpoint = state;
     version = lastVersion;
     sinceCheckpoint = since;
     reloadFailed = false;
-    actor = null;
-    deleted = Arrays.equals(state, DELETED);
+    object.startFrom(state, lastVersion == since.size());
   }
 
   /** The result of the update that has just run, and what it asked of its owner. */
@@ -544,198 +395,35 @@ public final class LiveState {
   }
 
   private boolean isOwner() {
-    return effectRoomBytes != DISCARDED;
+    return effects.areKept();
   }
 
   private boolean isSound() {
-    return stop == null && !diverged;
-  }
-
-  private boolean keep(List<Effect> asked) {
-    if (!isOwner()) {
-      return true;
-    }
-    String player = origin.player();
-    context.attributeEffects(player);
-    long failedBytes =
-        origin.isLetter()
-            ? surcharges.bytesAgainstLetter(asked)
-            : surcharges.bytesAgainstCall(asked, player);
-    if (context.effectBytes() > Math.max(0, effectRoomBytes - effectBytes - failedBytes)) {
-      return false;
-    }
-    effectBytes += context.effectBytes();
-    if (effects.isEmpty()) {
-      effects = asked;
-    } else {
-      effects.addAll(asked);
-    }
-    return true;
+    return stop() == null && !diverged;
   }
 
   private boolean checkpoint(int maxBytes) {
-    return HalfCharacters.keptIf(keepsHalves, () -> writeCheckpoint(maxBytes));
-  }
-
-  private boolean writeCheckpoint(int maxBytes) {
     if (sinceCheckpoint.isEmpty()) {
-      return checkpoint.length <= maxBytes;
+      return checkpointBytes() <= maxBytes;
     }
-    readBackFailure = null;
-    writeFailure = null;
-    StateWriting writing = StateWriting.byFields();
-    try {
-      if (deleted) {
-        scratch.truncate(0).writeRaw(DELETED);
-      } else {
-        Object whole = actor();
-        scratch.setUnknownFields(unknownFields);
-        scratch.setStateWriting(writing);
-        type.writeState(whole, scratch.truncate(0));
-      }
-    } catch (RunStopped e) {
-      spoil(e, StopCause.During.SAVING, null);
-      return false;
-    } catch (OutOfMemoryError e) {
-      throw e;
-    } catch (Throwable e) {
-      writeFailure = e;
-      return false;
-    } finally {
-      scratch.setStateWriting(null);
-      scratch.setUnknownFields(null);
-    }
-    if (scratch.size() > maxBytes || !(deleted || type.alwaysReadsBack() || readsBack(writing))) {
+    if (!object.takeCheckpoint(maxBytes)) {
       return false;
     }
-    checkpoint = scratch.toBytes();
     sinceCheckpoint.clear();
     reloadFailed = false;
     return true;
   }
 
-  private boolean readsBack(StateWriting writing) {
-    try {
-      new RoundTripCheck(type, scratch, writing).require(actor(), unknownFields);
-      return true;
-    } catch (RunStopped e) {
-      spoil(e, StopCause.During.SAVING, null);
-      return false;
-    } catch (OutOfMemoryError e) {
-      throw e;
-    } catch (Throwable e) {
-      readBackFailure = e;
-      return false;
-    }
-  }
-
   private Answer invoke(RecordedUpdate turn, boolean updating) {
     // After an undo the checkpoint is read again, and the actor's code need not take it twice.
-    Answer objection =
-        stop != null
-            ? StopCause.REFUSAL
-            : deleted ? WAS_DELETED : actor == null ? unreadable() : null;
+    Answer objection = stop() != null ? StopCause.REFUSAL : deleted() ? WAS_DELETED : unreadable();
     if (objection != null) {
       context.tainted = false;
       return objection;
     }
-    Object target = actor();
-    context.begin(turn);
-    scratch.truncate(0);
-    try {
-      if (updating) {
-        update(target, turn);
-      } else {
-        read(target, turn);
-      }
-    } catch (RunStopped e) {
-      context.tainted = false;
-      return spoil(e, StopCause.During.METHOD, turn).verdict();
-    } catch (Malformed e) {
-      if (awaitsBuild(e, type, deployed.get())) {
-        return NEWER_ARGUMENT;
-      }
-      if (e.getCause() != null) {
-        report(turn, e, counts(updating));
-      } else if (e instanceof IncompleteArgument) {
-        // A dead letter keeps only its kind of cause.
-        failures.warn(
-            type.name(), "incomplete", "an update's arguments do not fit: " + e.getMessage());
-      }
-      return new Answer.Invalid(
-          Answer.Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage());
-    } catch (Rejected e) {
-      declined = ActorFailures.rejection(e);
-      return declined;
-    } catch (OutOfMemoryError e) {
-      throw e;
-    } catch (Throwable e) {
-      return new Answer.Rejected(report(turn, e, counts(updating)), false);
-    }
-    return scratch.size() > Limits.RESULT_BYTES
-        ? RESULT_TOO_LARGE
-        : new Answer.Confirmed(updating ? version + 1 : version, scratch.toBytes());
-  }
-
-  /**
-   * Runs a query. Its result keeps what a later build stored, as the caller may be of that build.
-   */
-  private void read(Object target, RecordedUpdate turn) {
-    if (unknownFields != null && unknownFields.hasNewerWithin(target)) {
-      scratch.setUnknownFields(unknownFields);
-    }
-    try {
-      type.invoke(target, turn.method(), turn.arguments(), context, scratch);
-    } finally {
-      scratch.setUnknownFields(null);
-    }
-  }
-
-  /** Runs an update between the hooks that belong to it. */
-  private void update(Object target, RecordedUpdate turn) {
-    unfitToShare = true;
-    unchecked = true;
-    if (newborn) {
-      type.onCreate(target, context);
-    }
-    if (turn.method() == RecordedUpdate.DELETE) {
-      context.delete();
-    } else if (isUpdate(turn.method())) {
-      type.invoke(target, turn.method(), turn.arguments(), context, scratch);
-    } else {
-      throw new Malformed("this build of " + type.name() + " has no such update");
-    }
-    if (context.deletes()) {
-      type.onDelete(target, context);
-      context.note(new Effect.Deletion());
-      deleted = true;
-    }
-    newborn = false;
-  }
-
-  /** Every copy runs an update, but only its owner's first run is counted. */
-  private boolean counts(boolean updating) {
-    return !updating || (isOwner() && !repeating);
-  }
-
-  private String report(RecordedUpdate turn, Throwable thrown, boolean counted) {
-    String method = type.method(turn.method()) instanceof ActorMethod it ? it.name() : "(delete)";
-    String reason = failures.report(type.name(), method, id.key(), thrown, counted);
-    return thrown instanceof TurnContext.Objection ? reason + ": " + thrown.getMessage() : reason;
-  }
-
-  private StopCause spoil(
-      RunStopped error, StopCause.During during, @Nullable RecordedUpdate update) {
-    // A second call only shifts the blame for the same stop.
-    if (stop == null && update != null) {
-      report(update, error, isOwner() || !isUpdate(update.method()));
-    } else if (stop == null) {
-      String doing = during == StopCause.During.SAVING ? "(save)" : ActorFailures.LOADING;
-      failures.report(type.name(), doing, id.key(), error, true);
-    }
-    actor = null;
-    stop = new StopCause(error, during, update);
-    return stop;
+    // Every copy runs an update, but only its owner's first run is counted.
+    boolean counted = !updating || (isOwner() && !repeating);
+    return object.invoke(turn, updating, updating ? version + 1 : version, counted);
   }
 
   private void undo() {
@@ -746,38 +434,21 @@ public final class LiveState {
 
   /** Sees to it that the updates so far are not run again, or else that none of them is saved. */
   private void fixCheckpoint() {
-    if (stop == null && !checkpoint(Integer.MAX_VALUE)) {
+    if (stop() == null && !checkpoint(Integer.MAX_VALUE)) {
       diverged = true;
     }
   }
 
   private void redo() {
-    actor = null;
-    deleted = Arrays.equals(checkpoint, DELETED);
+    object.revert();
     boolean same =
         sinceCheckpoint.redo(
             update -> invoke(update, true) instanceof Answer.Confirmed it ? outcome(it) : null);
-    if (stop != null) {
-      spoil(stop.error(), StopCause.During.REDO, null);
+    if (stop() instanceof StopCause stop) {
+      object.spoil(stop.error(), StopCause.During.REDO, null);
     } else if (!same && !diverged) {
-      StateLoss.warnOfDivergence(type, id);
+      object.warnOfDivergence();
       diverged = true;
     }
-  }
-
-  private Object actor() {
-    if (actor == null) {
-      newborn = version == sinceCheckpoint.size();
-      unfitToShare = false;
-      unchecked = false;
-      Input stored = new Input(checkpoint);
-      stored.setAddedValues(deployed.get().addedFields().valuesFor(type));
-      actor =
-          newborn
-              ? type.create()
-              : HalfCharacters.keptIf(keepsHalves, () -> type.readState(stored));
-      unknownFields = stored.unknownFields();
-    }
-    return actor;
   }
 }
