@@ -5,7 +5,7 @@ import dev.tern.core.port.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out for certain that a region has not joined. A host's own topology cannot tell that, for
@@ -15,11 +15,9 @@ public final class RegionCheck {
   /** Any caller can make up such keys, and the directory serves the whole cluster. */
   private static final long PAUSE_MS = 250;
 
-  private record Question(Predicate<Topology> claim, Consumer<Boolean> then) {}
-
   private final Loop loop;
   private final Directory directory;
-  private List<Question> waiting = new ArrayList<>();
+  private List<Consumer<@Nullable Topology>> waiting = new ArrayList<>();
   private boolean busy;
 
   public RegionCheck(Loop loop, Directory directory) {
@@ -32,19 +30,21 @@ public final class RegionCheck {
    * the directory did not say.
    */
   public void neverJoined(int region, Consumer<Boolean> then) {
-    verify(latest -> latest.lacks(region), then);
+    readLatest(latest -> then.accept(latest != null && latest.lacks(region)));
   }
 
-  /** The same, for any claim about the topology. */
-  public void verify(Predicate<Topology> claim, Consumer<Boolean> then) {
-    waiting.add(new Question(claim, then));
+  /**
+   * Passes on the topology as it is at some time after now, or null if the directory does not say.
+   */
+  public void readLatest(Consumer<@Nullable Topology> then) {
+    waiting.add(then);
     if (!busy) {
       ask();
     }
   }
 
   private void ask() {
-    List<Question> asked = waiting;
+    List<Consumer<@Nullable Topology>> asked = waiting;
     waiting = new ArrayList<>();
     busy = !asked.isEmpty();
     if (busy) {
@@ -53,10 +53,10 @@ public final class RegionCheck {
     }
   }
 
-  private void answer(List<Question> asked, Result<Topology> latest) {
+  private void answer(List<Consumer<@Nullable Topology>> asked, Result<Topology> latest) {
     loop.scheduleMs(PAUSE_MS, this::ask);
-    for (Question it : asked) {
-      it.then().accept(latest instanceof Result.Ok<Topology> ok && it.claim().test(ok.value()));
+    for (Consumer<@Nullable Topology> it : asked) {
+      it.accept(latest instanceof Result.Ok<Topology> ok ? ok.value() : null);
     }
   }
 }

@@ -142,7 +142,9 @@ final class OpenShard {
     } else if (atOwner && !shard.witnesses().trusted()) {
       attempt.answer(RollbackDetector.UNTRUSTED);
     } else if (atOwner) {
-      ownership.call(attempt);
+      if (attempt.forwarded() || unknownRegions.admits(attempt, this::call)) {
+        ownership.call(attempt);
+      }
     } else if (attempt.forwarded()) {
       // A copy here would issue a receipt that the caller's region knows nothing of.
       attempt.refuse(

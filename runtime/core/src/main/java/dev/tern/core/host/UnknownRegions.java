@@ -28,6 +28,11 @@ final class UnknownRegions {
           Answer.Cause.REGION_UNREACHABLE,
           "the key names a region that this one has not heard of; use a key as it was minted");
 
+  private static final Answer NO_SUCH_REGION =
+      new Answer.Invalid(
+          Answer.Flaw.MALFORMED,
+          "the key looks minted, but no region of its number has joined; mint one, or use a key that does not start with ~NUMBER~");
+
   private record Held(CallAttempt attempt, Consumer<CallAttempt> resume) {}
 
   private final Shard shard;
@@ -42,7 +47,7 @@ final class UnknownRegions {
     this.shard = shard;
   }
 
-  /** Whether a call may go on now. If not, it is refused or resumed within a second. */
+  /** Whether a call may go on now. If not, it is answered or resumed within a second. */
   boolean admits(CallAttempt attempt, Consumer<CallAttempt> resume) {
     int region = attempt.call().actor().birthRegion();
     if (known(region)) {
@@ -70,16 +75,43 @@ final class UnknownRegions {
   private void ask(int region, List<Held> waiting) {
     held.put(region, waiting);
     shard.schedule(WAIT_MS, () -> release(region, waiting));
-    shard.schedule(WAIT_MS + REFUSE_FOR_MS, () -> held.remove(region));
+    shard.schedule(WAIT_MS + REFUSE_FOR_MS, () -> forget(region, waiting));
+    int earlier = waiting.size();
     shard
         .site()
         .regionCheck()
-        .verify(
-            latest -> !latest.lacks(region),
-            hasJoined -> {
-              joined = hasJoined ? Math.max(joined, region) : joined;
-              shard.run(() -> release(region, waiting));
-            });
+        .readLatest(
+            latest ->
+                shard.run(
+                    () -> {
+                      if (latest != null && latest.lacks(region) && !known(region)) {
+                        turnAway(region, waiting, earlier);
+                      } else {
+                        joined = latest != null ? Math.max(joined, region) : joined;
+                        release(region, waiting);
+                      }
+                    }));
+  }
+
+  /** A call that came after the question may have a key of a region that joined in between. */
+  private void turnAway(int region, List<Held> waiting, int earlier) {
+    if (waiting.isEmpty()) {
+      return;
+    }
+    List<Held> all = List.copyOf(waiting);
+    waiting.clear();
+    forget(region, waiting);
+    if (all.size() > earlier) {
+      ask(region, new ArrayList<>(all.subList(earlier, all.size())));
+    }
+    all.subList(0, earlier).forEach(it -> it.attempt().answer(NO_SUCH_REGION));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A later question has a list of its own.
+  private void forget(int region, List<Held> waiting) {
+    if (held.get(region) == waiting) {
+      held.remove(region);
+    }
   }
 
   private void release(int region, List<Held> waiting) {

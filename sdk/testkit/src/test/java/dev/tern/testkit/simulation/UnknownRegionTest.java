@@ -42,7 +42,17 @@ final class UnknownRegionTest {
 
     assertThat(scenario.world.runUntil(() -> scenario.west.is(Topology.Standing.LEFT), 120_000))
         .isTrue();
-    assertThat(answers).singleElement().isInstanceOf(Answer.Refused.class);
+    assertThat(answers).singleElement().isInstanceOf(Answer.Invalid.class);
+  }
+
+  @Test
+  void aCallToASingleInstanceActorIsInvalidEachTime() {
+    for (int i = 0; i < 3; i++) {
+      assertThat(scenario.call(scenario.inEast, TreasuryRef.Requests.mail("~57~made-up", "ana", 1)))
+          .singleElement()
+          .isInstanceOfSatisfying(
+              Answer.Invalid.class, it -> assertThat(it.reason()).contains("looks minted"));
+    }
   }
 
   @Test
@@ -67,7 +77,7 @@ final class UnknownRegionTest {
 
     assertThat(scenario.world.runUntil(() -> scenario.west.is(Topology.Standing.LEFT), 120_000))
         .isTrue();
-    assertThat(answers).singleElement().isInstanceOf(Answer.Refused.class);
+    assertThat(answers).singleElement().isInstanceOf(Answer.Invalid.class);
   }
 
   @Test
