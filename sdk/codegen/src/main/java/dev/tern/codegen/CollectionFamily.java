@@ -1,8 +1,11 @@
 package dev.tern.codegen;
 
 import com.palantir.javapoet.CodeBlock;
+import com.palantir.javapoet.TypeName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.TreeMap;
@@ -16,7 +19,9 @@ enum CollectionFamily {
   SET,
   SORTED_SET,
   MAP,
-  SORTED_MAP;
+  SORTED_MAP,
+  ENUM_SET,
+  ENUM_MAP;
 
   static @Nullable CollectionFamily of(String qualifiedName) {
     return switch (qualifiedName) {
@@ -26,12 +31,28 @@ enum CollectionFamily {
       case "java.util.SortedSet", "java.util.NavigableSet", "java.util.TreeSet" -> SORTED_SET;
       case "java.util.Map", "java.util.SequencedMap", "java.util.LinkedHashMap" -> MAP;
       case "java.util.SortedMap", "java.util.NavigableMap", "java.util.TreeMap" -> SORTED_MAP;
+      case "java.util.EnumSet" -> ENUM_SET;
+      case "java.util.EnumMap" -> ENUM_MAP;
       default -> null;
     };
   }
 
+  /** The family of a collection of this declared one that the expression makes. */
+  CollectionFamily madeBy(String source) {
+    if (this == MAP && source.matches("new (java\\.util\\.)?EnumMap<.*\\)")) {
+      return ENUM_MAP;
+    }
+    return this == SET && source.matches("(java\\.util\\.)?EnumSet\\.\\w+\\([^()]*\\)")
+        ? ENUM_SET
+        : this;
+  }
+
   boolean sorted() {
     return this == SORTED_SET || this == SORTED_MAP;
+  }
+
+  boolean ofEnum() {
+    return this == ENUM_SET || this == ENUM_MAP;
   }
 
   boolean keyed() {
@@ -47,12 +68,16 @@ enum CollectionFamily {
       case SORTED_SET -> TreeSet.class;
       case MAP -> LinkedHashMap.class;
       case SORTED_MAP -> TreeMap.class;
+      case ENUM_SET -> EnumSet.class;
+      case ENUM_MAP -> EnumMap.class;
     };
   }
 
   /** A function from a capacity to an empty collection. */
-  CodeBlock factory() {
+  CodeBlock factory(TypeName key) {
     return switch (this) {
+      case ENUM_SET -> CodeBlock.of("capacity -> $T.noneOf($T.class)", readAs(), key);
+      case ENUM_MAP -> CodeBlock.of("capacity -> new $T<>($T.class)", readAs(), key);
       case LIST, DEQUE -> CodeBlock.of("$T::new", readAs());
       case SET, MAP -> CodeBlock.of("$T::new$L", readAs(), readAs().getSimpleName());
       case SORTED_SET, SORTED_MAP -> CodeBlock.of("capacity -> new $T<>()", readAs());

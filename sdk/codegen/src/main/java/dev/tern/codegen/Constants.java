@@ -10,6 +10,7 @@ import com.palantir.javapoet.FieldSpec;
 import com.palantir.javapoet.NameAllocator;
 import com.palantir.javapoet.ParameterizedTypeName;
 import com.palantir.javapoet.TypeName;
+import dev.tern.api.spi.codec.AdaptedCodec;
 import dev.tern.api.spi.codec.ArrayCodecs;
 import dev.tern.api.spi.codec.Codec;
 import dev.tern.api.spi.codec.Codecs;
@@ -17,11 +18,16 @@ import dev.tern.api.spi.codec.CollectionCodec;
 import dev.tern.api.spi.codec.Declarations;
 import dev.tern.api.spi.codec.EnumCodec;
 import dev.tern.api.spi.codec.MapCodec;
+import dev.tern.api.spi.codec.ObjectArrayCodec;
+import dev.tern.api.spi.codec.ScalarCodecs;
+import dev.tern.api.spi.codec.Shape;
+import dev.tern.api.spi.codec.UnionCodec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.UUID;
 
 /**
  * The private constants of a generated type: its codecs, fields and handles. Each is declared after
@@ -30,14 +36,16 @@ import java.util.Map;
 final class Constants {
   private final ClassName owner;
   private final List<StructModel> structs;
+  private final Mutability mutability;
   private final NameAllocator names = new NameAllocator();
   private final List<FieldSpec> fields = new ArrayList<>();
   private final Map<ValueType, CodeBlock> codecs = new HashMap<>();
-  private final Map<ClassName, ClassName> structCodecs = new HashMap<>();
+  private final Map<TypeName, ClassName> structCodecs = new HashMap<>();
 
   Constants(ActorModel model) {
     owner = model.type();
     structs = model.structs();
+    mutability = new Mutability(structs);
     names.newName("INSTANCE");
     model.methods().forEach(method -> names.newName(method.constant()));
   }
@@ -54,9 +62,9 @@ final class Constants {
   }
 
   /** The nested class that encodes a struct. */
-  ClassName codecClass(ClassName struct) {
+  ClassName codecClass(TypeName struct) {
     return structCodecs.computeIfAbsent(
-        struct, _ -> owner.nestedClass(names.newName(struct.simpleName() + "Codec")));
+        struct, _ -> owner.nestedClass(names.newName(ValueType.wordFor(struct) + "Codec")));
   }
 
   /** An expression for the codec of a type. */
@@ -75,7 +83,32 @@ final class Constants {
           CodeBlock.of("$T.$L", Codecs.class, upper(primitive));
       case ValueType.PackedArray(TypeName element) ->
           CodeBlock.of("$T.$LS", ArrayCodecs.class, upper(element));
-      case ValueType.Scalar(_, String codec) -> CodeBlock.of("$T.$L", Codecs.class, codec);
+      case ValueType.Scalar(_, Shape.Scalar shape) ->
+          switch (shape) {
+            case STRING, INSTANT, DURATION -> CodeBlock.of("$T.$L", Codecs.class, shape);
+            case UUID -> CodeBlock.of("$T.UNIQUE_ID", Codecs.class);
+            default -> CodeBlock.of("$T.$L", ScalarCodecs.class, shape);
+          };
+      case ValueType.ObjectArray(ValueType element) ->
+          declareCodec(
+              type,
+              CodeBlock.of(
+                  "new $T<>($T.class, $L)",
+                  ObjectArrayCodec.class,
+                  ValueType.erase(type.java()),
+                  codec(element)));
+      case ValueType.Union union -> union(union);
+      case ValueType.Adapted it ->
+          declareCodec(
+              type,
+              CodeBlock.of(
+                  "new $T<>($T.class,$Wnew $T(),$W$L, $L, $L)",
+                  AdaptedCodec.class,
+                  ValueType.erase(it.type()),
+                  it.adapter(),
+                  codec(it.stored()),
+                  it.canBeShared() && mutability.isMutable(it),
+                  it.arguments().stream().anyMatch(mutability::needsCheck)));
       case ValueType.Boxed(TypeName primitive) ->
           wrap(type, "boxed", new ValueType.Primitive(primitive));
       case ValueType.Maybe(ValueType value) -> wrap(type, "optional", value);
@@ -95,20 +128,44 @@ final class Constants {
                   StoredNames.literal(spelled),
                   StoredNames.literal(stored),
                   StoredNames.literal(dropped)));
-      case ValueType.Struct(ClassName name) ->
+      case ValueType.Struct(TypeName name) ->
           declareCodec(
               type,
               CodeBlock.of(
                   "$T.requireFields($T.class,$W$L,$Wnew $T())",
                   Declarations.class,
-                  name,
+                  ValueType.erase(name),
                   StoredNames.literal(fieldsOf(name)),
                   codecClass(name)));
       case ValueType.Container container -> container(container);
     };
   }
 
-  private List<String> fieldsOf(ClassName struct) {
+  private CodeBlock union(ValueType.Union union) {
+    List<CodeBlock> variants = new ArrayList<>();
+    union
+        .variants()
+        .forEach(
+            (storedName, it) ->
+                variants.add(
+                    CodeBlock.of(
+                        "$T.of($T.class, $S, $L)",
+                        UnionCodec.Variant.class,
+                        ValueType.erase(it.java()),
+                        storedName,
+                        codec(it))));
+    return declareCodec(
+        union,
+        CodeBlock.of(
+            "new $T<>($S, $L,$W$T.of($L))",
+            UnionCodec.class,
+            ValueType.wordFor(union.type()),
+            StoredNames.literal(union.dropped()),
+            List.class,
+            CodeBlock.join(variants, ",$W")));
+  }
+
+  private List<String> fieldsOf(TypeName struct) {
     return structs.stream()
         .filter(it -> it.name().equals(struct))
         .flatMap(it -> it.members().stream())
@@ -124,14 +181,14 @@ final class Constants {
       arguments.add(codec(argument));
     }
     typeArguments.add(type.java());
-    arguments.add(type.family().factory());
+    arguments.add(type.family().factory(typeArguments.getFirst()));
     ClassName codec =
         ClassName.get(type.arguments().size() == 2 ? MapCodec.class : CollectionCodec.class);
     String creation =
         switch (type.family()) {
           case LIST, DEQUE -> "$T.list($L)";
-          case SET, SORTED_SET -> "$T.set($L)";
-          case MAP, SORTED_MAP -> "new $T<>($L)";
+          case SET, SORTED_SET, ENUM_SET -> "$T.set($L)";
+          case MAP, SORTED_MAP, ENUM_MAP -> "new $T<>($L)";
         };
     return declare(
         ParameterizedTypeName.get(codec, typeArguments.toArray(TypeName[]::new)),

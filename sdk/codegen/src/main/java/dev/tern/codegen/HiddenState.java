@@ -4,6 +4,7 @@ import dev.tern.api.StoredWhole;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.annotation.processing.ProcessingEnvironment;
 import javax.lang.model.element.Element;
@@ -17,6 +18,7 @@ import javax.lang.model.util.ElementFilter;
 import javax.lang.model.util.Elements;
 import javax.lang.model.util.Types;
 import javax.tools.JavaFileObject;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds signs that a class keeps state outside the fields that Tern stores. Whoever writes {@code
@@ -33,13 +35,18 @@ final class HiddenState {
   HiddenState(ProcessingEnvironment environment, TypeElement actor) {
     this.elements = environment.getElementUtils();
     this.types = environment.getTypeUtils();
-    this.storedWhole = listedBy(actor).stream().map(types::asElement).toList();
+    this.storedWhole =
+        classesIn(actor.getAnnotation(StoredWhole.class), StoredWhole::value).stream()
+            .map(types::asElement)
+            .toList();
   }
 
-  private static List<? extends TypeMirror> listedBy(TypeElement actor) {
+  /** The classes that an annotation lists, which the compiler gives only by throwing. */
+  static <A> List<? extends TypeMirror> classesIn(
+      @Nullable A annotation, Function<A, Class<?>[]> value) {
     try {
-      if (actor.getAnnotation(StoredWhole.class) instanceof StoredWhole annotation) {
-        var _ = annotation.value();
+      if (annotation != null) {
+        var _ = value.apply(annotation);
       }
       return List.of();
     } catch (MirroredTypesException classes) {

@@ -1,6 +1,7 @@
 package dev.tern.codegen;
 
 import com.palantir.javapoet.ClassName;
+import com.palantir.javapoet.TypeName;
 import com.sun.source.tree.NewClassTree;
 import com.sun.source.tree.ParameterizedTypeTree;
 import com.sun.source.tree.VariableTree;
@@ -36,7 +37,7 @@ final class KnownFields {
 
   private final Trees trees;
   private final Elements elements;
-  private final Map<ClassName, StructModel> structs;
+  private final Map<TypeName, StructModel> structs;
 
   KnownFields(Trees trees, Elements elements, List<StructModel> structs) {
     this.trees = trees;
@@ -52,24 +53,28 @@ final class KnownFields {
         .collect(Collectors.toSet());
   }
 
-  private List<StructModel.Member> membersOf(ClassName type) {
+  private List<StructModel.Member> membersOf(TypeName type) {
     return structs.get(type) instanceof StructModel it ? it.members() : List.of();
   }
 
-  private boolean isKnown(StructModel.Member member, Set<ClassName> seen) {
+  private boolean isKnown(StructModel.Member member, Set<TypeName> seen) {
     return member.type() instanceof ValueType.Container it
-        ? staysPlain(member) && it.arguments().stream().allMatch(part -> isKnown(part, seen))
+        ? (it.family() == CollectionFamily.ENUM_SET || staysPlain(member))
+            && it.arguments().stream().allMatch(part -> isKnown(part, seen))
         : isKnown(member.type(), seen);
   }
 
-  private boolean isKnown(ValueType type, Set<ClassName> seen) {
+  private boolean isKnown(ValueType type, Set<TypeName> seen) {
     return switch (type) {
       case ValueType.OrNull(ValueType value) -> isKnown(value, seen);
       case ValueType.Maybe(ValueType value) -> isKnown(value, seen);
       case ValueType.Container _ -> false;
-      case ValueType.Struct(ClassName name) ->
+      case ValueType.Adapted it -> it.isBuiltIn();
+      case ValueType.Union _, ValueType.ObjectArray _ ->
+          type.contents().stream().allMatch(it -> isKnown(it, seen));
+      case ValueType.Struct(TypeName name) ->
           !seen.add(name)
-              || (isFinal(elements.getTypeElement(name.canonicalName()))
+              || (isFinal(structs.get(name).element())
                   && membersOf(name).stream().allMatch(it -> isKnown(it, seen)));
       case ValueType.Primitive _,
           ValueType.Boxed _,

@@ -1,6 +1,6 @@
 package dev.tern.codegen;
 
-import com.palantir.javapoet.ClassName;
+import com.palantir.javapoet.TypeName;
 import dev.tern.codegen.StructModel.Member;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +19,7 @@ import javax.lang.model.util.ElementFilter;
  * are held twice, and which collections must be checked between two calls.
  */
 final class Mutability {
-  private final Map<ClassName, StructModel> structs = new HashMap<>();
+  private final Map<TypeName, StructModel> structs = new HashMap<>();
 
   Mutability(List<StructModel> all) {
     all.forEach(it -> structs.put(it.name(), it));
@@ -34,15 +34,16 @@ final class Mutability {
   /** Leaves out the members of records. */
   private boolean isMutableOutside(ValueType type, boolean frozen) {
     return switch (type.bare()) {
-      case ValueType.PackedArray _ -> true;
+      case ValueType.PackedArray _, ValueType.ObjectArray _ -> true;
+      case ValueType.Adapted it when !it.isValue() -> true;
       case ValueType.Container _ when !frozen -> true;
-      case ValueType.Struct(ClassName name) -> !structs.get(name).isRecord();
+      case ValueType.Struct(TypeName name) -> !structs.get(name).isRecord();
       default -> type.contents().stream().anyMatch(it -> isMutableOutside(it, false));
     };
   }
 
   /** Whether the actor's state has two places that could hold one mutable object. */
-  boolean mayShare(ClassName actor) {
+  boolean mayShare(TypeName actor) {
     Places places = new Places();
     places.add(new ValueType.Struct(actor), false, false, false);
     return places.anyOpen.stream().anyMatch(places.several::contains);
@@ -68,14 +69,17 @@ final class Mutability {
           anyOpen.add(kind);
         }
       }
-      if (bare instanceof ValueType.Struct(ClassName name) && isMutable(bare) && !wasSeveral) {
+      if (bare instanceof ValueType.Struct(TypeName name) && isMutable(bare) && !wasSeveral) {
         StructModel struct = structs.get(name);
         struct
             .members()
             .forEach(it -> add(it.type(), repeated, struct.keepsClassOf(it), it.frozen()));
       }
-      bare.contents()
-          .forEach(it -> add(it, repeated || bare instanceof ValueType.Container, false, false));
+      boolean holdsMany = !(bare instanceof ValueType.Maybe || bare instanceof ValueType.Union);
+      bare.contents().forEach(it -> add(it, repeated || holdsMany, false, false));
+      if (bare instanceof ValueType.Adapted it && isMutable(it)) {
+        add(it.stored(), repeated, false, false);
+      }
     }
   }
 
@@ -99,9 +103,28 @@ final class Mutability {
   private boolean needsCheckOutside(Member member, StructModel struct) {
     boolean classComesBack = struct.keepsClassOf(member) || member.frozen();
     return hasChangeableKeys(member.type())
-        || parts(member.type())
-            .skip(classComesBack ? 1 : 0)
-            .anyMatch(ValueType.Container.class::isInstance);
+        || parts(member.type()).skip(classComesBack ? 1 : 0).anyMatch(this::mayBeReplaced);
+  }
+
+  /** The same, for a value that no member holds directly. */
+  boolean needsCheck(ValueType type) {
+    return parts(type).anyMatch(this::mayBeReplaced)
+        || anyMemberWithin(type, this::needsCheckOutside);
+  }
+
+  private boolean mayBeReplaced(ValueType type) {
+    return type instanceof ValueType.Container || (isAdapted(type) && isMutable(type));
+  }
+
+  /** Whether to read or write it runs an adapter of the application's. */
+  boolean runsAdapter(ValueType type) {
+    return parts(type).anyMatch(Mutability::isAdapted)
+        || anyMemberWithin(
+            type, (member, _) -> parts(member.type()).anyMatch(Mutability::isAdapted));
+  }
+
+  private static boolean isAdapted(ValueType type) {
+    return type instanceof ValueType.Adapted it && !it.isBuiltIn();
   }
 
   /** Whether a set or map in it, outside any struct, could lose track of a key that is changed. */
@@ -117,7 +140,8 @@ final class Mutability {
   private boolean isChangeableKey(ValueType key, CollectionFamily family) {
     boolean goesByIdentity =
         key.bare() instanceof ValueType.PackedArray
-            || (key.bare() instanceof ValueType.Struct(ClassName name)
+            || key.bare() instanceof ValueType.ObjectArray
+            || (key.bare() instanceof ValueType.Struct(TypeName name)
                 && !structs.get(name).isRecord()
                 && !overridesEquality(structs.get(name).element()));
     return isMutable(key) && (family.sorted() || !goesByIdentity);
@@ -139,9 +163,9 @@ final class Mutability {
 
   private boolean anyMemberWithin(ValueType type, BiPredicate<Member, StructModel> test) {
     List<ValueType> pending = new ArrayList<>(parts(type).toList());
-    Set<ClassName> visited = new HashSet<>();
+    Set<TypeName> visited = new HashSet<>();
     while (!pending.isEmpty()) {
-      if (pending.removeLast() instanceof ValueType.Struct(ClassName name) && visited.add(name)) {
+      if (pending.removeLast() instanceof ValueType.Struct(TypeName name) && visited.add(name)) {
         StructModel struct = structs.get(name);
         for (Member member : struct.members()) {
           if (test.test(member, struct)) {

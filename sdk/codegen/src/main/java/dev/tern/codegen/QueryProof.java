@@ -66,22 +66,20 @@ final class QueryProof {
       }
     }
     methods.forEach(method -> method.parameters().forEach(it -> proof.addEnums(it.type())));
+    Mutability types = new Mutability(structs);
     return methods.stream()
         .filter(it -> it.kind() == ActorMethod.Kind.QUERY)
+        .filter(it -> it.parameters().stream().noneMatch(given -> types.runsAdapter(given.type())))
         .map(ActorModel.Method::name)
         .filter(proof::holds)
         .collect(Collectors.toSet());
   }
 
   private void addEnums(ValueType type) {
-    switch (type) {
-      case ValueType.Enumeration it ->
-          classes.add(elements.getTypeElement(it.type().canonicalName()));
-      case ValueType.Maybe(ValueType value) -> addEnums(value);
-      case ValueType.OrNull(ValueType value) -> addEnums(value);
-      case ValueType.Container it -> it.arguments().forEach(this::addEnums);
-      default -> {}
+    if (type.bare() instanceof ValueType.Enumeration it) {
+      classes.add(elements.getTypeElement(it.type().canonicalName()));
     }
+    type.contents().forEach(this::addEnums);
   }
 
   private boolean holds(String query) {

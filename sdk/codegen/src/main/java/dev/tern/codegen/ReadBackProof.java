@@ -1,6 +1,6 @@
 package dev.tern.codegen;
 
-import com.palantir.javapoet.ClassName;
+import com.palantir.javapoet.TypeName;
 import com.sun.source.util.Trees;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +17,7 @@ final class ReadBackProof {
   private final Trees trees;
   private final Elements elements;
   private final List<StructModel> structs;
-  private final Set<ClassName> visited = new HashSet<>();
+  private final Set<TypeName> visited = new HashSet<>();
 
   private ReadBackProof(Trees trees, Elements elements, List<StructModel> structs) {
     this.trees = trees;
@@ -32,7 +32,7 @@ final class ReadBackProof {
         && new ReadBackProof(trees, elements, structs).readable(structs.getFirst().name());
   }
 
-  private boolean readable(ClassName name) {
+  private boolean readable(TypeName name) {
     StructModel struct =
         structs.stream().filter(it -> it.name().equals(name)).findFirst().orElseThrow();
     return !visited.add(name)
@@ -60,16 +60,19 @@ final class ReadBackProof {
     if (member.refilled() && member.type() instanceof ValueType.Container container) {
       // SourceChecks has seen that it starts as the class that it is read as, unless it is
       // inherited.
-      return member.owner().equals(struct.name()) && contentsReadable(container);
+      return member.owner().equals(struct.rawName()) && contentsReadable(container);
     }
     return readable(member.type());
   }
 
   private boolean readable(ValueType type) {
     return switch (type) {
-      case ValueType.Struct(ClassName name) -> readable(name);
+      case ValueType.Struct(TypeName name) -> readable(name);
       case ValueType.Maybe(ValueType value) -> readable(value);
       case ValueType.OrNull(ValueType value) -> readable(value);
+      case ValueType.Adapted it -> it.isBuiltIn();
+      case ValueType.Union _, ValueType.ObjectArray _ ->
+          type.contents().stream().allMatch(this::readable);
       // A LinkedList may hold a null, which the ArrayDeque that it is read as may not.
       case ValueType.Container it -> it.family() != CollectionFamily.DEQUE && contentsReadable(it);
       case ValueType.Primitive _,
@@ -92,7 +95,8 @@ final class ReadBackProof {
 
   private static boolean isCompound(ValueType type) {
     return switch (type) {
-      case ValueType.Struct _, ValueType.Container _ -> true;
+      case ValueType.Struct _, ValueType.Container _, ValueType.Union _, ValueType.Adapted _ ->
+          true;
       case ValueType.Maybe(ValueType value) -> isCompound(value);
       case ValueType.OrNull(ValueType value) -> isCompound(value);
       default -> false;

@@ -189,14 +189,16 @@ final class SourceChecks {
                   && created(creation).equals(readAs)
                   && creation.getArguments().size() <= mostArguments
               : !member.refilled();
-      if (!suits) {
+      if (!suits && !container.family().ofEnum()) {
         mistakes.report(
             field,
             member.name() + " is restored as " + readAs + ", and must behave the same before that",
-            "Declare it with = new %s<>()%s"
-                .formatted(
-                    readAs,
-                    container.family().sorted() ? "" : ", or give it a sorted type to sort"));
+            created(initializer).equals("EnumMap")
+                ? "Make it final, or declare it as an EnumMap"
+                : "Declare it with = new %s<>()%s"
+                    .formatted(
+                        readAs,
+                        container.family().sorted() ? "" : ", or give it a sorted type to sort"));
       }
     }
   }
@@ -300,13 +302,13 @@ final class SourceChecks {
   }
 
   /** The simple name of the class that a node instantiates; empty if it does not. */
-  private static String created(Tree node) {
+  private static String created(@Nullable Tree node) {
     return switch (node) {
       case NewClassTree creation -> simpleName(creation.getIdentifier());
       case MemberReferenceTree reference
           when reference.getMode() == MemberReferenceTree.ReferenceMode.NEW ->
           simpleName(reference.getQualifierExpression());
-      default -> "";
+      case null, default -> "";
     };
   }
 

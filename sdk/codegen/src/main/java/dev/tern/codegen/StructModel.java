@@ -1,6 +1,7 @@
 package dev.tern.codegen;
 
 import com.palantir.javapoet.ClassName;
+import com.palantir.javapoet.TypeName;
 import java.util.Comparator;
 import java.util.List;
 import javax.lang.model.element.ElementKind;
@@ -9,13 +10,15 @@ import javax.lang.model.element.TypeElement;
 /**
  * A record or class that is stored field by field. An actor's state is one.
  *
+ * @param name with its type arguments, since each use of a generic one has its own codec
  * @param members in the order of their declaration
  */
-record StructModel(TypeElement element, List<Member> members) {
+record StructModel(TypeElement element, TypeName name, List<Member> members) {
   /**
    * One stored field.
    *
    * @param owner the class that declares it
+   * @param erased its type in the class file
    * @param refilled whether it is a final collection, which is read into and never assigned
    * @param frozen whether it is a component that its record always copies into an unmodifiable
    *     collection
@@ -26,11 +29,12 @@ record StructModel(TypeElement element, List<Member> members) {
       String storedName,
       ValueType type,
       ClassName owner,
+      TypeName erased,
       boolean refilled,
       boolean frozen,
       boolean inSource) {}
 
-  ClassName name() {
+  ClassName rawName() {
     return ClassName.get(element);
   }
 
@@ -49,6 +53,6 @@ record StructModel(TypeElement element, List<Member> members) {
 
   /** Only of its own final field, and from its source, is that known. */
   boolean keepsClassOf(Member member) {
-    return member.refilled() && member.owner().equals(name()) && member.inSource();
+    return member.refilled() && member.owner().equals(rawName()) && member.inSource();
   }
 }

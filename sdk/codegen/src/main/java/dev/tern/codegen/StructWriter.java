@@ -34,7 +34,7 @@ final class StructWriter {
   private final StructModel struct;
   private final Constants constants;
   private final Mutability mutability;
-  private final ClassName name;
+  private final TypeName name;
   private final boolean injected;
   private final Map<Member, CodeBlock> fields = new HashMap<>();
   private final Map<Member, CodeBlock> handles = new HashMap<>();
@@ -61,17 +61,16 @@ final class StructWriter {
   }
 
   private void declareConstants(Member member) {
-    String label = name.simpleName() + "_" + member.name();
+    String label = ValueType.wordFor(name) + "_" + member.name();
     CodeBlock field =
         CodeBlock.of(
             "$T.of($S, $S, $S, $L.shape())",
             Field.class,
-            name.simpleName(),
+            struct.rawName().simpleName(),
             member.name(),
             member.storedName(),
             codec(member));
     fields.put(member, constants.declare(ClassName.get(Field.class), label, field));
-    TypeName type = member.type().java();
     CodeBlock handle =
         CodeBlock.of(
             "$T.handle($T.lookup(), $T.class, $S, $T.class)",
@@ -79,7 +78,7 @@ final class StructWriter {
             MethodHandles.class,
             member.owner(),
             member.name(),
-            type instanceof ParameterizedTypeName generic ? generic.rawType() : type);
+            member.erased());
     handles.put(
         member, constants.declare(ClassName.get(VarHandle.class), label + "_handle", handle));
   }
@@ -89,7 +88,7 @@ final class StructWriter {
         .addStatement(
             "return new $T($S, () -> $T.of($L),$W$L, $L, this)",
             Shape.Struct.class,
-            name.simpleName(),
+            ValueType.wordFor(name),
             List.class,
             struct.members().stream().map(fields::get).collect(CodeBlock.joining(",$W")),
             StoredNames.literal(StoredNames.droppedBy(struct.element())),
@@ -110,7 +109,7 @@ final class StructWriter {
             .beginControlFlow(
                 "if ($T.begin(value, $T.class, $L, out, depth))",
                 Structs.class,
-                name,
+                struct.rawName(),
                 struct.members().size());
     for (Member member : struct.storedOrder()) {
       method
@@ -222,7 +221,8 @@ final class StructWriter {
             name,
             struct.members().stream().map(StructWriter::local).collect(CodeBlock.joining(",$W")))
         .nextControlFlow("catch ($T objection)", RuntimeException.class)
-        .addStatement("throw $T.declined($S, objection)", Structs.class, name.simpleName())
+        .addStatement(
+            "throw $T.declined($S, objection)", Structs.class, struct.rawName().simpleName())
         .endControlFlow()
         .build();
   }

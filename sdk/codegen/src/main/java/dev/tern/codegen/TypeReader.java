@@ -2,10 +2,13 @@ package dev.tern.codegen;
 
 import com.palantir.javapoet.ClassName;
 import com.palantir.javapoet.TypeName;
+import com.sun.source.tree.VariableTree;
 import com.sun.source.util.Trees;
 import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Links;
+import dev.tern.api.spi.codec.Shape;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.annotation.processing.ProcessingEnvironment;
 import javax.lang.model.AnnotatedConstruct;
@@ -39,25 +43,32 @@ final class TypeReader {
   private static final ValueType REPORTED = new ValueType.Boxed(TypeName.INT);
 
   private static final String SUPPORTED =
-      "Use a primitive or its box, String, a primitive array, an enum, a record, a plain class,"
-          + " List, Deque, Set, Map, Optional, Instant, Duration or UUID";
+      "Use a primitive or its box, String, BigDecimal, BigInteger, a java.time value, UUID, BitSet, an array, an enum, a record, a plain class,"
+          + " a sealed type, List, Deque, Set, Map or Optional; or list an Adapter for it in the actor's @Adapters";
   private static final String USE_OWN_TYPES =
-      "Keep the data in a List, a Map or a record of your own";
-  private static final Map<String, String> SCALARS =
-      Map.of(
-          "java.lang.String", "STRING",
-          "java.time.Instant", "INSTANT",
-          "java.time.Duration", "DURATION",
-          "java.util.UUID", "UNIQUE_ID");
+      "Keep the data in a List, a Map or a record of your own, or list an Adapter for the class in the actor's @Adapters";
+  private static final Map<String, Shape.Scalar> SCALARS =
+      Stream.of(Shape.Scalar.values())
+          .collect(Collectors.toMap(it -> it.javaClass().getName(), it -> it));
+
+  /** Ends a type that would unfold for ever, through its own arguments or through adapters. */
+  private static final int MAX_NESTING = 17;
 
   private final Elements elements;
   private final Types types;
   private final TypeElement actor;
   private final @Nullable Trees trees;
   private final CompileErrors mistakes;
-  private final Map<TypeElement, StructModel> structs = new LinkedHashMap<>();
-  private final Set<TypeElement> enums = new LinkedHashSet<>();
+  private final Map<TypeName, StructModel> structs = new LinkedHashMap<>();
+  private final Set<TypeElement> namesChecked = new LinkedHashSet<>();
   private final HiddenState hiddenState;
+  private final Subtypes subtypes;
+  private final ListedAdapters adapters;
+  private int nesting;
+
+  /** The structs whose members are being read, the outermost first. */
+  private final List<TypeElement> unfolding = new ArrayList<>();
+
   private List<ClassName> services = List.of();
 
   /** The innermost field, parameter or method of the sources that leads to what is being read. */
@@ -78,6 +89,8 @@ final class TypeReader {
     this.mistakes = mistakes;
     this.hiddenState = new HiddenState(environment, actor);
     this.holder = actor;
+    this.subtypes = new Subtypes(types);
+    this.adapters = new ListedAdapters(environment, actor, this::hasUsableConstructor, mistakes);
   }
 
   List<StructModel> structs() {
@@ -86,9 +99,15 @@ final class TypeReader {
 
   /** Reads the type of a field or parameter. */
   ValueType read(Element variable) {
-    ValueType type = read(variable.asType(), variable);
+    return readAs(variable, variable.asType());
+  }
+
+  private ValueType readAs(Element variable, TypeMirror actual) {
+    ValueType type = read(actual, variable);
     boolean plain = !(type instanceof ValueType.OrNull || type instanceof ValueType.Primitive);
-    return plain && isNullable(variable) ? new ValueType.OrNull(type) : type;
+    return plain && (isNullable(variable) || isNullable(variable.asType()))
+        ? new ValueType.OrNull(type)
+        : type;
   }
 
   /** Reads a type, and blames {@code where} if it is not supported. */
@@ -96,6 +115,10 @@ final class TypeReader {
     if (type.getKind().isPrimitive()) {
       return new ValueType.Primitive(primitive(type));
     }
+    if (nesting == MAX_NESTING) {
+      return unsupported(type, where, "It nests too deep, so put a record in between");
+    }
+    nesting++;
     Element outer = holder;
     holder = hiddenState.isFromLibrary(where) ? outer : where;
     ValueType value =
@@ -106,6 +129,7 @@ final class TypeReader {
           default -> unsupported(type, where, SUPPORTED);
         };
     holder = outer;
+    nesting--;
     return isNullable(type) ? new ValueType.OrNull(value) : value;
   }
 
@@ -113,7 +137,7 @@ final class TypeReader {
     TypeMirror element = type.getComponentType();
     return element.getKind().isPrimitive()
         ? new ValueType.PackedArray(primitive(element))
-        : unsupported(type, where, "Only arrays of primitives are supported, so use a List");
+        : new ValueType.ObjectArray(read(element, where));
   }
 
   private ValueType declared(DeclaredType type, Element where) {
@@ -121,7 +145,9 @@ final class TypeReader {
     ClassName name = ClassName.get(element);
     String qualified = name.canonicalName();
     CollectionFamily family = CollectionFamily.of(qualified);
-    if (name.isBoxedPrimitive()) {
+    if (adapters.choose(type).orElse(null) instanceof ListedAdapters.Choice choice) {
+      return adapted(type, choice, where);
+    } else if (name.isBoxedPrimitive()) {
       return new ValueType.Boxed(name.unbox());
     } else if (SCALARS.containsKey(qualified)) {
       return new ValueType.Scalar(name, SCALARS.get(qualified));
@@ -146,7 +172,56 @@ final class TypeReader {
     } else if (isFromJdk(element)) {
       return unsupported(type, where, SUPPORTED);
     }
-    return struct(element, where);
+    for (TypeMirror argument : type.getTypeArguments()) {
+      if (argument.getKind() == TypeKind.WILDCARD) {
+        return unsupported(type, where, "Name one exact type");
+      } else if (isNullable(argument)) {
+        return unsupported(
+            type,
+            where,
+            "Put @Nullable on the fields of "
+                + name.simpleName()
+                + ", and not on its type argument");
+      }
+    }
+    return Subtypes.isUnion(element) ? union(type, where) : struct(type, where);
+  }
+
+  private ValueType adapted(DeclaredType type, ListedAdapters.Choice choice, Element where) {
+    var adapted =
+        new ValueType.Adapted(
+            TypeName.get(type),
+            TypeName.get(choice.adapter()),
+            read(choice.stored(), where).bare(),
+            choice.isValue(),
+            choice.adapter().getTypeArguments().stream().map(it -> read(it, where)).toList());
+    return adapted.isValue() || adapted.canBeShared() || mistakes.any()
+        ? adapted
+        : unsupported(
+            type,
+            where,
+            "If it never changes, let its adapter implement ValueAdapter. Otherwise have that store a record, an array or a collection");
+  }
+
+  private ValueType union(DeclaredType type, Element where) {
+    TypeElement element = (TypeElement) type.asElement();
+    boolean isFirstUse = namesChecked.add(element);
+    Map<String, ValueType> variants = new LinkedHashMap<>();
+    Set<Integer> ids = new HashSet<>();
+    for (DeclaredType variant : subtypes.variantsOf(type)) {
+      String name = StoredNames.of(variant.asElement());
+      if (isFirstUse) {
+        StoredNames.checkNotDropped(name, element, mistakes);
+        if (!ids.add(Field.idOf(name))) {
+          report(
+              element,
+              "Two variants of " + element.getSimpleName() + " would be stored as " + name,
+              "Rename the newer one");
+        }
+      }
+      variants.put(name, read(variant, where));
+    }
+    return new ValueType.Union(TypeName.get(type), variants, StoredNames.droppedBy(element));
   }
 
   private ValueType enumeration(TypeElement element) {
@@ -155,7 +230,7 @@ final class TypeReader {
             .filter(it -> it.getKind() == ElementKind.ENUM_CONSTANT)
             .toList();
     List<String> constants = declared.stream().map(StoredNames::of).toList();
-    if (enums.add(element)) {
+    if (namesChecked.add(element)) {
       constants.forEach(it -> StoredNames.checkNotDropped(it, element, mistakes));
       if (Set.copyOf(constants).size() < constants.size()) {
         report(
@@ -174,18 +249,29 @@ final class TypeReader {
   /** Reads the actor's own class, whose constructor takes these services. */
   void readActor(List<ClassName> injected) {
     services = injected;
-    struct(actor, actor);
+    struct(types.getDeclaredType(actor), actor);
   }
 
   /** Reads a record or class, and all that its fields reach. */
-  private ValueType struct(TypeElement element, Element where) {
+  private ValueType struct(DeclaredType type, Element where) {
+    TypeElement element = (TypeElement) type.asElement();
+    TypeName name = TypeName.get(type);
     Set<Modifier> modifiers = element.getModifiers();
     boolean isRecord = element.getKind() == ElementKind.RECORD;
     if (modifiers.contains(Modifier.ABSTRACT) || element.getKind().isInterface()) {
       return unsupported(
-          element.asType(), where, "Bytes never name a class, so use a concrete record or class");
-    } else if (!element.getTypeParameters().isEmpty()) {
-      return unsupported(element.asType(), where, "Remove its type parameters");
+          element.asType(), where, "Make it sealed, or use a concrete record or class");
+    } else if (element.getTypeParameters().size() != type.getTypeArguments().size()) {
+      return unsupported(
+          element.asType(),
+          where,
+          element.equals(actor) ? "Remove its type parameters" : "Give it type arguments");
+    } else if (Collections.frequency(unfolding, element) > MAX_NESTING
+        || (mistakes.any() && unfolding.contains(element) && !structs.containsKey(name))) {
+      return mistakes.any()
+          ? REPORTED
+          : unsupported(
+              element.asType(), where, "Let it hold itself only with the same type arguments");
     } else if (element.getNestingKind() == NestingKind.MEMBER
         && !modifiers.contains(Modifier.STATIC)) {
       return unsupported(element.asType(), where, "Make the nested class static");
@@ -199,19 +285,24 @@ final class TypeReader {
               + (where.equals(actor) ? "; or have only one, which takes only services" : ""));
       return REPORTED;
     }
-    if (!structs.containsKey(element)) {
+    if (!structs.containsKey(name)) {
       // Entered before its members are read, as they may lead back to it.
       List<StructModel.Member> members = new ArrayList<>();
-      structs.put(element, new StructModel(element, members));
+      structs.put(name, new StructModel(element, name, members));
+      int outerNesting = nesting;
+      nesting = 0;
+      unfolding.add(element);
       checkStoredWhole(element);
       if (isRecord) {
-        element.getRecordComponents().forEach(part -> members.add(member(part, element)));
+        element.getRecordComponents().forEach(part -> members.add(member(part, element, type)));
       } else {
-        addFields(element, where, members);
+        addFields(element, type, where, members);
       }
       checkIds(members, element);
+      unfolding.removeLast();
+      nesting = outerNesting;
     }
-    return new ValueType.Struct(ClassName.get(element));
+    return new ValueType.Struct(name);
   }
 
   private void checkStoredWhole(TypeElement struct) {
@@ -227,7 +318,8 @@ final class TypeReader {
     }
   }
 
-  private void addFields(TypeElement owner, Element where, List<StructModel.Member> members) {
+  private void addFields(
+      TypeElement owner, DeclaredType struct, Element where, List<StructModel.Member> members) {
     TypeElement parent = (TypeElement) types.asElement(owner.getSuperclass());
     if (parent.getSuperclass().getKind() != TypeKind.NONE) {
       if (isFromJdk(parent) || !isVisible(parent)) {
@@ -237,18 +329,18 @@ final class TypeReader {
                 .formatted(owner.getSimpleName(), parent, where.getSimpleName()),
             "Keep it in a field instead of extending it");
       } else {
-        addFields(parent, where, members);
+        addFields(parent, struct, where, members);
       }
     }
     for (VariableElement field : ElementFilter.fieldsIn(owner.getEnclosedElements())) {
       Set<Modifier> modifiers = field.getModifiers();
       if (!modifiers.contains(Modifier.STATIC) && !modifiers.contains(Modifier.TRANSIENT)) {
-        members.add(member(field, owner));
+        members.add(member(field, owner, struct));
       }
     }
   }
 
-  private StructModel.Member member(Element field, TypeElement owner) {
+  private StructModel.Member member(Element field, TypeElement owner, DeclaredType struct) {
     boolean isService = owner.equals(actor) && services.contains(TypeName.get(field.asType()));
     if (isService) {
       report(
@@ -256,7 +348,7 @@ final class TypeReader {
           "The service " + field.getSimpleName() + " would be saved as state",
           "Make it transient");
     }
-    ValueType type = isService ? REPORTED : read(field);
+    ValueType type = isService ? REPORTED : readAs(field, subtypes.typeOf(field, struct));
     boolean isFinal =
         field.getKind() == ElementKind.FIELD && field.getModifiers().contains(Modifier.FINAL);
     if (isFinal && !(type instanceof ValueType.Container) && !type.equals(REPORTED)) {
@@ -268,8 +360,9 @@ final class TypeReader {
     return new StructModel.Member(
         field.getSimpleName().toString(),
         StoredNames.of(field),
-        type,
+        isFinal ? asInitialized(type, field) : type,
         ClassName.get(owner),
+        TypeName.get(types.erasure(field.asType())),
         isFinal,
         trees != null
             && type.bare() instanceof ValueType.Container
@@ -277,9 +370,26 @@ final class TypeReader {
         trees != null && trees.getTree(field) != null);
   }
 
+  /**
+   * A final {@code Map} or {@code Set} that starts as an {@code EnumMap} or {@code EnumSet} is one.
+   */
+  private ValueType asInitialized(ValueType type, Element field) {
+    if (type instanceof ValueType.Container it
+        && it.arguments().getFirst() instanceof ValueType.Enumeration
+        && trees != null
+        && trees.getTree(field) instanceof VariableTree declaration) {
+      return new ValueType.Container(
+          it.type(),
+          it.family().madeBy(String.valueOf(declaration.getInitializer())),
+          it.arguments());
+    }
+    return type;
+  }
+
   private void checkIds(List<StructModel.Member> members, TypeElement struct) {
     Map<Integer, String> byId = new HashMap<>();
     byId.put(Field.idIn(Links.FIELD.tag()), Links.FIELD.name());
+    byId.put(Field.idOf(Shape.Struct.VARIANT_KEY), "(the name of a variant)");
     byId.put(Field.idIn(Field.LEFT_OUT.tag()), Field.LEFT_OUT.name());
     for (StructModel.Member member : members) {
       StoredNames.checkNotDropped(member.storedName(), struct, mistakes);

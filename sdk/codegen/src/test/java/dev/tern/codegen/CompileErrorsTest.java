@@ -20,12 +20,16 @@ class CompileErrorsTest {
       textBlock =
           """
           Object thing;                                       | Use a primitive or its box
-          java.math.BigDecimal price;                         | cannot encode java.math.BigDecimal, used by price
-          String[] names;                                     | use a List
+          java.net.URI home;                                    | cannot encode java.net.URI, used by home
+          Object[] things;                                      | list an Adapter
           HashMap<String, Long> scores;                       | use LinkedHashMap
           List<? extends Number> scores;                      | Name one exact type
           interface Pet {} Pet pet;                           | use a concrete record or class
-          record Box<T>(T content) {} Box<String> box;        | Remove its type parameters
+          record Box<T>(T content) {} Box<?> box;                | Name one exact type
+          record Box<T>(Box<List<T>> a, Box<Set<T>> b) {} Box<Long> box; | only with the same type arguments
+          sealed interface Pet {} non-sealed interface Cat extends Pet {} Pet pet; | Make it sealed
+          @Dropped("Cat") sealed interface Pet {} record Cat() implements Pet {} Pet pet; | choose another
+          Map<DayOfWeek, Long> days = new EnumMap<>(DayOfWeek.class); | declare it as an EnumMap
           private record Pet() {} Pet pet;                    | Make it public, or package-private
           class Pet {} Pet pet;                               | Make the nested class static
           static class Pet extends Random {} Pet pet;         | Keep it in a field instead

@@ -210,11 +210,14 @@ public final class AddedFields {
     void walk(List<String> path, Shape old, Shape now) {
       if (old instanceof Shape.Struct from
           && now instanceof Shape.Struct to
+          && from.isUnion() == to.isUnion()
           && met.add(List.of(new StructKey(from), new StructKey(to)))) {
         for (Field field : to.fields().get()) {
           Field was = fieldOf(from, field.storedName());
           List<String> further = append(path, field.storedName());
-          visitor.visit(further, to, was, field);
+          if (!to.isUnion()) {
+            visitor.visit(further, to, was, field);
+          }
           if (was != null) {
             walk(further, was.shape(), field.shape());
           }

@@ -164,7 +164,7 @@ final class SchemaComparison {
         Optional<Field> was = named(from.fields().get(), Field::name, field.name());
         if (was.isPresent()) {
           refuseNewFields(path + "." + field.name(), kind, was.get().shape(), field.shape());
-        } else if (!drops(from.dropped(), field.name())) {
+        } else if (!to.isUnion() && !drops(from.dropped(), field.name())) {
           stranded(
               "%s gains the field %s.%s, for which old callers and stored calls have no value"
                   .formatted(path, to.name(), field.name()),
@@ -266,6 +266,9 @@ final class SchemaComparison {
     if (old instanceof Shape.Primitive from && now instanceof Shape.Primitive to) {
       return widening ? Widening.widens(from, to) : from == to;
     }
+    if (old instanceof Shape.Struct from && now instanceof Shape.Struct to) {
+      return from.isUnion() == to.isUnion();
+    }
     boolean same = old.sameKind(now) && (!marked || old.isRestricted() == now.isRestricted());
     for (int i = 0; same && i < old.arguments().size(); i++) {
       same = fits(old.arguments().get(i), now.arguments().get(i), widening);
@@ -275,7 +278,11 @@ final class SchemaComparison {
 
   private void compareContents(String path, Shape old, Shape now) {
     if (old instanceof Shape.Struct from && now instanceof Shape.Struct to) {
-      compareStructs(path, from, to, false);
+      if (from.isUnion()) {
+        compareUnions(path, from, to);
+      } else {
+        compareStructs(path, from, to, false);
+      }
     } else if (old instanceof Shape.EnumOf from && now instanceof Shape.EnumOf to) {
       compareEnums(path, from, to);
     }
@@ -286,23 +293,36 @@ final class SchemaComparison {
 
   private void compareEnums(String path, Shape.EnumOf old, Shape.EnumOf now) {
     compareDrops(path, now.name(), old.dropped(), now.dropped());
-    for (String constant : old.constants()) {
-      if (now.constants().contains(constant)) {
-        continue;
-      }
-      if (drops(now.dropped(), constant)) {
-        givenUp.add(
-            "the constant %s of %s. An actor that still holds it refuses calls"
-                .formatted(constant, path));
-        droppedConstants.add(
-            "%s may hold the constant %s, which was dropped".formatted(path, constant));
-      } else {
-        stranded(
-            "%s may hold the constant %s, which this build's %s lacks"
-                .formatted(path, constant, now.name()),
-            "If you renamed it, mark the new constant @RenamedFrom(\"%1$s\"). Otherwise keep it; or, if nothing holds it any more, mark %2$s @Dropped(\"%1$s\")"
-                .formatted(constant, now.name()));
-      }
+    old.constants().stream()
+        .filter(it -> !now.constants().contains(it))
+        .forEach(it -> missingChoice(path, "constant", it, now.name(), now.dropped()));
+  }
+
+  private void compareUnions(String path, Shape.Struct old, Shape.Struct now) {
+    if (!compared.add(List.of(new StructKey(old), new StructKey(now)))) {
+      return;
+    }
+    compareDrops(path, now.name(), old.dropped(), now.dropped());
+    for (Field variant : old.fields().get()) {
+      named(now.fields().get(), Field::name, variant.name())
+          .ifPresentOrElse(
+              same -> compareFields(path + "." + variant.name(), variant, same),
+              () -> missingChoice(path, "variant", variant.name(), now.name(), now.dropped()));
+    }
+  }
+
+  private void missingChoice(
+      String path, String kind, String name, String owner, List<String> dropped) {
+    if (drops(dropped, name)) {
+      givenUp.add(
+          "the %s %s of %s. An actor that still holds it refuses calls"
+              .formatted(kind, name, path));
+      droppedConstants.add("%s may hold the %s %s, which was dropped".formatted(path, kind, name));
+    } else {
+      stranded(
+          "%s may hold the %s %s, which this build's %s lacks".formatted(path, kind, name, owner),
+          "If you renamed it, mark the new %3$s @RenamedFrom(\"%1$s\"). Otherwise keep it; or, if nothing holds it any more, mark %2$s @Dropped(\"%1$s\")"
+              .formatted(name, owner, kind));
     }
   }
 

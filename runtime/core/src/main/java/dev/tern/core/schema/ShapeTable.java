@@ -42,6 +42,8 @@ final class ShapeTable {
   /** Goes before the name of a class within an actor. Schemas of earlier releases lack it. */
   private static final String CLASS = "class ";
 
+  private static final String SEALED = "sealed ";
+
   private final Map<StructKey, Integer> written = new HashMap<>();
   private final List<Shape.Struct> read = new ArrayList<>();
 
@@ -62,6 +64,7 @@ final class ShapeTable {
         writeNames(it.storedNames(), begin(Kind.ENUM, out).writeString(it.name()));
         writeNames(it.dropped(), out);
       }
+      case Shape.Struct it when it.isUnion() -> writeStruct(it, SEALED, begin(Kind.STRUCT, out));
       case Shape.Struct it ->
           writeStruct(
               it,
@@ -136,9 +139,16 @@ final class ShapeTable {
     if (number == read.size()) {
       String spelled = in.readString();
       boolean isClass = spelled.startsWith(CLASS);
-      String name = isClass ? spelled.substring(CLASS.length()) : spelled;
+      String name = spelled.substring(spelled.indexOf(' ') + 1);
       List<Field> fields = new ArrayList<>();
-      read.add(new Shape.Struct(name, () -> fields, in.readList(Input::readString), isClass));
+      read.add(
+          new Shape.Struct(
+              name,
+              () -> fields,
+              in.readList(Input::readString),
+              isClass,
+              spelled.startsWith(SEALED),
+              null));
       fields.addAll(in.readList(_ -> readField(name, in)));
     }
     return read.get(number);

@@ -4,6 +4,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.Links;
 import dev.tern.api.spi.codec.StateWriting;
 import dev.tern.api.spi.codec.UnknownFields;
 import dev.tern.core.Limits;
@@ -38,7 +39,7 @@ record RoundTripCheck(ActorType<Object> type, Output state, StateWriting writing
     Input written = new Input(bytes.array(), 0, bytes.size());
     Object loaded = type.readState(written);
     StateWriting again = StateWriting.byFields();
-    if (!isState(write(loaded, written.unknownFields(), again))) {
+    if (!Links.isKeptBy(state, write(loaded, written.unknownFields(), again))) {
       throw new Malformed("loading would change the state; no constructor or @OnLoad may alter it");
     }
     writing.requireUpkeepIn(again);

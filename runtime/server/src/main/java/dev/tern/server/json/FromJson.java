@@ -1,5 +1,8 @@
 package dev.tern.server.json;
 
+import static dev.tern.api.spi.codec.Shape.Struct.VALUE_KEY;
+import static dev.tern.api.spi.codec.Shape.Struct.VARIANT_KEY;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.tern.api.spi.Malformed;
@@ -13,16 +16,14 @@ import dev.tern.api.spi.codec.Shape.Primitive;
 import dev.tern.api.spi.codec.Sizes;
 import java.math.BigInteger;
 import java.time.DateTimeException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one JSON argument. Nothing is coerced: a value either is what the shape asks or fails.
@@ -65,7 +66,8 @@ final class FromJson {
         }
         Codecs.STRING.write(storedNames.get(constants.indexOf(value.textValue())), out, 0);
       }
-      case Shape.Struct struct -> writeStruct(struct, value);
+      case Shape.Struct union when union.isUnion() -> writeVariant(union, value);
+      case Shape.Struct struct -> writeStruct(struct, value, false);
       case Shape.ListOf(Shape element, _) -> writeElements(element, value);
       case Shape.SetOf(Shape element, _) -> writeElements(element, value);
       case Shape.MapOf map -> writeMap(map, value);
@@ -114,31 +116,26 @@ final class FromJson {
 
   private long whole(JsonNode value, long max) {
     long min = -max - 1;
-    boolean fits = value.isIntegralNumber() && value.canConvertToLong();
-    if (!fits || value.longValue() < min || value.longValue() > max) {
+    if (!isLong(value) || value.longValue() < min || value.longValue() > max) {
       throw mismatch("a whole number from " + min + " to " + max, value);
     }
     return value.longValue();
   }
 
+  /** As in JSON Schema, 12.0 and 1e3 are whole numbers. */
+  private static boolean isLong(JsonNode value) {
+    return value.canConvertToLong() && value.canConvertToExactIntegral();
+  }
+
   private void writeScalar(Shape.Scalar scalar, JsonNode value) {
-    switch (scalar) {
-      case STRING -> {
-        require(value.isTextual(), "a string", value);
-        require(Utf8.canEncode(value.textValue()), "a string with no unpaired surrogate", value);
-        Codecs.STRING.write(value.textValue(), out, 0);
-      }
-      case INSTANT ->
-          Codecs.INSTANT.write(
-              parse(value, Instant::parse, "a time such as \"2027-01-31T18:00:00Z\""), out, 0);
-      case DURATION ->
-          Codecs.DURATION.write(
-              parse(value, Duration::parse, "a duration such as \"PT1M30S\""), out, 0);
-      case UUID -> {
-        UUID id = parse(value, UUID::fromString, "a UUID");
-        require(id.toString().equalsIgnoreCase(value.textValue()), "a UUID", value);
-        Codecs.UNIQUE_ID.write(id, out, 0);
-      }
+    String expected = ScalarText.expected(scalar);
+    require(
+        value.isTextual() || (value.isNumber() && ScalarText.isNumeric(scalar)), expected, value);
+    require(Utf8.canEncode(value.asText()), "a string with no unpaired surrogate", value);
+    try {
+      ScalarText.encode(scalar, value.asText(), out);
+    } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
+      throw mismatch(expected, value);
     }
   }
 
@@ -188,18 +185,49 @@ final class FromJson {
         : JsonNodeFactory.instance.textNode(name);
   }
 
-  private void writeStruct(Shape.Struct struct, JsonNode value) {
+  private void writeVariant(Shape.Struct union, JsonNode value) {
+    require(value.isObject(), "an object", value);
+    Field variant = named(union, value.path(VARIANT_KEY).asText());
+    if (variant == null) {
+      throw problem("needs a \"%s\" that is one of %s".formatted(VARIANT_KEY, namesIn(union)));
+    }
+    Sizes.write(1, out);
+    variant.writeHeader(out);
+    if (variant.shape() instanceof Shape.Struct struct) {
+      writeStruct(struct, value, true);
+    } else if (value.size() == 2 && value.has(VALUE_KEY)) {
+      writeAt(VALUE_KEY, variant.shape(), value.get(VALUE_KEY));
+    } else {
+      throw problem("must have just \"%s\" and \"%s\"".formatted(VARIANT_KEY, VALUE_KEY));
+    }
+  }
+
+  private static @Nullable Field named(Shape.Struct struct, String name) {
+    for (Field field : struct.fields().get()) {
+      if (field.name().equals(name)) {
+        return field;
+      }
+    }
+    return null;
+  }
+
+  private static List<String> namesIn(Shape.Struct struct) {
+    return struct.fields().get().stream().map(Field::name).toList();
+  }
+
+  private void writeStruct(Shape.Struct struct, JsonNode value, boolean isVariant) {
     require(value.isObject(), "an object", value);
     List<Field> fields = struct.fields().get();
-    List<String> names = fields.stream().map(Field::name).toList();
     for (Map.Entry<String, JsonNode> entry : value.properties()) {
-      if (!names.contains(entry.getKey())) {
-        throw problem("has no field " + shorten(entry.getKey()) + "; its fields are " + names);
+      String name = entry.getKey();
+      if (named(struct, name) == null && !(isVariant && name.equals(VARIANT_KEY))) {
+        throw problem("has no field " + shorten(name) + "; its fields are " + namesIn(struct));
       }
     }
     // What is left out is read as empty or null, or in a class as its initial value.
-    boolean leavesOut = value.size() < fields.size();
-    Sizes.write(value.size() + (leavesOut ? 1 : 0), out);
+    int count = value.size() - (isVariant ? 1 : 0);
+    boolean leavesOut = count < fields.size();
+    Sizes.write(count + (leavesOut ? 1 : 0), out);
     if (leavesOut) {
       Field.LEFT_OUT.writeHeader(out);
       out.writeBoolean(true);
@@ -219,7 +247,7 @@ final class FromJson {
     require(value.isTextual(), expected, value);
     try {
       return parser.apply(value.textValue());
-    } catch (IllegalArgumentException | DateTimeException e) {
+    } catch (IllegalArgumentException e) {
       throw mismatch(expected, value);
     }
   }

@@ -8,8 +8,10 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
@@ -18,6 +20,7 @@ import dev.tern.api.spi.Utf8;
 import dev.tern.api.spi.codec.Codec;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +28,15 @@ import org.jspecify.annotations.Nullable;
 public final class JsonCalls {
   private static final ObjectMapper JSON =
       new ObjectMapper(
-          JsonFactory.builder()
-              .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-              // Keys of maps are the caller's data, and must not fill a table that outlives the
-              // call.
-              .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-              .streamReadConstraints(
-                  StreamReadConstraints.builder().maxNestingDepth(Codec.MAX_DEPTH).build())
-              .build());
+              JsonFactory.builder()
+                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                  // Keys of maps are the caller's data, and must not fill a table that outlives the
+                  // call.
+                  .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxNestingDepth(Codec.MAX_DEPTH).build())
+                  .build())
+          .configure(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES, false);
 
   private JsonCalls() {}
 
@@ -105,16 +109,31 @@ public final class JsonCalls {
       throw new Malformed("the body is not UTF-8; encode it so, or escape all but ASCII");
     }
     boolean hasByteOrderMark = text.startsWith("\uFEFF");
-    try (JsonParser parser = JSON.createParser(hasByteOrderMark ? text.substring(1) : text)) {
+    try (JsonParser parser =
+        new ExactNumbers(JSON.createParser(hasByteOrderMark ? text.substring(1) : text))) {
       JsonNode value = JSON.readTree(parser);
       if (parser.nextToken() != null) {
         throw new Malformed("the body goes on after its JSON array; send the array alone");
       }
       return value == null ? JSON.createArrayNode() : value;
-    } catch (IOException e) {
+    } catch (IOException | NumberFormatException e) {
       String problem =
           e instanceof JacksonException bad ? bad.getOriginalMessage() : e.getMessage();
       throw new Malformed("the body is not valid JSON: " + problem);
+    }
+  }
+
+  /** Keeps every digit of a fraction. Only a double can be a negative zero. */
+  private static final class ExactNumbers extends JsonParserDelegate {
+    ExactNumbers(JsonParser parser) {
+      super(parser);
+    }
+
+    @Override
+    public NumberTypeFP getNumberTypeFP() throws IOException {
+      boolean isNegativeZero =
+          getTextCharacters()[getTextOffset()] == '-' && new BigDecimal(getText()).signum() == 0;
+      return isNegativeZero ? NumberTypeFP.DOUBLE64 : NumberTypeFP.BIG_DECIMAL;
     }
   }
 }

@@ -1,11 +1,15 @@
 package dev.tern.server.json;
 
+import static dev.tern.api.spi.codec.Shape.Struct.VALUE_KEY;
+import static dev.tern.api.spi.codec.Shape.Struct.VARIANT_KEY;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Shape.Primitive;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The JSON Schema of what {@link FromJson} takes and {@link ToJson} gives. */
@@ -37,6 +41,11 @@ final class JsonSchemas {
       case Shape.Scalar.INSTANT -> type("string").put("format", "date-time");
       case Shape.Scalar.DURATION -> type("string").put("format", "duration");
       case Shape.Scalar.UUID -> type("string").put("format", "uuid");
+      case Shape.Scalar.OFFSET_DATE_TIME -> type("string").put("format", "date-time");
+      case Shape.Scalar.OFFSET_TIME -> type("string").put("format", "time");
+      case Shape.Scalar.LOCAL_DATE -> type("string").put("format", "date");
+      case Shape.Scalar.BIG_DECIMAL -> type("string").put("format", "decimal");
+      case Shape.Scalar other -> type("string").put("description", ScalarText.expected(other));
       case Shape.Boxed(Primitive primitive) -> of(primitive);
       case Shape.ArrayOf(Primitive element) ->
           element == Primitive.BYTE
@@ -61,15 +70,37 @@ final class JsonSchemas {
   /** Adds the structs that have been mentioned to a description's schemas. */
   void defineStructs(ObjectNode schemas) {
     structs.defineAll(
-        (name, struct) -> {
-          ObjectNode schema = schemas.putObject(name).put("type", "object");
-          ObjectNode properties = schema.putObject("properties");
-          ArrayNode required = schema.putArray("required");
-          for (Field field : struct.fields().get()) {
-            properties.set(field.name(), of(field.shape()));
-            required.add(field.name());
-          }
-        });
+        (name, struct) ->
+            schemas.set(name, struct.isUnion() ? oneOf(struct) : objectOf(struct.fields().get())));
+  }
+
+  private ObjectNode objectOf(List<Field> fields) {
+    ObjectNode schema = type("object");
+    ObjectNode properties = schema.putObject("properties");
+    ArrayNode required = schema.putArray("required");
+    for (Field field : fields) {
+      properties.set(field.name(), of(field.shape()));
+      required.add(field.name());
+    }
+    return schema;
+  }
+
+  private ObjectNode oneOf(Shape.Struct union) {
+    ObjectNode schema = object();
+    ArrayNode choices = schema.putArray("oneOf");
+    for (Field variant : union.fields().get()) {
+      List<String> name = List.of(variant.name());
+      List<Field> fields = new ArrayList<>();
+      fields.add(
+          Field.of(
+              union.name(), VARIANT_KEY, new Shape.EnumOf(union.name(), name, name, List.of())));
+      fields.addAll(
+          variant.shape() instanceof Shape.Struct struct
+              ? struct.fields().get()
+              : List.of(Field.of(union.name(), VALUE_KEY, variant.shape())));
+      choices.add(objectOf(fields).put("title", variant.name()));
+    }
+    return schema;
   }
 
   static ObjectNode orNull(ObjectNode schema) {

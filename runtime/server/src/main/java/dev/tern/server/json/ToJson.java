@@ -1,5 +1,8 @@
 package dev.tern.server.json;
 
+import static dev.tern.api.spi.codec.Shape.Struct.VALUE_KEY;
+import static dev.tern.api.spi.codec.Shape.Struct.VARIANT_KEY;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
@@ -7,9 +10,12 @@ import dev.tern.api.spi.codec.ArrayCodecs;
 import dev.tern.api.spi.codec.Codec;
 import dev.tern.api.spi.codec.Codecs;
 import dev.tern.api.spi.codec.Field;
+import dev.tern.api.spi.codec.ScalarCodecs;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Shape.Primitive;
 import dev.tern.api.spi.codec.Sizes;
+import dev.tern.api.spi.codec.Structs;
+import dev.tern.api.spi.codec.UnionCodec;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +36,15 @@ record ToJson(Input in, JsonGenerator json) {
         copyPrimitive(primitive);
       }
       case Shape.ArrayOf(Primitive element) -> copyArray(element);
-      case Shape.Struct struct -> copyStruct(struct.fields().get(), depth);
+      case Shape.Struct struct -> {
+        json.writeStartObject();
+        if (struct.isUnion()) {
+          copyVariant(struct, depth);
+        } else {
+          copyFields(struct.fields().get(), depth);
+        }
+        json.writeEndObject();
+      }
       case Shape.ListOf(Shape element, _) -> copyElements(element, Sizes.read(in), depth);
       case Shape.SetOf(Shape element, _) -> copyElements(element, Sizes.read(in), depth);
       case Shape.MapOf map -> copyMap(map, depth);
@@ -93,12 +107,9 @@ record ToJson(Input in, JsonGenerator json) {
             Sizes.read(in);
             yield whole(primitive);
           }
-          case Shape.Scalar.INSTANT -> Codecs.INSTANT.read(in, 0);
-          case Shape.Scalar.DURATION -> Codecs.DURATION.read(in, 0);
-          case Shape.Scalar.UUID -> Codecs.UNIQUE_ID.read(in, 0);
-          default -> Codecs.STRING.read(in, 0);
+          default -> ScalarCodecs.of((Shape.Scalar) shape.bare()).read(in, 0);
         };
-    return String.valueOf(value);
+    return ScalarText.format(value);
   }
 
   private void copyArray(Primitive element) throws IOException {
@@ -145,11 +156,23 @@ record ToJson(Input in, JsonGenerator json) {
     }
   }
 
-  private void copyStruct(List<Field> fields, int depth) throws IOException {
+  private void copyVariant(Shape.Struct union, int depth) throws IOException {
+    int tag = UnionCodec.readTag(union, Structs.begin(in, depth), in);
+    Field variant = UnionCodec.variantOf(union, tag);
+    json.writeStringField(VARIANT_KEY, variant.name());
+    ToJson content = new ToJson(variant.open(tag, in), json);
+    if (variant.shape() instanceof Shape.Struct struct) {
+      content.copyFields(struct.fields().get(), depth + 1);
+    } else {
+      json.writeFieldName(VALUE_KEY);
+      content.copy(variant.shape(), depth + 1);
+    }
+  }
+
+  private void copyFields(List<Field> fields, int depth) throws IOException {
     if (depth > Codec.MAX_DEPTH) {
       throw new Malformed("the result nests more than " + Codec.MAX_DEPTH + " deep");
     }
-    json.writeStartObject();
     for (int left = Sizes.read(in); left > 0; left--) {
       int tag = in.readInt();
       Field field = find(fields, tag);
@@ -162,7 +185,6 @@ record ToJson(Input in, JsonGenerator json) {
         (value == in ? this : new ToJson(value, json)).copy(field.shape(), depth + 1);
       }
     }
-    json.writeEndObject();
   }
 
   private static @Nullable Field find(List<Field> fields, int tag) {

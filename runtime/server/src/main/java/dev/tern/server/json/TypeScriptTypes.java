@@ -1,5 +1,7 @@
 package dev.tern.server.json;
 
+import static dev.tern.api.spi.codec.Shape.Struct.VALUE_KEY;
+import static dev.tern.api.spi.codec.Shape.Struct.VARIANT_KEY;
 import static java.util.stream.Collectors.joining;
 
 import dev.tern.api.spi.ActorMethod;
@@ -77,7 +79,23 @@ public final class TypeScriptTypes {
     return "    %s(%s): %s;\n".formatted(method.name(), parameters, type(method.result()));
   }
 
+  private void writeUnion(String name, Shape.Struct union) {
+    out.append("\nexport type ").append(name).append(" =");
+    for (Field variant : union.fields().get()) {
+      String tag = VARIANT_KEY + ": " + quote(variant.name());
+      out.append(
+          variant.shape() instanceof Shape.Struct
+              ? "\n  | ({ %s } & %s)".formatted(tag, type(variant.shape()))
+              : "\n  | { %s; %s: %s }".formatted(tag, VALUE_KEY, type(variant.shape())));
+    }
+    out.append(union.fields().get().isEmpty() ? " never;\n" : ";\n");
+  }
+
   private void writeStruct(String name, Shape.Struct struct) {
+    if (struct.isUnion()) {
+      writeUnion(name, struct);
+      return;
+    }
     out.append("\nexport interface ").append(name).append(" {\n");
     for (Field field : struct.fields().get()) {
       out.append("  %s: %s;\n".formatted(field.name(), type(field.shape())));
@@ -86,7 +104,11 @@ public final class TypeScriptTypes {
   }
 
   private String given(Shape shape) {
-    return shape == Primitive.LONG ? "number | bigint" : type(shape);
+    return switch (shape) {
+      case Primitive.LONG -> "number | bigint";
+      case Shape.Scalar.BIG_INTEGER -> "string | bigint";
+      default -> type(shape);
+    };
   }
 
   private String type(Shape shape) {

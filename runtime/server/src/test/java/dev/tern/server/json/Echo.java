@@ -4,8 +4,25 @@ import dev.tern.api.Actor;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
 import dev.tern.api.Update;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.MonthDay;
+import java.time.OffsetDateTime;
+import java.time.OffsetTime;
+import java.time.Period;
+import java.time.Year;
+import java.time.YearMonth;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +50,77 @@ class Echo {
     Optional<String> crest = Optional.empty();
   }
 
+  sealed interface Loot<T> {}
+
+  record Gem<T>(T cut, @Nullable String name) implements Loot<T> {}
+
+  record Sack<T>(List<Loot<T>> all) implements Loot<T> {}
+
+  enum Coin implements Loot<BigDecimal> {
+    PENNY
+  }
+
+  record Calendar(
+      LocalDate a,
+      LocalTime b,
+      LocalDateTime c,
+      OffsetTime d,
+      OffsetDateTime e,
+      ZonedDateTime f,
+      ZoneId g,
+      ZoneOffset h,
+      Period i,
+      Year j,
+      YearMonth k,
+      MonthDay l) {}
+
   @Query
   void nothing() {}
+
+  @Update
+  Loot<BigDecimal> loot(Loot<BigDecimal> value) {
+    return value;
+  }
+
+  @Update
+  Calendar calendar(Calendar value) {
+    return value;
+  }
+
+  @Update
+  BigDecimal decimal(BigDecimal value) {
+    return value;
+  }
+
+  @Update
+  BigInteger huge(BigInteger value) {
+    return value;
+  }
+
+  @Update
+  Instant instant(Instant value) {
+    return value;
+  }
+
+  @Update
+  double real(double value) {
+    return value;
+  }
+
+  @Update
+  String[][] grid(String[][] value) {
+    return value;
+  }
+
+  @Update
+  BitSet bits(BitSet value) {
+    return value;
+  }
+
+  @Update
+  EnumMap<Suit, EnumSet<Suit>> suits(EnumMap<Suit, EnumSet<Suit>> value) {
+    return value;
+  }
 
   @Update
   Banner banner(Banner value) {

@@ -30,6 +30,16 @@ class JsonCallsTest {
           longs    | [1,-2,4294967296]
           maybe    | "here"
           maybe    | null
+          decimal  | "19.90"
+          decimal  | "1E+3"
+          decimal  | "0.00000001"
+          huge     | "-123456789012345678901234567890"
+          real     | -0.0
+          grid     | [["a"],[]]
+          bits     | "BQ=="
+          suits    | {"CUPS":["CUPS","COINS"]}
+          loot     | {"$type":"Sack","all":[{"$type":"Gem","cut":"1.5","name":null},{"$type":"Coin","value":"PENNY"}]}
+          calendar | {"a":"2027-01-31","b":"18:00:00","c":"2027-01-31T18:00:00.5","d":"18:00:00+01:00","e":"2027-01-31T18:00:00-03:30","f":"2027-10-31T02:30:00+01:00[Europe/Paris]","g":"Asia/Tokyo","h":"+05:45","i":"P1Y-2M","j":"2027","k":"2027-01","l":"--02-29"}
           gaps     | ["a",null]
           numbered | {"7":["COINS","CUPS"],"-1":[]}
           paired   | [[[1,2],"a"]]
@@ -49,6 +59,16 @@ class JsonCallsTest {
           nothing | ''                                     | null
           nothing | []                                     | null
           repeat  | ["ab", 2]                              | "abab"
+          number  | [12.0]                                 | 12
+          number  | [1e3]                                  | 1000
+          big     | [9007199254740993.0]                   | 9007199254740993
+          decimal | [0.10000000000000000000010]            | "0.10000000000000000000010"
+          huge    | [1e20]                                 | "100000000000000000000"
+          instant | ["2024-03-05 10:15:30Z"]               | "2024-03-05T10:15:30Z"
+          instant | ["2024-03-05T11:45:30+0130"]           | "2024-03-05T10:15:30Z"
+          instant | ["2024-03-05 05:15:30,25 -05"]         | "2024-03-05T10:15:30.250Z"
+          instant | ["2024-03-05 10:15 UTC"]               | "2024-03-05T10:15:00Z"
+          loot    | [{"cut":2,"$type":"Gem"}]              | {"$type":"Gem","cut":"2","name":null}
           first   | [[258]]                                | 258
           card    | [{"under":[],"suit":"CUPS","rank":1}]  | {"rank":1,"note":null,"suit":"CUPS","under":[]}
           """)
@@ -70,8 +90,17 @@ class JsonCallsTest {
           number   | [1                     | not valid JSON
           number   | ["1"]                  | the argument value must be a whole number from -2147483648 to 2147483647, not "1"
           number   | [2147483648]           | not 2147483648
-          number   | [1.0]                  | must be a whole number
+          number   | [1.5]                  | must be a whole number
           big      | [9223372036854775808]  | must be a whole number
+          big      | [1e999999999]          | must be a whole number
+          big      | [1e-999999999]         | must be a whole number
+          big      | [1e99999999999]        | not valid JSON
+          decimal  | [1e999999999]          | at most 10000 digits
+          huge     | ["1e999999999"]        | at most 10000 digits
+          huge     | [1.5]                  | a whole number
+          instant  | ["2024-03-05 10:15:30"] | must be a time such as
+          loot     | [{"cut":"1"}]          | needs a "$type" that is one of [Gem, Sack, Coin]
+          loot     | [{"$type":"Coin"}]     | must have just "$type" and "value"
           big      | [null]                 | not null
           text     | [1]                    | must be a string, not 1
           text     | [null]                 | must be a string, not null

@@ -10,4 +10,8 @@ public final class NewerArgument extends Malformed {
   public NewerArgument() {
     super("an argument has a field that this build lacks");
   }
+
+  public NewerArgument(String problem) {
+    super(problem);
+  }
 }

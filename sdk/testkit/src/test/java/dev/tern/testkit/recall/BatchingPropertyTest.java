@@ -3,6 +3,7 @@ package dev.tern.testkit.recall;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
@@ -20,6 +21,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -96,6 +99,34 @@ final class BatchingPropertyTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {Wardrobe.PLAIN_MOVES, Wardrobe.ALL_MOVES})
+  void soItIsWithSealedGenericAndAdaptedTypes(int moves) {
+    for (long seed : seeds()) {
+      Random random = new Random(seed);
+      Wardrobe neverSaved = new Wardrobe();
+      Host apart = new Host(WardrobeType.INSTANCE, true);
+      Host batched = new Host(WardrobeType.INSTANCE, random.nextBoolean());
+      for (Step step : steps(random, moves)) {
+        boolean fails = step.kind() == Kind.THROW;
+        Request request =
+            fails
+                ? WardrobeRef.Requests.moveAndThrow("a", step.move(), step.n())
+                : WardrobeRef.Requests.move("a", step.move(), step.n());
+        String answer = apart.resultOf(request);
+        apart.reload();
+        assertThat(batched.resultOf(request)).as("seed %d, %s", seed, step).isEqualTo(answer);
+        assertThat(answer.startsWith("Rejected")).as(answer).isEqualTo(fails);
+        if (moves == Wardrobe.PLAIN_MOVES && !fails) {
+          assertThat(answer).as("seed %d", seed).isEqualTo(neverSaved.move(step.move(), step.n()));
+        }
+        batched.interruptAtRandom(random);
+      }
+      batched.reload();
+      assertThat(batched.stored.state()).as("seed %d", seed).isEqualTo(apart.stored.state());
+    }
+  }
+
   @Test
   void norDoesOneThatAClusterGives() {
     var tern = new SimulatedTern(List.of("virginia"), 3, 1, List.of(ArmoryType.INSTANCE));
@@ -151,12 +182,18 @@ final class BatchingPropertyTest {
    * Holds the actor as an owner or a tentative view does, and stores it as a snapshot and deltas.
    */
   private static final class Host {
+    private final ActorType<?> type;
     private final boolean isOwner;
     private final Output disk = new Output();
     private StoredState stored = StoredState.ABSENT;
     private LiveState live;
 
     Host(boolean isOwner) {
+      this(ArmoryType.INSTANCE, isOwner);
+    }
+
+    Host(ActorType<?> type, boolean isOwner) {
+      this.type = type;
       this.isOwner = isOwner;
       live = load(0);
     }
@@ -165,6 +202,13 @@ final class BatchingPropertyTest {
       Answer answer = live.apply(recorded(step.request()));
       return answer instanceof Answer.Confirmed it
           ? "version %d: %s".formatted(it.version(), describe(step, requireNonNull(it.result())))
+          : answer.toString();
+    }
+
+    String resultOf(Request request) {
+      Answer answer = live.apply(recorded(request));
+      return answer instanceof Answer.Confirmed it
+          ? WardrobeType.MOVE.decode(requireNonNull(it.result()))
           : answer.toString();
     }
 
@@ -203,8 +247,8 @@ final class BatchingPropertyTest {
     private LiveState load(long version) {
       LiveState loaded =
           new LiveState(
-              ArmoryType.INSTANCE,
-              ActorId.of(ArmoryType.INSTANCE.id(), "a"),
+              type,
+              ActorId.of(type.id(), "a"),
               stored.state(),
               version,
               () -> SchemaHistory.NONE,

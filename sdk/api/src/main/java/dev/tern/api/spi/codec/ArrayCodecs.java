@@ -82,7 +82,7 @@ public final class ArrayCodecs {
     }
   }
 
-  private static void note(Object array, int length, Codec<?> codec, Output out) {
+  static void note(Object array, int length, Codec<?> codec, Output out) {
     if (out.sharing() instanceof SharedWriting sharing) {
       if (length == 0) {
         sharing.pass(1);

@@ -2,6 +2,7 @@ package dev.tern.api.spi.codec;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and reads values of one Java type. {@code depth} counts the structs around the value. */
@@ -29,5 +30,13 @@ public interface Codec<T extends @Nullable Object> {
   /** Whether {@link #isAsLoaded} holds for every value. */
   default boolean isAlwaysAsLoaded() {
     return true;
+  }
+
+  /**
+   * The classes that are read where the shape leaves a choice, as between a list and an array. Two
+   * places can share an object only if these agree.
+   */
+  default Stream<Class<?>> loadedClasses() {
+    return Stream.empty();
   }
 }

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -201,6 +202,11 @@ public final class Codecs {
     public boolean isAlwaysAsLoaded() {
       return content.isAlwaysAsLoaded();
     }
+
+    @Override
+    public Stream<Class<?>> loadedClasses() {
+      return content.loadedClasses();
+    }
   }
 
   private record OrNull<T>(Codec<T> content) implements Codec<T> {
@@ -227,6 +233,11 @@ public final class Codecs {
     @Override
     public boolean isAlwaysAsLoaded() {
       return content.isAlwaysAsLoaded();
+    }
+
+    @Override
+    public Stream<Class<?>> loadedClasses() {
+      return content.loadedClasses();
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.tern.api.spi.codec;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -59,13 +60,17 @@ public final class CollectionCheck {
       case Map<?, ?> map -> findsKeys(map.keySet()) && findKeysInEach(map.values());
       case Set<?> set -> Keys.areInPlace(set) && findKeysInEach(set);
       case Collection<?> items -> findKeysInEach(items);
+      case Object[] items -> findKeysInEach(Arrays.asList(items));
       case null, default -> true;
     };
   }
 
   private static boolean findKeysInEach(Collection<?> items) {
     for (Object item : items) {
-      if (item instanceof Collection || item instanceof Map || item instanceof Optional) {
+      if (item instanceof Collection
+          || item instanceof Map
+          || item instanceof Optional
+          || item instanceof Object[]) {
         if (!findsKeys(item)) {
           return false;
         }

@@ -5,8 +5,10 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.SortedSet;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +31,8 @@ public record CollectionCodec<E, C extends Collection<E>>(
   public static <E, C extends Collection<E>> CollectionCodec<E, C> set(
       Codec<E> element, IntFunction<C> factory) {
     C empty = factory.apply(0);
-    Shape shape = new Shape.SetOf(element.shape(), empty instanceof SortedSet);
+    Shape shape =
+        new Shape.SetOf(element.shape(), empty instanceof SortedSet || empty instanceof EnumSet);
     return new CollectionCodec<>(shape, element, factory, empty.getClass());
   }
 
@@ -118,6 +121,11 @@ public record CollectionCodec<E, C extends Collection<E>>(
   @Override
   public C absent() {
     return factory.apply(0);
+  }
+
+  @Override
+  public Stream<Class<?>> loadedClasses() {
+    return Stream.concat(Stream.of(loadedAs), element.loadedClasses());
   }
 
   private C fill(C items, int size, Input in, int depth) {

@@ -19,7 +19,8 @@ public final class Declarations {
   private Declarations() {}
 
   /** Returns the codec, or throws a {@link LinkageError} if the stored fields are others. */
-  public static <T> Codec<T> requireFields(Class<T> struct, List<String> compiled, Codec<T> codec) {
+  public static <T> Codec<T> requireFields(
+      Class<? super T> struct, List<String> compiled, Codec<T> codec) {
     requireSame(struct.getName(), sorted(storedFields(struct)), sorted(compiled));
     // Components of one type could change places, and the constructor would still link.
     if (struct.isRecord()) {

@@ -4,6 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,52 @@ public record Links(int[] places, int[] previous) {
     return new Links(places, previous);
   }
 
+  /**
+   * Whether two states are the same, but that the second may link more. An unmodifiable collection
+   * is not linked, and yet comes back as one if the object that holds it does.
+   */
+  public static boolean isKeptBy(Output state, Output loaded) {
+    Input one = new Input(state.array(), 0, state.size());
+    Input other = new Input(loaded.array(), 0, loaded.size());
+    if (!(of(one) instanceof Links fewer && of(other) instanceof Links more)) {
+      return Arrays.equals(state.array(), 0, state.size(), loaded.array(), 0, loaded.size());
+    }
+    for (Input in : List.of(one, other)) {
+      Sizes.read(in);
+      Field.skip(in.readInt(), in);
+    }
+    return more.include(fewer)
+        && Arrays.equals(
+            state.array(),
+            one.position(),
+            state.size(),
+            loaded.array(),
+            other.position(),
+            loaded.size());
+  }
+
+  /** For each linked place, the index of the first one with the same object. */
+  int[] firsts() {
+    int[] first = new int[places.length];
+    for (int i = 0; i < first.length; i++) {
+      first[i] = previous[i] == FIRST ? i : first[previous[i]];
+    }
+    return first;
+  }
+
+  private boolean include(Links fewer) {
+    int[] first = firsts();
+    int[] firstHere = new int[fewer.places.length];
+    for (int i = 0; i < firstHere.length; i++) {
+      int at = Arrays.binarySearch(places, fewer.places[i]);
+      if (at < 0 || (fewer.previous[i] != FIRST && firstHere[fewer.previous[i]] != first[at])) {
+        return false;
+      }
+      firstHere[i] = first[at];
+    }
+    return true;
+  }
+
   /** Adds the field to the state that was written from {@code start} on. */
   void insertInto(Output out, int start) {
     // Distances, so that a new object changes few of these bytes and a delta stays small.
@@ -65,7 +112,12 @@ public record Links(int[] places, int[] previous) {
   }
 
   /** Whether an object that was read as the one type can be held as the other. */
-  static boolean sameType(Shape one, Shape other) {
+  static boolean sameType(Codec<?> one, Codec<?> other) {
+    return sameType(one.shape(), other.shape())
+        && one.loadedClasses().toList().equals(other.loadedClasses().toList());
+  }
+
+  private static boolean sameType(Shape one, Shape other) {
     boolean same =
         switch (one.bare()) {
           case Shape.Struct it ->

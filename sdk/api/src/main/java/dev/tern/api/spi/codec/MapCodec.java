@@ -3,10 +3,12 @@ package dev.tern.api.spi.codec;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,7 @@ public record MapCodec<K, V, M extends Map<K, V>>(
 
   public MapCodec(Codec<K> key, Codec<V> value, IntFunction<M> factory) {
     this(
-        new Shape.MapOf(key.shape(), value.shape(), factory.apply(0) instanceof SortedMap),
+        new Shape.MapOf(key.shape(), value.shape(), sorts(factory.apply(0))),
         key,
         value,
         factory,
@@ -116,6 +118,16 @@ public record MapCodec<K, V, M extends Map<K, V>>(
   @Override
   public M absent() {
     return factory.apply(0);
+  }
+
+  @Override
+  public Stream<Class<?>> loadedClasses() {
+    return Stream.concat(
+        Stream.of(loadedAs), Stream.concat(key.loadedClasses(), value.loadedClasses()));
+  }
+
+  private static boolean sorts(Map<?, ?> map) {
+    return map instanceof SortedMap || map instanceof EnumMap;
   }
 
   private void writeEntry(Map.Entry<K, V> entry, Output out, int depth) {

@@ -20,11 +20,8 @@ public final class PlainValues {
     }
     return switch (shape) {
       case Primitive primitive -> primitive(primitive, in);
-      case Shape.Scalar.INSTANT -> Codecs.INSTANT.read(in, 0);
-      case Shape.Scalar.DURATION -> Codecs.DURATION.read(in, 0);
-      case Shape.Scalar.UUID -> Codecs.UNIQUE_ID.read(in, 0);
       case Shape.EnumOf it -> it.constantOf(Codecs.STRING.read(in, 0));
-      case Shape.Scalar _ -> Codecs.STRING.read(in, 0);
+      case Shape.Scalar scalar -> ScalarCodecs.of(scalar).read(in, 0);
       case Shape.Boxed(Primitive primitive) -> {
         Sizes.read(in);
         yield primitive(primitive, in);
@@ -33,6 +30,7 @@ public final class PlainValues {
       case Shape.ListOf(Shape element, _) -> list(element, Sizes.read(in), in, depth);
       case Shape.SetOf(Shape element, _) -> list(element, Sizes.read(in), in, depth);
       case Shape.MapOf map -> map(map, in, depth);
+      case Shape.Struct union when union.isUnion() -> variant(union, in, depth);
       case Shape.Struct struct -> struct(struct.fields().get(), in, depth);
       case Shape.OptionalOf(Shape content) -> Sizes.read(in) == 0 ? null : read(content, in, depth);
       case Shape.OrNull(Shape content) -> read(content, in, depth);
@@ -74,6 +72,20 @@ public final class PlainValues {
       entries.put(read(shape.key(), in, depth), read(shape.value(), in, depth));
     }
     return entries;
+  }
+
+  private static Map<?, ?> variant(Shape.Struct union, Input in, int depth) {
+    int tag = UnionCodec.readTag(union, Structs.begin(in, depth), in);
+    Field variant = UnionCodec.variantOf(union, tag);
+    Object value = read(variant.shape(), variant.open(tag, in), depth + 1);
+    Map<Object, @Nullable Object> values = new LinkedHashMap<>();
+    values.put(Shape.Struct.VARIANT_KEY, variant.name());
+    if (variant.shape() instanceof Shape.Struct && value instanceof Map<?, ?> fields) {
+      values.putAll(fields);
+    } else {
+      values.put(Shape.Struct.VALUE_KEY, value);
+    }
+    return values;
   }
 
   private static Map<?, ?> struct(List<Field> fields, Input in, int depth) {

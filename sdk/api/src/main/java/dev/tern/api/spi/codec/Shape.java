@@ -1,5 +1,21 @@
 package dev.tern.api.spi.codec;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.MonthDay;
+import java.time.OffsetDateTime;
+import java.time.OffsetTime;
+import java.time.Period;
+import java.time.Year;
+import java.time.YearMonth;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
@@ -11,7 +27,7 @@ public sealed interface Shape {
   default String describe() {
     return switch (this) {
       case Primitive primitive -> primitive.name().toLowerCase(Locale.ROOT);
-      case Scalar scalar -> scalar.javaName;
+      case Scalar scalar -> scalar.javaClass.getSimpleName();
       case Boxed(Primitive primitive) -> "boxed " + primitive.describe();
       case ArrayOf(Primitive element) -> element.describe() + "[]";
       case EnumOf enumOf -> enumOf.name();
@@ -93,17 +109,35 @@ public sealed interface Shape {
 
   /** A size, and that many bytes. */
   enum Scalar implements Shape {
-    STRING(9, "String"),
-    INSTANT(10, "Instant"),
-    DURATION(11, "Duration"),
-    UUID(12, "UUID");
+    STRING(9, String.class),
+    INSTANT(10, Instant.class),
+    DURATION(11, Duration.class),
+    UUID(12, java.util.UUID.class),
+    BIG_DECIMAL(21, BigDecimal.class),
+    BIG_INTEGER(22, BigInteger.class),
+    LOCAL_DATE(23, LocalDate.class),
+    LOCAL_TIME(24, LocalTime.class),
+    LOCAL_DATE_TIME(25, LocalDateTime.class),
+    OFFSET_TIME(26, OffsetTime.class),
+    OFFSET_DATE_TIME(27, OffsetDateTime.class),
+    ZONED_DATE_TIME(28, ZonedDateTime.class),
+    ZONE_ID(29, ZoneId.class),
+    ZONE_OFFSET(30, ZoneOffset.class),
+    PERIOD(31, Period.class),
+    YEAR(32, Year.class),
+    YEAR_MONTH(33, YearMonth.class),
+    MONTH_DAY(34, MonthDay.class);
 
     final int code;
-    private final String javaName;
+    private final Class<?> javaClass;
 
-    Scalar(int code, String javaName) {
+    Scalar(int code, Class<?> javaClass) {
       this.code = code;
-      this.javaName = javaName;
+      this.javaClass = javaClass;
+    }
+
+    public Class<?> javaClass() {
+      return javaClass;
     }
   }
 
@@ -128,9 +162,12 @@ public sealed interface Shape {
   }
 
   /**
-   * A record or a plain class. Its fields are supplied lazily, as they may lead back to it.
+   * A record, a plain class or a sealed type. Its fields are supplied lazily, as they may lead back
+   * to it.
    *
    * @param isClass whether a field that is not in the bytes has its initial value, and not zero
+   * @param isUnion whether it is a sealed type. Its fields are then its variants, by the names of
+   *     their classes, and a value has exactly one of them.
    * @param codec null if the type is known only from a description
    */
   record Struct(
@@ -138,8 +175,24 @@ public sealed interface Shape {
       Supplier<List<Field>> fields,
       List<String> dropped,
       boolean isClass,
+      boolean isUnion,
       @Nullable Codec<?> codec)
       implements Shape {
+    /** Names the variant, wherever a value of a sealed type is shown as a map. */
+    public static final String VARIANT_KEY = "$type";
+
+    /** Holds a variant that has no fields to show beside its name, such as an enum's constant. */
+    public static final String VALUE_KEY = "value";
+
+    public Struct(
+        String name,
+        Supplier<List<Field>> fields,
+        List<String> dropped,
+        boolean isClass,
+        @Nullable Codec<?> codec) {
+      this(name, fields, dropped, isClass, false, codec);
+    }
+
     public Struct(
         String name, Supplier<List<Field>> fields, List<String> dropped, boolean isClass) {
       this(name, fields, dropped, isClass, null);

@@ -50,11 +50,8 @@ public final class SharedReading {
 
   private SharedReading(Links links) {
     linkedPlaces = links.places();
-    first = new int[linkedPlaces.length];
+    first = links.firsts();
     shared = new Shared[linkedPlaces.length];
-    for (int i = 0; i < first.length; i++) {
-      first[i] = links.previous()[i] == Links.FIRST ? i : first[links.previous()[i]];
-    }
   }
 
   /**
@@ -176,7 +173,7 @@ public final class SharedReading {
   @SuppressWarnings("ReferenceEquality")
   private Shared find(int index, CompoundCodec<?> codec) {
     for (Shared it = shared[index]; it != null; it = it.asOtherType) {
-      if (it.codec == codec || Links.sameType(it.codec.shape(), codec.shape())) {
+      if (it.codec == codec || Links.sameType(it.codec, codec)) {
         return it;
       }
     }

@@ -25,7 +25,22 @@ public final class SharedWriting {
 
   /** Notes a value that is about to be written, and that can change or holds something that can. */
   void note(Object value, Codec<?> codec) {
-    add(value, codec, nextPlace++);
+    if (count == 0 || places[count - 1] != nextPlace) {
+      add(value, codec, nextPlace);
+    }
+    nextPlace++;
+  }
+
+  /** Gives the next place to an adapted object, and not to what is written in its stead. */
+  void noteAdapted(Object value, Codec<?> codec) {
+    add(value, codec, nextPlace);
+  }
+
+  /** Counts the places of what is written for a value, and links none of them. */
+  void passAll(Runnable writing) {
+    int before = count;
+    writing.run();
+    count = before;
   }
 
   /** Counts places at which it makes no difference whether an object is one or two. */
@@ -92,7 +107,7 @@ public final class SharedWriting {
     }
     while (other != Links.FIRST
         && codecs[other] != codecs[i]
-        && !Links.sameType(codecs[other].shape(), codecs[i].shape())) {
+        && !Links.sameType(codecs[other], codecs[i])) {
       other = earlier[other];
     }
     return other;

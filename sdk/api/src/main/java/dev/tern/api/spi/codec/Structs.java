@@ -123,7 +123,7 @@ public final class Structs {
     }
   }
 
-  private static IllegalArgumentException unwritable(Object value, Class<?> declared) {
+  static IllegalArgumentException unwritable(Object value, Class<?> declared) {
     String name = declared.getSimpleName();
     return new IllegalArgumentException(
         value.getClass() == declared

@@ -1,0 +1,75 @@
+package dev.tern.testkit.cookbook;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.testkit.junit.SimulatedTern;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.Currency;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The examples of docs/cookbook.md are the classes of this package, and they work. */
+final class CookbookTest {
+  private final SimulatedTern tern =
+      new SimulatedTern(
+          List.of("virginia", "sydney"), 3, 1, List.of(BackpackType.INSTANCE, StashType.INSTANCE));
+
+  @AfterEach
+  void close() {
+    tern.close();
+  }
+
+  @Test
+  void thePageShowsTheseClasses() throws IOException {
+    Matcher examples =
+        Pattern.compile("```java\n(.*?class (\\w+).*?)```", Pattern.DOTALL)
+            .matcher(Files.readString(Path.of("../../docs/cookbook.md")));
+
+    assertThat(examples.results())
+        .isNotEmpty()
+        .allSatisfy(
+            it ->
+                assertThat(
+                        Path.of("src/test/java/dev/tern/testkit/cookbook", it.group(2) + ".java"))
+                    .content()
+                    .endsWith(it.group(1)));
+  }
+
+  @Test
+  void itemsComeBackAsTheirKinds() {
+    BackpackRef ana = BackpackRef.of(tern.in("virginia"), "ana");
+    var axe = new Backpack.Weapon("axe", new BigDecimal("19.90"));
+    var potion = new Backpack.Potion(5, LocalDate.of(2027, 3, 1));
+    ana.equip(axe).join();
+    ana.equip(potion).join();
+
+    powerCut();
+
+    assertThat(ana.in(Backpack.Slot.HAND).join()).contains(axe);
+    assertThat(ana.in(Backpack.Slot.BELT).join()).contains(potion);
+  }
+
+  @Test
+  void aLibrarysClassesAreKept() {
+    StashRef ana = StashRef.of(tern.in("virginia"), "ana");
+    ana.add(7, 3).join();
+    ana.payIn(Currency.getInstance("JPY")).join();
+
+    powerCut();
+
+    assertThat(ana.add(7, 1).join()).isEqualTo(4);
+    assertThat(ana.payIn(Currency.getInstance("USD")).join()).hasToString("JPY");
+  }
+
+  private void powerCut() {
+    tern.crash("virginia");
+    tern.restart("virginia");
+  }
+}
