@@ -97,8 +97,7 @@ public final class ReportBuilder {
   }
 
   private List<CostFit.Second> secondsWithoutFault() {
-    List<Integer> seconds = new ArrayList<>(totals.allSeconds());
-    seconds.removeAll(totals.seconds(Workload.Check.OVERLOAD));
+    List<Integer> seconds = new ArrayList<>(steady);
     workload
         .faults()
         .forEach(it -> seconds.removeAll(totals.seconds(it.startMs(), it.recoveredMs())));
@@ -111,10 +110,7 @@ public final class ReportBuilder {
     long calls =
         totals.sum(TallyKind.SUCCEEDED, List.of(second))
             + totals.sum(TallyKind.NESTED, List.of(second));
-    return new CostFit.Second(
-        ratio(calls, regions),
-        (cores(second) - jitCores(second)) / regions,
-        timeline.phaseAt(second * 1000).check() == Workload.Check.STEADY);
+    return new CostFit.Second(ratio(calls, regions), (cores(second) - jitCores(second)) / regions);
   }
 
   private RuleResult safety(int rule) {

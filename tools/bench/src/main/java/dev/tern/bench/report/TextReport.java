@@ -126,10 +126,8 @@ public final class TextReport {
     }
     if (report.cost() instanceof CostFit fit) {
       line(
-          "cpu without the JIT: %.2f cores a region, and %.1f us for each further call%s",
-          fit.fixedCoresPerRegion(),
-          fit.microsPerFurtherCall(),
-          fit.includesWarmUp() ? " (rough: the load varied only while warming up)" : "");
+          "cpu without the JIT: %.2f cores a region, and %.1f us for each further call",
+          fit.fixedCoresPerRegion(), fit.microsPerFurtherCall());
     }
   }
 

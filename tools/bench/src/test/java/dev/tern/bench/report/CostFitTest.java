@@ -11,31 +11,21 @@ import org.junit.jupiter.api.Test;
 
 class CostFitTest {
   @Test
-  void steadyLoadsThatDifferAreFittedWithoutTheWarmUp() {
-    Stream<Second> cold = Stream.of(new Second(100, 3, false));
-
-    CostFit fit = requireNonNull(CostFit.of(Stream.concat(cold, ramp(1000, true)).toList()));
+  void findsTheFixedCoresAndTheCostOfACall() {
+    CostFit fit = requireNonNull(CostFit.of(ramp(1000).toList()));
 
     assertThat(fit.fixedCoresPerRegion()).isCloseTo(0.8, within(1e-6));
     assertThat(fit.microsPerFurtherCall()).isCloseTo(40, within(1e-6));
-    assertThat(fit.includesWarmUp()).isFalse();
-  }
-
-  @Test
-  void aFitThatNeededTheWarmUpSaysSo() {
-    CostFit fit = CostFit.of(Stream.concat(ramp(1000, false), ramp(1, true)).toList());
-
-    assertThat(requireNonNull(fit).includesWarmUp()).isTrue();
   }
 
   @Test
   void aLevelLoadHasNoFit() {
-    assertThat(CostFit.of(ramp(1, true).toList())).isNull();
+    assertThat(CostFit.of(ramp(1).toList())).isNull();
   }
 
-  private static Stream<Second> ramp(int step, boolean steady) {
+  private static Stream<Second> ramp(int step) {
     return IntStream.range(0, 20)
         .map(it -> 5000 + step * it)
-        .mapToObj(calls -> new Second(calls, 0.8 + 40e-6 * calls, steady));
+        .mapToObj(calls -> new Second(calls, 0.8 + 40e-6 * calls));
   }
 }
