@@ -64,6 +64,11 @@ public interface ShardHost {
     return Headroom.AMPLE;
   }
 
+  /** A running count of the actors that were evicted because its memory was full. */
+  default long evictionsForRoom() {
+    return 0;
+  }
+
   /** Whether this host's commits have stopped going through. */
   boolean stalled();
 }

@@ -332,6 +332,11 @@ public final class Host implements ShardHost {
   }
 
   @Override
+  public long evictionsForRoom() {
+    return slots.evictionsForRoom();
+  }
+
+  @Override
   public int servedMs() {
     return site.servingTime().elapsedMs();
   }

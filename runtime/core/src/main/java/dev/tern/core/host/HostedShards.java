@@ -31,6 +31,7 @@ final class HostedShards {
   private final FenceFailureLatch doubt;
   private final @Nullable ShardLifecycle[] slots = new ShardLifecycle[Limits.SHARDS];
   private int evictionHand;
+  private long evictionsForRoom;
   private int tidyHand;
   private boolean sweeping;
 
@@ -115,7 +116,12 @@ final class HostedShards {
       evictionHand = (evictionHand + 1) % Limits.SHARDS;
       misses =
           serving(evictionHand) instanceof OpenShard tenancy && tenancy.evictOne() ? 0 : misses + 1;
+      evictionsForRoom += misses == 0 ? 1 : 0;
     }
+  }
+
+  long evictionsForRoom() {
+    return evictionsForRoom;
   }
 
   private boolean crowded() {

@@ -21,6 +21,14 @@ public interface Loop {
     return wallMs() * 1000;
   }
 
+  /**
+   * How long this loop has been at work in all, or 0 if that is not known. Call it on the loop, and
+   * seldom. It decides only where shards go.
+   */
+  default long busyNanos() {
+    return 0;
+  }
+
   RandomGenerator random();
 
   /** Runs the task once the messages now being read are handled. Any thread may call this. */
