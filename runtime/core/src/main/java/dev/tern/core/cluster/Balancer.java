@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,14 +66,14 @@ final class Balancer {
     return workPerS[shard];
   }
 
-  /** Finds an owner for every shard that has none. */
+  /** Finds an owner for every shard that has none. Any heir may be pressed by what it gets. */
   void place(AssignmentDraft layout, List<Address> hosts) {
     if (layout.home(0) == null) {
       for (int shard = 0; shard < Limits.SHARDS; shard++) {
         layout.setHome(shard, hosts.get(shard * hosts.size() / Limits.SHARDS));
       }
     }
-    HostLoads scales = new HostLoads(layout, hosts, estimatedWorkPerS(), setAside);
+    HostLoads scales = new HostLoads(layout, hosts, estimatedWorkPerS(), setAside, _ -> true);
     List<Integer> orphans = new ArrayList<>();
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       if (layout.owner(shard) == null && roomAtHome(scales, shard)) {
@@ -87,7 +88,7 @@ final class Balancer {
       List<Integer> pool = scales.poolLightestFirst();
       scales.lend(shard, pool.get((pool.size() - 1) / 2));
       orphans.removeIf(it -> it == shard);
-      scales = new HostLoads(layout, hosts, estimatedWorkPerS(), setAside);
+      scales = new HostLoads(layout, hosts, estimatedWorkPerS(), setAside, _ -> true);
     }
     if (!orphans.isEmpty()) {
       spread(scales, orphans);
@@ -136,8 +137,12 @@ final class Balancer {
    * Makes one round's few moves, if any is worth making. Every shard must have an owner in the
    * list.
    */
-  void improve(AssignmentDraft layout, List<Address> hosts, Function<Address, Headroom> headroom) {
-    HostLoads scales = new HostLoads(layout, hosts, workPerS, setAside);
+  void improve(
+      AssignmentDraft layout,
+      List<Address> hosts,
+      Function<Address, Headroom> headroom,
+      Predicate<Address> pressed) {
+    HostLoads scales = new HostLoads(layout, hosts, workPerS, setAside, pressed);
     scales.limitGains(headroom);
     setAside = scales.setAside();
     int step = Math.ceilDiv(Limits.SHARDS, hosts.size() * ROUNDS_PER_SHARE);

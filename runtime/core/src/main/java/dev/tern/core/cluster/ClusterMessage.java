@@ -24,6 +24,7 @@ sealed interface ClusterMessage extends Message {
    *     coordinator
    * @param news a topology that the host heard of before the coordinator did
    * @param deaf whether the host has long heard from nobody
+   * @param pressed see {@link PressureGauge}
    * @param unadmitted whether its build is refused, or has long waited to be recorded
    * @param loads about once a second, else empty
    * @param wanted other regions of which the host's own pings bring no word
@@ -40,6 +41,7 @@ sealed interface ClusterMessage extends Message {
       boolean unadmitted,
       boolean stalled,
       boolean deaf,
+      boolean pressed,
       Headroom headroom,
       BuildAge build,
       List<Load> loads,
@@ -50,6 +52,7 @@ sealed interface ClusterMessage extends Message {
     private static final int UNADMITTED = 2;
     private static final int STALLED = 4;
     private static final int DEAF = 8;
+    private static final int PRESSED = 16;
 
     /** One that is relayed tells no time, which would be stale. */
     static Heartbeat read(Input in, boolean relayed) {
@@ -66,6 +69,7 @@ sealed interface ClusterMessage extends Message {
           (flags & UNADMITTED) != 0,
           (flags & STALLED) != 0,
           (flags & DEAF) != 0,
+          (flags & PRESSED) != 0,
           in.readEnum(Headroom.ALL),
           in.readEnum(BuildAge.ALL),
           in.readList(Load::read),
@@ -84,7 +88,8 @@ sealed interface ClusterMessage extends Message {
           (draining ? DRAINING : 0)
               | (unadmitted ? UNADMITTED : 0)
               | (stalled ? STALLED : 0)
-              | (deaf ? DEAF : 0));
+              | (deaf ? DEAF : 0)
+              | (pressed ? PRESSED : 0));
       from.write(out);
       out.writeVarLong(sentMs)
           .writeVarLong(heardTag)

@@ -298,7 +298,7 @@ final class Coordinator {
         && roll.steadyMs() >= BALANCE_AFTER_MS
         && roll.calm()) {
       nextRoundAtMs = clock.nowMs() + ROUND_MS;
-      balancer.improve(layout, takers, roll::headroom);
+      balancer.improve(layout, takers, roll::headroom, roll::pressed);
       if (layout.changed()) {
         save(last, draft(last, layout, region), true);
       }

@@ -66,6 +66,7 @@ final class FailureDetector {
 
     long topology;
     Headroom headroom = Headroom.NONE;
+    boolean pressed;
     boolean stalled;
     long stalledAtMs;
     long benchedUntilMs = MembershipTimeouts.NEVER;
@@ -197,6 +198,7 @@ final class FailureDetector {
     entry.build = heartbeat.build();
     entry.topology = heartbeat.known().topology();
     entry.headroom = heartbeat.headroom();
+    entry.pressed = heartbeat.pressed();
     entry.stalled = heartbeat.stalled();
   }
 
@@ -318,6 +320,10 @@ final class FailureDetector {
 
   Headroom headroom(Address host) {
     return entries.get(host) instanceof Entry entry ? entry.headroom : Headroom.NONE;
+  }
+
+  boolean pressed(Address host) {
+    return entries.get(host) instanceof Entry entry && entry.pressed;
   }
 
   boolean benched(Entry entry) {

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -29,9 +30,16 @@ final class HostLoads {
 
   private static final double WARM_SHARE = 0.4;
 
+  /**
+   * While nobody is pressed, a host is given shards only until it does this much. That keeps its
+   * code compiled for a failover, and lets a quiet region become level.
+   */
+  private static final double UNASKED_PER_S = 500;
+
   private final AssignmentDraft layout;
   private final List<Address> hosts;
   private final double[] workPerS;
+  private final Predicate<Address> pressed;
   private final double ballast;
   private final int[] owners = new int[Limits.SHARDS];
   private final int[] homes = new int[Limits.SHARDS];
@@ -44,9 +52,14 @@ final class HostLoads {
   private double poolLoad;
   private int poolSize;
 
-  /** Hosts that were set aside last time stay so while their shard is merely warm. */
+  /** Only a pressed host is set aside. One that was last time stays so while its shard is warm. */
   HostLoads(
-      AssignmentDraft layout, List<Address> hosts, double[] workPerS, List<Address> wereSetAside) {
+      AssignmentDraft layout,
+      List<Address> hosts,
+      double[] workPerS,
+      List<Address> wereSetAside,
+      Predicate<Address> pressed) {
+    this.pressed = pressed;
     this.layout = layout;
     this.hosts = hosts;
     this.workPerS = workPerS;
@@ -79,18 +92,32 @@ final class HostLoads {
       return; // Of two hot shards on one loop, the cooler is sent away with the rest.
     }
     pinned[shard] = true;
-    if (poolSize > Math.max(2, hosts.size() / 2)) {
+    if ((wasSetAside || pressed.test(hosts.get(owner)))
+        && poolSize > Math.max(2, hosts.size() / 2)) {
       setAside[owner] = true;
       poolSize--;
       poolLoad -= weight(shard);
     }
   }
 
-  /** Bounds what each host gains from here on, by what it says that it can take. */
+  /** Bounds what each host gains from here on, by the need and by what it says that it can take. */
   void limitGains(Function<Address, Headroom> headroom) {
+    double mostPerS = needsRelief() ? Double.POSITIVE_INFINITY : UNASKED_PER_S;
     Arrays.setAll(
         ceilingsPerS,
-        host -> carriedPerS[host] + headroom.apply(hosts.get(host)).nextPerS(carriedPerS[host]));
+        host ->
+            Math.min(
+                mostPerS,
+                carriedPerS[host] + headroom.apply(hosts.get(host)).nextPerS(carriedPerS[host])));
+  }
+
+  /** Whether any pressed host has a shard that could move. */
+  private boolean needsRelief() {
+    return IntStream.range(0, Limits.SHARDS)
+        .filter(shard -> !pinned[shard])
+        .map(shard -> owners[shard])
+        .distinct()
+        .anyMatch(host -> pressed.test(hosts.get(host)));
   }
 
   /** Whether the host is still within that bound. The last shard that it gains may exceed it. */

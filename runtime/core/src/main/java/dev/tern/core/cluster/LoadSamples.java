@@ -13,10 +13,12 @@ final class LoadSamples {
   private final Loop loop;
   private final ClusterView chart;
   private final AssignmentApplier holdings;
+  private final PressureGauge pressure;
   private List<Load> sample = List.of();
   private long sampledAtMs = MembershipTimeouts.NEVER;
 
-  LoadSamples(Loop loop, ClusterView chart, AssignmentApplier holdings) {
+  LoadSamples(Loop loop, ClusterView chart, AssignmentApplier holdings, ShardHost tenant) {
+    this.pressure = new PressureGauge(loop, tenant);
     this.loop = loop;
     this.chart = chart;
     this.holdings = holdings;
@@ -27,8 +29,13 @@ final class LoadSamples {
       return List.of();
     }
     sampledAtMs = loop.millis();
+    pressure.sample();
     sample = holdings.sample(chart.topology().is(chart.region(), Topology.Standing.LEAVING));
     return sample;
+  }
+
+  boolean pressed() {
+    return pressure.pressed();
   }
 
   /**

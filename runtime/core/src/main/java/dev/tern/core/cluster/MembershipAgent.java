@@ -54,7 +54,7 @@ final class MembershipAgent {
     this.self = parts.self().address();
     this.chart = parts.chart();
     this.tenant = tenant;
-    this.samples = new LoadSamples(loop, chart, holdings);
+    this.samples = new LoadSamples(loop, chart, holdings, tenant);
     this.clock = new PauseAwareClock(loop);
     this.election = new CoordinatorElection(clock, parts.network(), parts.settings(), chart);
     this.uplink = new HeartbeatRoute(loop, parts.network(), parts.self());
@@ -261,6 +261,7 @@ final class MembershipAgent {
         !gate.problem().isEmpty(),
         tenant.stalled(),
         deaf,
+        samples.pressed(),
         tenant.headroom(),
         gate.age(),
         loads,

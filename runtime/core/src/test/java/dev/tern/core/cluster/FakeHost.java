@@ -20,6 +20,10 @@ final class FakeHost implements ShardHost {
   boolean stalled;
   Headroom headroom = Headroom.AMPLE;
   long releaseMs = 5;
+  boolean evicting;
+
+  /** The work that would keep its loop busy all the time. */
+  double capacityPerS = 8000;
 
   /** Shards whose epoch was taken before this host had finished releasing them. */
   int cutShort;
@@ -35,6 +39,7 @@ final class FakeHost implements ShardHost {
   FakeHost(World world, MembershipSettings settings) {
     this.world = world;
     this.loop = new FakeLoop(world, settings.self());
+    loop.busyShare = () -> Math.min(1, carriedPerS() / capacityPerS);
     this.fakeStore = world.store(settings.self().region());
     this.store = fakeStore.from(loop);
     this.membership = new Membership(loop, loop, store, world.directory.from(loop), settings);
@@ -47,6 +52,10 @@ final class FakeHost implements ShardHost {
 
   List<Integer> shards() {
     return IntStream.range(0, Limits.SHARDS).filter(this::serves).boxed().toList();
+  }
+
+  long carriedPerS() {
+    return shards().stream().mapToLong(workPerS::applyAsLong).sum();
   }
 
   long runs() {
@@ -120,6 +129,11 @@ final class FakeHost implements ShardHost {
   @Override
   public Headroom headroom() {
     return headroom;
+  }
+
+  @Override
+  public long evictionsForRoom() {
+    return evicting ? world.nowMs : 0;
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class FakeLoop implements Loop, Network {
   final Set<Address> sentTo = new LinkedHashSet<>();
   long messagesSent;
   long bytesSent;
+  DoubleSupplier busyShare = () -> 0;
   boolean dead;
 
   private final World world;
@@ -40,6 +42,9 @@ final class FakeLoop implements Loop, Network {
       return true;
     }
   }
+
+  private long busyNanos;
+  private long busyAtMs;
 
   FakeLoop(World world, Address address) {
     this.world = world;
@@ -106,6 +111,13 @@ final class FakeLoop implements Loop, Network {
   }
 
   /** It leaps by days at each reading, since membership passes it on and must not rely on it. */
+  @Override
+  public long busyNanos() {
+    busyNanos += (long) ((world.nowMs - busyAtMs) * 1e6 * busyShare.getAsDouble());
+    busyAtMs = world.nowMs;
+    return busyNanos;
+  }
+
   @Override
   public long wallMs() {
     return wallClock.nextLong(1_700_000_000_000L, 1_900_000_000_000L);
