@@ -24,6 +24,7 @@ sealed interface ClusterMessage extends Message {
    *     coordinator
    * @param news a topology that the host heard of before the coordinator did
    * @param deaf whether the host has long heard from nobody
+   * @param mayRelay whether this run of the host has known its region to have deputies
    * @param pressed see {@link PressureGauge}
    * @param unadmitted whether its build is refused, or has long waited to be recorded
    * @param loads about once a second, else empty
@@ -41,6 +42,7 @@ sealed interface ClusterMessage extends Message {
       boolean unadmitted,
       boolean stalled,
       boolean deaf,
+      boolean mayRelay,
       boolean pressed,
       Headroom headroom,
       BuildAge build,
@@ -53,6 +55,7 @@ sealed interface ClusterMessage extends Message {
     private static final int STALLED = 4;
     private static final int DEAF = 8;
     private static final int PRESSED = 16;
+    private static final int MAY_RELAY = 32;
 
     /** One that is relayed tells no time, which would be stale. */
     static Heartbeat read(Input in, boolean relayed) {
@@ -69,6 +72,7 @@ sealed interface ClusterMessage extends Message {
           (flags & UNADMITTED) != 0,
           (flags & STALLED) != 0,
           (flags & DEAF) != 0,
+          (flags & MAY_RELAY) != 0,
           (flags & PRESSED) != 0,
           in.readEnum(Headroom.ALL),
           in.readEnum(BuildAge.ALL),
@@ -89,6 +93,7 @@ sealed interface ClusterMessage extends Message {
               | (unadmitted ? UNADMITTED : 0)
               | (stalled ? STALLED : 0)
               | (deaf ? DEAF : 0)
+              | (mayRelay ? MAY_RELAY : 0)
               | (pressed ? PRESSED : 0));
       from.write(out);
       out.writeVarLong(sentMs)

@@ -99,8 +99,7 @@ final class Coordinator {
     booting = known.number() == 0;
     for (Member member : known.members()) {
       boolean lost = missing != null && Member.sameProcess(member.address(), missing);
-      long leaseMs =
-          MembershipTimeouts.LONGEST_LEASE_MS - (lost ? MembershipTimeouts.FOLLOWER_GRACE_MS : 0);
+      long leaseMs = lost ? MembershipTimeouts.UNSURE_MS : MembershipTimeouts.LONGEST_LEASE_MS;
       roll.presume(
           member, lost ? LAST_CHANCE_MS : MembershipTimeouts.SUSPECT_MS, leaseMs, silentMs);
     }
@@ -211,12 +210,11 @@ final class Coordinator {
   }
 
   private void note(Heartbeat heartbeat, boolean relayed) {
+    long graceMs = relayed && heartbeat.mayRelay() ? MembershipTimeouts.RELAY_GRACE_MS : 0;
     long backedAtMs =
         heartbeat.heardTag() == CoordinatorInfo.tagOf(settings.self())
                 && heartbeat.heardMs() <= clock.uptimeMs()
-            ? Math.min(
-                clock.uptimeMs(),
-                heartbeat.heardMs() + (relayed ? MembershipTimeouts.RELAY_GRACE_MS : 0))
+            ? Math.min(clock.uptimeMs(), heartbeat.heardMs() + graceMs)
             : MembershipTimeouts.NEVER;
     roll.heard(heartbeat, relayed, !chart.isBehind(heartbeat.known()), backedAtMs);
     for (Load load : heartbeat.loads()) {

@@ -101,6 +101,9 @@ final class FailureDetector {
 
   private long struckFormerLeaseMs;
 
+  /** Whether any host that was heard may have backed an earlier coordinator through a deputy. */
+  private boolean anyMayRelay;
+
   FailureDetector(PauseAwareClock clock) {
     this.clock = clock;
     this.changedAtMs = clock.nowMs();
@@ -144,8 +147,19 @@ final class FailureDetector {
 
   /** How long a host that was struck off may yet have a lease. A broken connection ends none. */
   long struckLeaseLeftMs() {
-    long endsAtMs = Math.max(struckLeasesEndAtMs, formerWordAtMs + struckFormerLeaseMs);
+    long endsAtMs = Math.max(struckLeasesEndAtMs, formerWordAtMs + formerLeaseMs());
     return Math.max(0, endsAtMs - clock.nowMs());
+  }
+
+  /**
+   * A lost coordinator had the grace for relays, unless every other host says that it gave none.
+   */
+  private long formerLeaseMs() {
+    boolean allDirect = !anyMayRelay && entries.values().stream().allMatch(entry -> entry.answered);
+    return struckFormerLeaseMs == 0 || allDirect
+        ? struckFormerLeaseMs
+        : Math.max(
+            struckFormerLeaseMs, MembershipTimeouts.UNSURE_MS + MembershipTimeouts.RELAY_GRACE_MS);
   }
 
   /** The same, of any host, if another coordinator has been heard since this reign began. */
@@ -165,6 +179,7 @@ final class FailureDetector {
   void heard(Heartbeat heartbeat, boolean relayed, boolean vouches, long backedAtMs) {
     long agoMs = Math.max(0, MembershipTimeouts.LONGEST_LEASE_MS - heartbeat.formerLeasesMs());
     formerWordAtMs = Math.max(formerWordAtMs, clock.nowMs() - agoMs);
+    anyMayRelay |= heartbeat.mayRelay();
     if (heartbeat.deaf()) {
       return; // It can speak but not hear, so it is no use as an owner.
     }

@@ -26,6 +26,7 @@ final class HeartbeatRoute {
   private final Network network;
   private final Member self;
   private @Nullable Address deputy;
+  private boolean mayRelay;
   private boolean trusted;
   private Loop.@Nullable Timer overdue;
 
@@ -39,6 +40,7 @@ final class HeartbeatRoute {
   void choose(List<Member> members) {
     Address before = deputy;
     deputy = null;
+    mayRelay |= members.size() > MOST_DIRECT;
     if (members.size() > MOST_DIRECT && members.contains(self)) {
       List<Address> deputies =
           members.stream()
@@ -56,6 +58,10 @@ final class HeartbeatRoute {
   private int affinity(Address host) {
     return HashCommon.murmurHash3(
         HashCommon.murmurHash3(self.address().hashCode()) ^ host.hashCode());
+  }
+
+  boolean mayRelay() {
+    return mayRelay;
   }
 
   boolean isDeputy(Address host) {

@@ -261,6 +261,7 @@ final class MembershipAgent {
         !gate.problem().isEmpty(),
         tenant.stalled(),
         deaf,
+        uplink.mayRelay(),
         samples.pressed(),
         tenant.headroom(),
         gate.age(),
