@@ -1,6 +1,8 @@
 package dev.tern.core.cluster;
 
+import dev.tern.core.port.Address;
 import dev.tern.core.port.Peer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a host knows of its own region and the others. */
@@ -45,6 +47,12 @@ public interface Cluster extends Routes {
 
   /** Empty, or why that is so of all the shards until an operator acts or a split ends. */
   String lastingRivalry();
+
+  /** Where this host listens. */
+  Address address();
+
+  /** The hosts of this region, by the latest assignment. */
+  List<MembershipStatus.Host> hosts();
 
   RollbackState storeTrust();
 

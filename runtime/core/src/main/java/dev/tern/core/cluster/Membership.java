@@ -171,7 +171,13 @@ public final class Membership extends ViewRoutes implements Cluster {
     return problem.isEmpty() ? null : problem;
   }
 
-  private List<MembershipStatus.Host> hosts() {
+  @Override
+  public Address address() {
+    return self.address();
+  }
+
+  @Override
+  public List<MembershipStatus.Host> hosts() {
     Assignment assignment = chart.assignment();
     int[] shards = new int[assignment.members().size()];
     IntStream.range(0, Limits.SHARDS)
