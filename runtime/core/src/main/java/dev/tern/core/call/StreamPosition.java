@@ -21,7 +21,7 @@ public record StreamPosition(long stream, long serial, boolean mayOvertake) {
     return new StreamPosition(other, serial, mayOvertake);
   }
 
-  static StreamPosition read(Input in) {
+  public static StreamPosition read(Input in) {
     StreamPosition position = new StreamPosition(in.readLong(), in.readVarLong(), in.readBoolean());
     if (position.serial < OVERTAKEN) {
       throw new Malformed("the serial of an update is negative");
@@ -29,7 +29,7 @@ public record StreamPosition(long stream, long serial, boolean mayOvertake) {
     return position;
   }
 
-  void write(Output out) {
+  public void write(Output out) {
     out.writeLong(stream).writeVarLong(serial).writeBoolean(mayOvertake);
   }
 }

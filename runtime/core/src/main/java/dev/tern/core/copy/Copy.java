@@ -22,6 +22,7 @@ import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.sight.ActorInspection;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ public final class Copy extends Activation {
   private final BiConsumer<CallAttempt, Boolean> tasks;
 
   private @Nullable StorelessCopy standIn;
+  private boolean hasTail;
   private long usedAtS;
   private long savedUsedAtS;
 
@@ -111,7 +113,7 @@ public final class Copy extends Activation {
 
   /** Runs an update, or a query of the tentative or confirmed view. */
   public void enter(CallAttempt attempt) {
-    if (standIn == null && !loaded() && !hasOutbox()) {
+    if (standIn == null && !loaded() && !hasOutbox() && !hasTail) {
       standIn =
           new StorelessCopy(shard, type, this, journal, numbered, receipts, teller, footprint);
     }
@@ -120,6 +122,20 @@ public final class Copy extends Activation {
     } else {
       load(attempt.place());
     }
+  }
+
+  /** Takes up what a neighbour held of the journal, in order. No call has come yet. */
+  void inherit(List<TailPart> tail) {
+    hasTail = true;
+    submit(
+        () -> {
+          usedAtS = shard.clockS();
+          tail.forEach(teller::inherit);
+          view.forget();
+          if (!journal.isEmpty()) {
+            follow();
+          }
+        });
   }
 
   /** Passes the call of a task on, once the copy knows as much as it would for a query. */

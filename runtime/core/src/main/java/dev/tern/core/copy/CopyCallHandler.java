@@ -18,6 +18,7 @@ import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.StopCause;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a copy's callers: it runs their queries, and takes their updates into the journal. */
@@ -358,6 +359,29 @@ record CopyCallHandler(
     }
   }
 
+  /**
+   * Journals what the epoch before accepted, if the journal ends just before it. Otherwise the
+   * store took it after all, or an earlier part is missing and this one is lost with it.
+   */
+  void inherit(TailPart part) {
+    if (part.updates().first() != journal.accepted() + 1 || shard.batchFull()) {
+      return;
+    }
+    Iterator<Answer> answers = part.answers().iterator();
+    // A part has no more marks than updates, which share a commit, so any of them may bear one.
+    Iterator<StreamPosition> marks =
+        part.marks().stream().filter(it -> !journal.marks().overtaken(it)).toList().iterator();
+    part.updates()
+        .forEach(
+            (update, _) ->
+                record(
+                    update,
+                    marks.hasNext() ? marks.next() : null,
+                    update.id().named() ? (Answer.Tentative) answers.next() : stillQueued()));
+    numbered.restore(part.updates());
+    shard.site().stats().add(HostStats.Event.UPDATE_RECOVERED, part.updates().count());
+  }
+
   private void record(
       RecordedUpdate update, @Nullable StreamPosition position, Answer.Tentative answer) {
     if (position != null) {
@@ -365,6 +389,7 @@ record CopyCallHandler(
       journal.marks().note(shard, copy.id(), position, copy.usedAtS());
       journal.marks().raise(position, copy.usedAtS());
     }
+    receipts.answers().await(journal, update, position, answer);
     journal.add(update);
     if (update.id().named()) {
       shard.memories().keep(receipts.key(update.id()), update.method(), answer);

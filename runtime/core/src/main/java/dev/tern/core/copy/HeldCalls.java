@@ -11,12 +11,10 @@ import java.util.function.Consumer;
 
 /**
  * Holds a copy's calls, briefly and in order, until it is fit to answer them. They wait for a cold
- * copy's first push; for a rebase of the view; for the store or the region to say that the epoch is
- * still this host's; and after a lull for the shard's clock to be saved, or a new receipt would
- * seem as old as the lull. And they wait for {@link SlowCalls}.
+ * copy's first push, for a rebase of the view, for the store or the region to say that the epoch is
+ * still this host's, and for {@link SlowCalls}.
  */
 final class HeldCalls {
-  private static final int CLOCK_WAIT_MS = 250;
 
   /** A call has this much of its time left when it stops waiting for the sequencer. */
   private static final int SPARE_MS = 200;
@@ -39,8 +37,6 @@ final class HeldCalls {
   private boolean thawing;
   private boolean looking;
   private boolean checkingFence;
-  private boolean savingClock;
-  private long clockAwaitedUntilMs = Long.MIN_VALUE;
 
   /** {@code look} ends whatever waits have lasted long enough, and calls {@link #thaw}. */
   HeldCalls(
@@ -63,11 +59,6 @@ final class HeldCalls {
   }
 
   void enter(CallAttempt attempt) {
-    if (!attempt.isQuery() && !savingClock && shard.clock().pastSlack()) {
-      savingClock = true;
-      clockAwaitedUntilMs = shard.site().loop().millis() + CLOCK_WAIT_MS;
-      shard.confirmClock(activation.pinned(this::clockSaved));
-    }
     boolean needsNoView = attempt.isQuery() && attempt.call().view() == View.CONFIRMED;
     long nowMs = shard.site().loop().millis();
     long news = view.news();
@@ -81,7 +72,7 @@ final class HeldCalls {
     held.add(new Held(attempt, news, nowMs));
     // It may have waited already, for the shard to open or the copy to load.
     subscription.waitAtMostUntil(attempt.deadlineMs() - SPARE_MS);
-    clockAwaitedUntilMs = Math.min(clockAwaitedUntilMs, attempt.deadlineMs() - SPARE_MS / 2);
+
     // One leaves for each that comes, so that the host's intake feels what the calls cost.
     if (thawing && !worthWaiting() && !slowCalls().delays(held.getFirst().attempt())) {
       serve(held.remove().attempt());
@@ -173,19 +164,12 @@ final class HeldCalls {
     thaw();
   }
 
-  private void clockSaved() {
-    savingClock = false;
-    thaw();
-  }
-
   private boolean worthWaiting() {
     Held first = held.getFirst();
     return copyUnfit() || view.worthWaiting(first.news(), first.arrivedMs());
   }
 
   private boolean copyUnfit() {
-    return !shard.tenure().uncontested()
-        || subscription.worthWaiting()
-        || (savingClock && shard.site().loop().millis() < clockAwaitedUntilMs);
+    return !shard.tenure().uncontested() || subscription.worthWaiting();
   }
 }

@@ -62,14 +62,15 @@ final class Receipts {
     shard.memories().recall(key(named), copy.pinned(then));
   }
 
-  /**
-   * Gives an update its tentative answer. That waits for the journal, so that the update outlives
-   * this host, unless the store is so slow that serving on matters more.
-   */
+  TentativeAnswers answers() {
+    return answers;
+  }
+
+  /** Gives an update its tentative answer, once it would outlive this host. */
   void issue(CallAttempt attempt, Answer tentative, long issuedAtS) {
     watch(attempt.call().id(), attempt.from());
     issuedThrough = ANY;
-    answers.giveToUpdate(attempt, tentative, issuedAtS);
+    answers.give(attempt, tentative, issuedAtS);
   }
 
   /**
@@ -92,7 +93,7 @@ final class Receipts {
   /** Keeps a closed copy's caller waiting, since its heir would not know of a receipt. */
   void withhold(CallAttempt attempt, Runnable lookAgain) {
     attempt.expose();
-    answers.holdQueries();
+
     shard.schedule(LOOK_EVERY_MS, copy.pinned(lookAgain));
   }
 
@@ -112,7 +113,7 @@ final class Receipts {
    */
   void show(CallAttempt query, Answer answer) {
     if (AnswerCodec.basisOf(answer) instanceof Answer.Basis it && it.tentative()) {
-      answers.giveToQuery(query, answer);
+      answers.give(query, answer, 0);
     } else {
       query.answer(answer);
     }

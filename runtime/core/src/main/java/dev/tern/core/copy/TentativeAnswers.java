@@ -2,18 +2,27 @@ package dev.tern.core.copy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
+import dev.tern.core.call.StreamPosition;
+import dev.tern.core.mirror.JournalMirror;
 import dev.tern.core.port.Loop;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.CommitPipeline;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.UnjournaledKeys;
+import dev.tern.core.state.RecordedUpdate;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a copy's tentative answers until the updates that they show are journaled, or the store
- * proves slow. It does so if it passes a fence check while their commit is overdue. If it says
- * nothing, the fault may be this host's own, and they wait until the host would have noticed that.
+ * Holds a copy's tentative answers until the updates that they show would outlive this host: a
+ * neighbour has them, or the store.
+ *
+ * <p>With no word from a neighbour, they leave all the same if the store proves slow. It does so if
+ * it passes a fence check while their commit is overdue. If it too says nothing, the fault may be
+ * this host's own, and they wait until the host would have noticed that.
  */
 final class TentativeAnswers {
   /** Longer than a host takes to notice that it may have been replaced. */
@@ -26,92 +35,193 @@ final class TentativeAnswers {
 
   private record Held(CallAttempt attempt, Answer answer, long issuedAtS) {}
 
-  /** The answers that wait for one commit. */
-  private final class Group {
+  /** A key that is among the {@link UnjournaledKeys} until a commit is through. */
+  private record NotedKey(long hash, long commit) {}
+
+  /** Updates of one turn and one batch, and the answers that wait for them. */
+  private final class Group implements JournalMirror.Updates {
     final long commit = shard.openCommit();
-    final List<Held> held = new ArrayList<>();
-    Loop.Timer patience = shard.site().loop().scheduleMs(CommitPipeline.SLOW_MS, this::overdue);
-    long untilMs = shard.site().loop().millis() + JOURNAL_WAIT_MS;
+    final long beganMs = loop.millis();
+    final List<Held> held = new ArrayList<>(1);
+    TailPart.@Nullable Builder unsent;
+    boolean offered;
+    boolean withNeighbour;
 
-    void add(Held next) {
-      held.add(next);
-      if (next.attempt().deadlineMs() - SPARE_MS < untilMs) {
-        untilMs = next.attempt().deadlineMs() - SPARE_MS;
-        Loop loop = shard.site().loop();
-        loop.scheduleMs(Math.max(0, untilMs - loop.millis()), this::giveUp);
-      }
+    boolean overdue;
+    boolean checking;
+    boolean storeProvedSlow;
+    long untilMs = beganMs + JOURNAL_WAIT_MS;
+
+    @Override
+    public byte[] pack() {
+      byte[] bytes = Objects.requireNonNull(unsent).close(id);
+      unsent = null;
+      return bytes;
     }
 
-    void journaled() {
-      patience.cancel();
-      give();
-    }
-
-    private void overdue() {
-      patience =
-          shard.site().loop().scheduleMs(JOURNAL_WAIT_MS - CommitPipeline.SLOW_MS, this::giveUp);
-      shard.run(() -> shard.afterCheck(this::giveUp));
-    }
-
-    private void giveUp() {
-      patience.cancel();
-      if (shard.closed() || held.stream().allMatch(it -> it.attempt().answered())) {
-        newest = newest == this ? null : newest;
-        held.clear();
-      } else if (shard.tenure().held()) {
-        held.forEach(it -> shard.site().unjournaledKeys().answering(it.attempt().call()));
-        give();
+    @Override
+    public void held() {
+      if (shard.tenure().held()) {
+        withNeighbour = true;
+        shard.run(TentativeAnswers.this::giveWhatIsSafe);
       } else {
-        patience = shard.site().loop().scheduleMs(LOOK_AGAIN_MS, this::giveUp);
+        overdue();
       }
     }
 
-    private void give() {
-      newest = newest == this ? null : newest;
-      held.forEach(it -> it.attempt().answer(it.answer(), it.issuedAtS()));
-      held.clear();
+    @Override
+    public void overdue() {
+      overdue = true;
+      shard.run(TentativeAnswers.this::look);
+    }
+
+    boolean safe() {
+      return withNeighbour || commit <= journaledCommit;
+    }
+
+    boolean waitedLongEnough(long nowMs) {
+      return nowMs >= untilMs || (overdue && (storeProvedSlow || shard.lane().slow()));
+    }
+
+    void checkStoreIfDue(long nowMs) {
+      if (!checking && !safe() && nowMs - beganMs >= CommitPipeline.SLOW_MS) {
+        checking = true;
+        shard.afterCheck(
+            () -> {
+              storeProvedSlow = true;
+              look();
+            });
+      }
     }
   }
 
   private final Shard shard;
+  private final Loop loop;
+  private final JournalMirror mirror;
   private final ActorId id;
-  private @Nullable Group newest;
+
+  /** Oldest first. An update is of no use to a successor without those before it. */
+  private final ArrayDeque<Group> groups = new ArrayDeque<>(1);
+
+  private final ArrayDeque<NotedKey> noted = new ArrayDeque<>(0);
+  private long awaitedCommit = -1;
+  private long journaledCommit = -1;
+  private boolean looking;
 
   TentativeAnswers(Shard shard, ActorId id) {
     this.shard = shard;
+    this.loop = shard.site().loop();
+    this.mirror = shard.site().mirror();
     this.id = id;
   }
 
-  void giveToUpdate(CallAttempt attempt, Answer tentative, long issuedAtS) {
-    if (shard.lane().slow()) {
-      shard.site().unjournaledKeys().answering(attempt.call());
-      attempt.answer(tentative, issuedAtS);
-      return;
+  /** Makes later answers wait for an update that is about to join the journal's open batch. */
+  void await(
+      Journal journal, RecordedUpdate update, @Nullable StreamPosition position, Answer answer) {
+    TailPart.Builder part = groups.isEmpty() ? null : groups.getLast().unsent;
+    if (part == null || part.first() <= journal.closedThrough()) {
+      if (!mirror.hasNeighbour()) {
+        awaitOpenCommit();
+        return;
+      }
+      part = new TailPart.Builder(journal.accepted() + 1);
+      Group group = openGroup();
+      group.unsent = part;
+      group.offered = true;
+      mirror.offer(shard.number(), shard.epoch(), group.commit, group);
     }
-    attempt.keepOnly(tentative, id);
-    attempt.expose();
-    openGroup().add(new Held(attempt, tentative, issuedAtS));
+    part.add(update, position, answer);
   }
 
-  /** For an update that is answered otherwise. */
-  void holdQueries() {
-    openGroup();
+  /** Gives an answer that shows every update so far, once they are all safe. */
+  void give(CallAttempt attempt, Answer answer, long issuedAtS) {
+    Group newest = groups.peekLast();
+    if (newest == null || (newest.overdue && shard.lane().slow())) {
+      send(new Held(attempt, answer, issuedAtS), awaitedCommit);
+      return;
+    }
+    if (!attempt.isQuery()) {
+      attempt.keepOnly(answer, id);
+      attempt.expose();
+    }
+    newest.held.add(new Held(attempt, answer, issuedAtS));
+    newest.untilMs = Math.min(newest.untilMs, attempt.deadlineMs() - SPARE_MS);
+  }
+
+  private void awaitOpenCommit() {
+    if (!(groups.peekLast() instanceof Group it
+        && !it.offered
+        && it.commit == shard.openCommit())) {
+      openGroup().overdue = true;
+      lookSoon();
+    }
   }
 
   private Group openGroup() {
-    if (newest == null || newest.commit != shard.openCommit()) {
-      newest = new Group();
-      shard.afterCommit(newest::journaled);
+    Group group = new Group();
+    groups.add(group);
+    long commit = group.commit;
+    if (commit != awaitedCommit) {
+      awaitedCommit = commit;
+      shard.afterCommit(() -> journaled(commit));
     }
-    return newest;
+    return group;
   }
 
-  /** Commits are confirmed in order, so it need only go with the last update's answer. */
-  void giveToQuery(CallAttempt query, Answer view) {
-    if (newest == null || shard.lane().slow()) {
-      query.answer(view);
-    } else {
-      newest.add(new Held(query, view, 0));
+  private void journaled(long commit) {
+    journaledCommit = commit;
+    mirror.stored(shard.number(), shard.epoch(), commit);
+    List<Long> hashes = new ArrayList<>(0);
+    while (noted.peek() instanceof NotedKey oldest && oldest.commit() <= commit) {
+      hashes.add(noted.remove().hash());
     }
+    if (!hashes.isEmpty()) {
+      shard.site().unjournaledKeys().journaled(shard.number(), hashes);
+    }
+    giveWhatIsSafe();
+  }
+
+  private void giveWhatIsSafe() {
+    while (groups.peek() instanceof Group oldest && oldest.safe()) {
+      giveOldest();
+    }
+  }
+
+  /** Ends the waits that have lasted long enough. */
+  private void look() {
+    long nowMs = loop.millis();
+    while (groups.peek() instanceof Group oldest
+        && (oldest.safe() || (oldest.waitedLongEnough(nowMs) && shard.tenure().held()))) {
+      giveOldest();
+    }
+    lookSoon();
+  }
+
+  private void lookSoon() {
+    if (!looking && !groups.isEmpty()) {
+      looking = true;
+      shard.schedule(LOOK_AGAIN_MS, this::lookAgain);
+    }
+  }
+
+  private void lookAgain() {
+    looking = false;
+    look();
+    long nowMs = loop.millis();
+    groups.forEach(group -> group.checkStoreIfDue(nowMs));
+  }
+
+  private void giveOldest() {
+    Group oldest = groups.remove();
+    oldest.held.forEach(it -> send(it, oldest.commit));
+    oldest.held.clear();
+  }
+
+  private void send(Held it, long commit) {
+    if (commit > journaledCommit
+        && shard.site().unjournaledKeys().answering(it.attempt().call()) instanceof Long hash) {
+      noted.add(new NotedKey(hash, commit));
+    }
+    it.attempt().answer(it.answer(), it.issuedAtS());
   }
 }

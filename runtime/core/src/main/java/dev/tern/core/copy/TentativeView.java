@@ -213,6 +213,12 @@ final class TentativeView {
     return answer;
   }
 
+  /** Says that updates may have joined the queue without being applied here. */
+  void forget() {
+    view = null;
+    abandon();
+  }
+
   /** Says that the confirmed prefix has grown, or that updates have left the queue. */
   void prefixChanged() {
     outdated = true;

@@ -15,6 +15,7 @@ import dev.tern.core.directory.DirectoryCheck;
 import dev.tern.core.directory.RegionCheck;
 import dev.tern.core.link.RegionLinks;
 import dev.tern.core.link.ShardEnvelope;
+import dev.tern.core.mirror.JournalMirror;
 import dev.tern.core.ownership.EvacuationPacer;
 import dev.tern.core.ownership.NameRefills;
 import dev.tern.core.port.Loop;
@@ -119,6 +120,8 @@ public final class Host implements ShardHost {
             new ActorFailures(loop::wallMs),
             new Quarantine(loop, network, cluster, catalog, stats),
             new UnjournaledKeys(loop, network, cluster),
+            new JournalMirror(
+                loop, network, cluster, Math.max(memory / 32, LEAST_WORKING_BYTES / 2)),
             new IdleActorArena(memory * 3 / 4),
             // A quarter for the filters in use, and as much for those that sweeps are building.
             new ByteBudget(memory / 2),

@@ -18,6 +18,7 @@ import dev.tern.core.copy.InheritedReceipts;
 import dev.tern.core.copy.KeyHorizon;
 import dev.tern.core.copy.RecentClients;
 import dev.tern.core.copy.StorelessCopy;
+import dev.tern.core.copy.TailRecovery;
 import dev.tern.core.copy.UnheardVerdicts;
 import dev.tern.core.copy.VerdictArchiveSweep;
 import dev.tern.core.directory.Topology;
@@ -60,6 +61,7 @@ final class OpenShard {
   private final KeyHorizon horizon;
   private final UnknownRegions unknownRegions;
   private final UnjournaledKeyWait earlierKeys;
+  private final TailRecovery tails;
   private @Nullable ShardEvacuation departure;
   private @Nullable StandingQueries topics;
 
@@ -87,6 +89,7 @@ final class OpenShard {
     shard.memories().holdIf(horizon::holds);
     this.unknownRegions = new UnknownRegions(shard);
     this.earlierKeys = new UnjournaledKeyWait(shard, this::call);
+    this.tails = new TailRecovery(shard, catalog, copies);
     for (Outbox.Sender sender : senders) {
       if (sender.role() == StoreKeys.Role.HOME) {
         ownership.resume(sender.actor());
@@ -99,6 +102,7 @@ final class OpenShard {
       }
     }
     shard.lapses().owed().open(ownership.homes().activeIds());
+    tails.start();
   }
 
   ShardContents contents() {
@@ -148,6 +152,8 @@ final class OpenShard {
       attempt.refuse(
           Answer.Cause.REGION_UNREACHABLE,
           "this actor is multi-instance in its own region; deploy that build here too");
+    } else if (!tails.done()) {
+      tails.await(() -> call(attempt));
     } else if (!unknownRegions.admits(attempt, this::call)) {
       // It has been refused, or will come here again.
       return;
@@ -183,6 +189,10 @@ final class OpenShard {
   void inquire(CallAttempt attempt, UpdateReceipt receipt) {
     Cluster cluster = shard.site().cluster();
     attempt.enter(shard);
+    if (!tails.done()) {
+      tails.await(() -> inquire(attempt, receipt));
+      return;
+    }
     if (!unknownRegions.admits(attempt, again -> inquire(again, receipt))) {
       return;
     }
@@ -252,12 +262,12 @@ final class OpenShard {
     }
     int bytes = WAITING_TRACK_BYTES + track.weightBytes();
     shard.tracking().take(bytes);
-    visitCopy(
-        actor,
+    Consumer<Copy> turn =
         copy -> {
           shard.tracking().take(-bytes);
           copy.track(track, from);
-        });
+        };
+    tails.await(() -> visitCopy(actor, turn));
   }
 
   private boolean takesWithoutStore(ShardMessage.AboutActor message) {
@@ -295,7 +305,7 @@ final class OpenShard {
       case ShardMessage.FetchEstate request -> estate.serve(from, request);
       case ShardMessage.EstatePage page -> estate.take(page);
       case ShardMessage.AwaitJournals request -> {
-        if (!strangers && ready()) {
+        if (!strangers && tails.done() && ready()) {
           horizon.serve(from, request);
         }
       }
@@ -410,6 +420,7 @@ final class OpenShard {
 
   private boolean drained() {
     return !strangers
+        && tails.done()
         && ready()
         && !copies.anyDormantUpdates()
         && copies.active().stream().allMatch(Copy::drained);

@@ -23,5 +23,7 @@ public enum Protocol {
   /** Between the hosts of a region, about calls that are not to be run. */
   QUARANTINE,
   /** Between hosts, about keys that were answered before they were journaled. */
-  KEYS
+  KEYS,
+  /** Between the hosts of a region, which hold the tails of each other's journals. */
+  MIRROR
 }

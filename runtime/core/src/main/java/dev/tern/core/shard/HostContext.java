@@ -8,6 +8,7 @@ import dev.tern.core.cluster.RegionClock;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.RegionCheck;
 import dev.tern.core.link.RegionLinks;
+import dev.tern.core.mirror.JournalMirror;
 import dev.tern.core.port.Loop;
 import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.schema.SchemaHistory;
@@ -57,6 +58,7 @@ public record HostContext(
     ActorFailures failures,
     Quarantine quarantine,
     UnjournaledKeys unjournaledKeys,
+    JournalMirror mirror,
     IdleActorArena resting,
     ByteBudget keyFilters,
     CopyMemory copyMemory,

@@ -119,6 +119,7 @@ public final class HostStats {
     SERVED_ON_PEERS_WORD,
     COLD_COPY_SERVED,
     STAND_IN_SERVED,
+    UPDATE_RECOVERED,
     UNSUBSCRIBED
   }
 

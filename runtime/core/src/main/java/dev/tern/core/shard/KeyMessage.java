@@ -24,6 +24,14 @@ sealed interface KeyMessage extends Message {
   /** From a host that has just answered an update. */
   record Keep(int shard, Note note) implements KeyMessage {}
 
+  /** From the same host, once those updates are in the journal. */
+  record Forget(int shard, List<Long> hashes) implements KeyMessage {
+    @Override
+    public boolean patient() {
+      return true;
+    }
+  }
+
   /** From a shard's new owner, to every host that may have a note. */
   record Ask(int shard, long ticket) implements KeyMessage {}
 
@@ -39,6 +47,10 @@ sealed interface KeyMessage extends Message {
   default void write(Output out) {
     switch (this) {
       case Keep it -> it.note().write(out.writeByte(0).writeVarLong(it.shard()));
+      case Forget it ->
+          out.writeByte(3)
+              .writeVarLong(it.shard())
+              .writeList(it.hashes(), (hash, to) -> to.writeLong(hash));
       case Ask it -> out.writeByte(1).writeVarLong(it.shard()).writeLong(it.ticket());
       case Kept it ->
           out.writeByte(2)
@@ -58,6 +70,7 @@ sealed interface KeyMessage extends Message {
       case 0 -> new Keep(shard, Note.read(in));
       case 1 -> new Ask(shard, in.readLong());
       case 2 -> new Kept(shard, in.readLong(), in.readList(Note::read));
+      case 3 -> new Forget(shard, in.readList(Input::readLong));
       default -> throw new Malformed("unknown kind of message about keys");
     };
   }

@@ -166,12 +166,6 @@ public final class Shard {
     return clock.nowS();
   }
 
-  /** Saves the clock, and runs a turn once that is confirmed. */
-  public void confirmClock(Runnable then) {
-    meta.saveClockIfAheadS(0);
-    afterCommit(then);
-  }
-
   /** A number above all that this shard has given out, in any epoch. */
   public long nextTicket() {
     return ticketBeforeEpoch() + ++lastTicket;

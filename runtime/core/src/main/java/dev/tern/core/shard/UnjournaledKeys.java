@@ -80,14 +80,36 @@ public final class UnjournaledKeys {
     return id.named() && !id.drawn() && !id.awaited();
   }
 
-  /** Call it before an update gets a tentative answer that has not waited for the journal. */
-  public void answering(CallMessage.Call update) {
+  /**
+   * Call it before an update gets a tentative answer that has not waited for the journal. Returns
+   * the hash that it has noted, or null if the update needs no note.
+   */
+  public @Nullable Long answering(CallMessage.Call update) {
     if (!concern(update)) {
-      return;
+      return null;
     }
     int shard = update.actor().shard();
     Note note = new Note(hashOf(update), KEPT_MS);
     keep(shard, note);
+    tellKeepers(shard, new KeyMessage.Keep(shard, note));
+    return note.hash();
+  }
+
+  /** Drops the notes of updates that are journaled, or they would crowd out those that matter. */
+  public void journaled(int shard, List<Long> hashes) {
+    forget(shard, hashes);
+    tellKeepers(shard, new KeyMessage.Forget(shard, hashes));
+  }
+
+  private void forget(int shard, List<Long> hashes) {
+    if (notes.get(shard) instanceof Long2LongLinkedOpenHashMap ofShard) {
+      count -= ofShard.size();
+      hashes.forEach(hash -> ofShard.remove(hash.longValue()));
+      count += ofShard.size();
+    }
+  }
+
+  private void tellKeepers(int shard, KeyMessage message) {
     List<Address> all = hosts();
     List<Address> nodes = new ArrayList<>(1 + NODES_TOLD);
     if (cluster.owner(shard) instanceof Address own) {
@@ -97,10 +119,10 @@ public final class UnjournaledKeys {
       Address host = all.get((shard + i) % all.size());
       if (!nodes.contains(host.withEndpoint(0))) {
         nodes.add(host.withEndpoint(0));
-        network.peer(host).send(new KeyMessage.Keep(shard, note));
+        network.peer(host).send(message);
       }
     }
-    ownersAbroad(shard).forEach(owner -> owner.send(new KeyMessage.Keep(shard, note)));
+    ownersAbroad(shard).forEach(owner -> owner.send(message));
   }
 
   /** Whether this host, or one that it has {@linkplain #collect asked}, has a note of the key. */
@@ -126,6 +148,7 @@ public final class UnjournaledKeys {
   private void receive(Peer from, Input message) {
     switch (KeyMessage.read(message)) {
       case KeyMessage.Keep it -> keep(it.shard(), it.note());
+      case KeyMessage.Forget it -> forget(it.shard(), it.hashes());
       case KeyMessage.Ask it ->
           from.send(new KeyMessage.Kept(it.shard(), it.ticket(), notesOf(it.shard())));
       case KeyMessage.Kept it -> {

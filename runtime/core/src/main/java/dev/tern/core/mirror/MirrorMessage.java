@@ -1,0 +1,101 @@
+package dev.tern.core.mirror;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.Limits;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Message;
+import dev.tern.core.port.Protocol;
+import java.util.List;
+
+/** Between the hosts of one region. Each may be lost, repeated or late. */
+sealed interface MirrorMessage extends Message {
+  /** The sender's. A later region at the same addresses counts its epochs anew. */
+  int region();
+
+  /** Names a shard's batch by the commit of its host that takes it to the store. */
+  record BatchId(int shard, long epoch, long commit) {
+    static BatchId read(Input in) {
+      return new BatchId(readShard(in), in.readVarLong(), in.readVarLong());
+    }
+
+    void write(Output out) {
+      out.writeVarLong(shard).writeVarLong(epoch).writeVarLong(commit);
+    }
+  }
+
+  /** Some updates of a batch. Only a copy can read them. */
+  record Part(BatchId batch, byte[] bytes) {
+    static Part read(Input in) {
+      return new Part(BatchId.read(in), in.readBytes());
+    }
+
+    void write(Output out) {
+      batch.write(out);
+      out.writeBytes(bytes);
+    }
+  }
+
+  /** What a host has accepted in one turn. */
+  record Hold(int region, long ticket, List<Part> parts) implements MirrorMessage {}
+
+  /** The answer, if the neighbour holds every part. */
+  record Held(int region, long ticket) implements MirrorMessage {}
+
+  /** These batches are in the store, and so are the earlier ones of their shards. */
+  record Release(int region, List<BatchId> batches) implements MirrorMessage {}
+
+  /** From a shard that has opened under this epoch, for what the one before it left. */
+  record Fetch(int region, int shard, long epoch) implements MirrorMessage {}
+
+  /** The answer. Its sender holds nothing more for any earlier epoch from now on. */
+  record Fetched(int region, int shard, long epoch, Address sender, List<byte[]> parts)
+      implements MirrorMessage {}
+
+  @Override
+  default Protocol protocol() {
+    return Protocol.MIRROR;
+  }
+
+  @Override
+  default void write(Output out) {
+    out.writeVarLong(region());
+    switch (this) {
+      case Hold it -> out.writeByte(0).writeLong(it.ticket()).writeList(it.parts(), Part::write);
+      case Held it -> out.writeByte(1).writeLong(it.ticket());
+      case Release it -> out.writeByte(2).writeList(it.batches(), BatchId::write);
+      case Fetch it -> out.writeByte(3).writeVarLong(it.shard()).writeVarLong(it.epoch());
+      case Fetched it -> {
+        it.sender().write(out.writeByte(4).writeVarLong(it.shard()).writeVarLong(it.epoch()));
+        out.writeList(it.parts(), (part, to) -> to.writeBytes(part));
+      }
+    }
+  }
+
+  static MirrorMessage read(Input in) {
+    int region = in.readVarInt();
+    return switch (in.readByte()) {
+      case 0 -> new Hold(region, in.readLong(), in.readList(Part::read));
+      case 1 -> new Held(region, in.readLong());
+      case 2 -> new Release(region, in.readList(BatchId::read));
+      case 3 -> new Fetch(region, readShard(in), in.readVarLong());
+      case 4 ->
+          new Fetched(
+              region,
+              readShard(in),
+              in.readVarLong(),
+              Address.read(in),
+              in.readList(Input::readBytes));
+      default -> throw new Malformed("unknown kind of message about a journal's tail");
+    };
+  }
+
+  private static int readShard(Input in) {
+    int shard = in.readVarInt();
+    if (shard >= Limits.SHARDS) {
+      throw new Malformed("there is no shard " + shard);
+    }
+    return shard;
+  }
+}

@@ -1,0 +1,178 @@
+package dev.tern.testkit.copies;
+
+import static dev.tern.testkit.copies.TickerCluster.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Receipt;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.world.SimProcess;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A tentative answer waits for a neighbour's memory, and for no disk. */
+final class JournalMirrorTest {
+  private static final int SYNC_MS = 60;
+
+  private final TickerCluster ticker = new TickerCluster(1, 3);
+  private final World world = ticker.world;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 10})
+  void noUpdateOrViewWaitsForASlowDiskEvenAfterALull(int lullMinutes) {
+    world.runForMs(lullMinutes * 60_000L);
+    ticker.near.store().slowDown(SYNC_MS);
+    for (int i = 1; i <= 60; i++) {
+      long beganMs = world.millis();
+      assertThat(update(i)).first().isInstanceOf(Answer.Tentative.class);
+      assertThat(view()).isEqualTo(i);
+      assertThat(world.millis() - beganMs).isLessThan(10);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyAnsweredUpdateOutlivesItsHostInOrder(boolean restarts) {
+    SimNode host = owner();
+    List<List<Answer>> calls = answerUnjournaled(30);
+    host.crash();
+    if (restarts) {
+      host.start();
+    }
+    world.runForMs(15_000);
+
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(30);
+    assertThat(ticker.latest(TickerRef.Requests.late(KEY))).isZero();
+    assertThat(calls)
+        .allSatisfy(it -> assertThat(verdict(it)).isInstanceOf(Answer.Confirmed.class));
+  }
+
+  @Test
+  void theSuccessorsFirstViewHasThem() {
+    SimNode host = owner();
+    answerUnjournaled(30);
+    host.crash();
+    Answer first;
+    do {
+      first = ticker.call(ticker.client, TickerRef.Requests.ticks(KEY)).getFirst();
+    } while (first instanceof Answer.Refused);
+
+    assertThat(TickerCluster.valueOf(first)).isEqualTo(30);
+  }
+
+  @Test
+  void oneThatNobodyAsksAfterIsStillConfirmedAndItsKeyAppliedOnce() {
+    SimNode host = owner();
+    cutFromStore(host);
+    Request keyed = ticker.tick(true);
+    assertThat(overHttp(keyed)).singleElement().isInstanceOf(Answer.Tentative.class);
+    host.crash();
+    world.runForMs(15_000);
+
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isOne();
+    assertThat(overHttp(keyed)).singleElement().isInstanceOf(Answer.Confirmed.class);
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSilentNeighbourIsPassedOver(int which) {
+    SimNode host = owner();
+    SimProcess process = host.process();
+    SimProcess silent = neighboursOf(host).get(which).process();
+    ticker.cut((from, to) -> from == process && to == silent);
+    long beganMs = world.millis();
+    answerUnjournaled(3);
+    assertThat(world.millis() - beganMs).isLessThan(20);
+    host.crash();
+    world.runForMs(15_000);
+
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(3);
+  }
+
+  @Test
+  void aHostThatReachesNeitherNeighboursNorStoreGivesNoTentativeAnswer() {
+    SimProcess host = owner().process();
+    ticker.cut((from, to) -> from == host && to != host && to.role() != SimProcess.Role.CLIENT);
+    List<Answer> answers = ticker.submit(ticker.tick(false));
+    world.runForMs(500);
+
+    assertThat(answers).isEmpty();
+  }
+
+  @Test
+  void thoseThatAPowerCutTakesAreRejectedAsLost() {
+    List<List<Answer>> calls = answerUnjournaled(30);
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    world.runForMs(20_000);
+
+    assertThat(calls)
+        .allSatisfy(
+            it ->
+                assertThat(verdict(it))
+                    .isInstanceOfSatisfying(
+                        Answer.Rejected.class, no -> assertThat(no.lost()).isTrue()));
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isZero();
+  }
+
+  private List<List<Answer>> answerUnjournaled(int count) {
+    cutFromStore(owner());
+    List<List<Answer>> calls = new ArrayList<>();
+    for (int i = 1; i <= count; i++) {
+      calls.add(update(i));
+      assertThat(calls.getLast()).singleElement().isInstanceOf(Answer.Tentative.class);
+    }
+    return calls;
+  }
+
+  /** In turn: numbered, with a key, and as HTTP makes it. */
+  private List<Answer> update(int turn) {
+    Request tick = ticker.tick(turn % 3 == 1);
+    return turn % 3 == 2 ? overHttp(tick) : ticker.call(ticker.client, tick);
+  }
+
+  private List<Answer> overHttp(Request update) {
+    List<Answer> answers = new ArrayList<>();
+    ticker.client.caller().callOnce(update, false, answers::add);
+    assertThat(world.runUntil(() -> !answers.isEmpty(), 2000)).isTrue();
+    return answers;
+  }
+
+  private Answer verdict(List<Answer> answers) {
+    Receipt receipt = Objects.requireNonNull(((Answer.Tentative) answers.getFirst()).receipt());
+    List<Answer> heard = new ArrayList<>();
+    ticker.client.caller().inquire(receipt.token(), heard::add);
+    assertThat(world.runUntil(() -> !heard.isEmpty(), 2000)).isTrue();
+    return heard.getFirst();
+  }
+
+  private long view() {
+    return TickerCluster.valueOf(
+        ticker.call(ticker.client, TickerRef.Requests.ticks(KEY)).getFirst());
+  }
+
+  private void cutFromStore(SimNode node) {
+    SimProcess process = node.process();
+    ticker.cut((from, to) -> from == process && to == ticker.near.store().process());
+  }
+
+  private List<SimNode> neighboursOf(SimNode node) {
+    return ticker.near.nodes().stream().filter(it -> it != node).toList();
+  }
+
+  private SimNode owner() {
+    String name = ticker.ownerOf(ActorId.of(TickerType.INSTANCE.id(), KEY));
+    return ticker.near.nodes().stream()
+        .filter(it -> it.name().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+}
