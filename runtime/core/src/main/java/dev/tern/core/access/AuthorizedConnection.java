@@ -25,6 +25,8 @@ import dev.tern.core.port.Protocol;
 import dev.tern.core.quarantine.CallerNames;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +125,29 @@ public final class AuthorizedConnection implements Peer {
       return message;
     }
     CallMessage sent = CallMessage.read(copy);
+    CallMessage screened = sent instanceof CallMessage.Run run ? screenRun(run) : screenOne(sent);
+    if (screened == null) {
+      return null;
+    }
+    if (screened == sent) {
+      return message;
+    }
+    Output out = new Output(message.remaining());
+    screened.write(out);
+    return new Input(out.array(), 0, out.size());
+  }
+
+  private @Nullable CallMessage screenRun(CallMessage.Run run) {
+    List<Call> allowed = new ArrayList<>(run.calls().size());
+    for (Call call : run.calls()) {
+      if (screenOne(call) instanceof Call it) {
+        allowed.add(it);
+      }
+    }
+    return allowed.isEmpty() ? null : new CallMessage.Run(allowed);
+  }
+
+  private @Nullable CallMessage screenOne(CallMessage sent) {
     if (!(sent instanceof Ask ask)) {
       throw new Malformed("only nodes may send " + sent.getClass().getSimpleName());
     }
@@ -136,13 +161,7 @@ public final class AuthorizedConnection implements Peer {
       ask.decline(client, objection);
       return null;
     }
-    CallMessage screened = scoped(ask);
-    if (screened == sent) {
-      return message;
-    }
-    Output out = new Output(message.remaining());
-    screened.write(out);
-    return new Input(out.array(), 0, out.size());
+    return scoped(ask);
   }
 
   /** Each await earns one change at most, so a watch is judged anew for every value. */
@@ -288,10 +307,12 @@ public final class AuthorizedConnection implements Peer {
       return client.send(message);
     }
     if (message instanceof CallMessage.Reply reply) {
-      if (!weights.isEmpty()) {
-        allowances.giveBack(pass.identity().subject(), weights.remove(reply.ticket()));
-      }
+      giveBack(reply);
       return client.send(reply);
+    }
+    if (message instanceof CallMessage.Replies it) {
+      it.replies().forEach(this::giveBack);
+      return client.send(it);
     }
     if (message instanceof CallMessage.Change end && EntryBans.isStop(end.answer())) {
       for (WatchKey it : watches.questionsOf(end.watch())) {
@@ -312,6 +333,12 @@ public final class AuthorizedConnection implements Peer {
   @Override
   public boolean disconnected() {
     return client.disconnected();
+  }
+
+  private void giveBack(CallMessage.Reply reply) {
+    if (!weights.isEmpty()) {
+      allowances.giveBack(pass.identity().subject(), weights.remove(reply.ticket()));
+    }
   }
 
   private boolean push(CallMessage.Verdicts verdicts) {

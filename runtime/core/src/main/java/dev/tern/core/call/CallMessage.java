@@ -235,6 +235,21 @@ public sealed interface CallMessage extends Message {
   record Reply(long ticket, Answer answer, long issuedAtS) implements CallMessage {}
 
   /**
+   * Updates of one multi-instance actor that a caller made in one turn. It means just what its
+   * calls would one after another, and each is answered, in some {@link Replies} or alone.
+   */
+  record Run(List<Call> calls) implements CallMessage {
+    public static final int MOST_CALLS = 256;
+
+    static boolean mayJoin(Call call, Call other) {
+      return call.actor().equals(other.actor()) && call.region() == other.region();
+    }
+  }
+
+  /** The answers to some calls of a run. */
+  record Replies(List<Reply> replies) implements CallMessage {}
+
+  /**
    * The end of an update of a multi-instance actor, pushed once to the connection that last sent,
    * tracked or inquired about it. It may overtake the tentative reply, and may be repeated.
    */
@@ -365,6 +380,15 @@ public sealed interface CallMessage extends Message {
     }
   }
 
+  /** The messages that this one stands for. */
+  default List<? extends CallMessage> unpacked() {
+    return switch (this) {
+      case Run it -> it.calls();
+      case Replies it -> it.replies();
+      default -> List.of(this);
+    };
+  }
+
   @Override
   default Protocol protocol() {
     return Protocol.CALL;
@@ -397,6 +421,8 @@ public sealed interface CallMessage extends Message {
         AnswerCodec.writeForCaller(it.answer(), out.writeByte(21).writeLong(it.watch()));
         it.mark().write(out);
       }
+      case Run it -> RunCodec.writeCalls(it.calls(), out.writeByte(6));
+      case Replies it -> RunCodec.writeReplies(it.replies(), out.writeByte(7));
       case Inquiry it -> it.receipt().write(out.writeByte(4).writeVarLong(it.ticket()));
       case Verdicts it -> {
         it.actor().write(out.writeByte(5));
@@ -422,6 +448,8 @@ public sealed interface CallMessage extends Message {
               in.readVarLong());
       case 4 -> new Inquiry(in.readVarLong(), UpdateReceipt.read(in));
       case 5 -> new Verdicts(ActorId.read(in), VerdictRun.read(in));
+      case 6 -> new Run(RunCodec.readCalls(in));
+      case 7 -> new Replies(RunCodec.readReplies(in));
       case 20 -> new Await(in.readLong(), WatchKey.read(in), WatchCursor.read(in));
       case 21 -> new Change(in.readLong(), AnswerCodec.read(in), WatchCursor.read(in));
       default -> throw new Malformed("unknown kind of call message");

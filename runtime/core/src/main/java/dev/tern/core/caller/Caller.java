@@ -247,7 +247,11 @@ public final class Caller implements Tern {
   /** Takes a reply or a verdict. Other messages are for hosts, and are ignored. */
   public void receive(CallMessage message) {
     switch (message) {
-      case CallMessage.Reply reply -> courier.receive(reply);
+      case CallMessage.Reply reply -> courier.receive(reply, loop.millis());
+      case CallMessage.Replies it -> {
+        long nowMs = loop.millis();
+        it.replies().forEach(reply -> courier.receive(reply, nowMs));
+      }
       case CallMessage.Verdict verdict when numbered.issued(verdict.id()) ->
           numbered.receive(verdict);
       case CallMessage.Verdict verdict -> watched.receive(verdict);

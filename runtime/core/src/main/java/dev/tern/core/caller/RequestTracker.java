@@ -77,6 +77,7 @@ final class RequestTracker {
   private Iterator<PendingRequest> unchecked = Collections.emptyIterator();
 
   private final SendOrder order = new SendOrder();
+  private final OpenRuns runs;
   private long lastSerial;
   private int retryCredit = MAX_RETRY_CREDIT;
   private boolean ticking;
@@ -88,6 +89,7 @@ final class RequestTracker {
     this.network = network;
     this.routes = routes;
     this.settings = settings;
+    this.runs = new OpenRuns(loop, this::takeBack);
   }
 
   int outstanding() {
@@ -158,7 +160,7 @@ final class RequestTracker {
     return null;
   }
 
-  void receive(CallMessage.Reply reply) {
+  void receive(CallMessage.Reply reply, long nowMs) {
     PendingRequest exchange = open.get(reply.ticket() >>> ATTEMPT_BITS);
     if (exchange == null) {
       return;
@@ -166,7 +168,7 @@ final class RequestTracker {
     boolean current = exchange.inFlight && reply.ticket() == ticket(exchange);
     Answer answer = reply.answer();
     if (current && exchange.link != null) {
-      exchange.link.doubtAtMs = loop.millis() + SILENCE_MS;
+      exchange.link.doubtAtMs = nowMs + SILENCE_MS;
       if (answer instanceof Answer.Tentative || answer instanceof Answer.Confirmed) {
         order.served(exchange.actor.shard(), exchange.link);
       }
@@ -181,7 +183,7 @@ final class RequestTracker {
       // This attempt was turned away at the door, which says nothing of the one before it.
       finish(exchange, AnswerCodec.UNANSWERED, 0);
     } else if (exchange instanceof MonotonicQuery query
-        && query.passesOver(answer, current, loop.millis() - exchange.openedMs)) {
+        && query.passesOver(answer, current, nowMs - exchange.openedMs)) {
       if (current) {
         land(exchange, answer);
         waiting.add(exchange, loop.millis() + CATCH_UP_POLL_MS);
@@ -252,22 +254,18 @@ final class RequestTracker {
     }
     int shard = exchange.actor.shard();
     Link link = route(shard);
+    int region =
+        !exchange.doubtful || exchange.outlivesRegion() ? routes.region() : exchange.region;
+    runs.makeWayFor(exchange, link, region);
     if (order.holds(exchange, link)) {
       return false;
     }
     exchange.link = link;
     exchange.attempts++;
     exchange.era = exchange.isTask() ? routes.topology().era() : 0;
-    if (!exchange.doubtful || exchange.outlivesRegion()) {
-      exchange.region = routes.region();
-    }
-    if (link == null
-        || !isDated(exchange, toMs(nanos))
-        || !link.peer.send(exchange.message(ticket(exchange)))) {
-      exchange.refusal = NO_OWNER;
-      exchange.reroutes = Math.max(exchange.reroutes, 1);
-      routes.doubt(shard);
-      reroute(exchange);
+    exchange.region = region;
+    if (link == null || !isDated(exchange, toMs(nanos)) || !sendOrGather(exchange, link)) {
+      couldNotSend(exchange);
       return false;
     }
     exchange.inFlight = true;
@@ -278,6 +276,34 @@ final class RequestTracker {
     }
     link.inFlight.add(exchange);
     return true;
+  }
+
+  private boolean sendOrGather(PendingRequest exchange, Link link) {
+    CallMessage message = exchange.message(ticket(exchange));
+    if (OpenRuns.suits(exchange) && message instanceof CallMessage.Call call) {
+      runs.add(call, link);
+      return true;
+    }
+    return link.peer.send(message);
+  }
+
+  /** Ends an attempt whose run never left, and which therefore casts no doubt. */
+  private void takeBack(CallMessage.Call call) {
+    if (open.get(call.ticket() >>> ATTEMPT_BITS) instanceof PendingRequest exchange
+        && exchange.inFlight
+        && call.ticket() == ticket(exchange)
+        && exchange.link instanceof Link link) {
+      exchange.inFlight = false;
+      link.inFlight.remove(exchange);
+      couldNotSend(exchange);
+    }
+  }
+
+  private void couldNotSend(PendingRequest exchange) {
+    exchange.refusal = NO_OWNER;
+    exchange.reroutes = Math.max(exchange.reroutes, 1);
+    routes.doubt(exchange.actor.shard());
+    reroute(exchange);
   }
 
   /** Dates a write that was opened before the region's time was known, if it is known now. */

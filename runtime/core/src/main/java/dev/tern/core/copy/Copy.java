@@ -111,8 +111,17 @@ public final class Copy extends Activation {
     anteroom = new HeldCalls(shard, this, subscription, view, this::serve, this::thaw);
   }
 
-  /** Runs an update, or a query of the tentative or confirmed view. */
-  public void enter(CallAttempt attempt) {
+  /** Runs an update, a run of them, or a query of the tentative or confirmed view. */
+  public void enter(CallAttempt first) {
+    for (CallAttempt next = first; next != null; ) {
+      CallAttempt attempt = next;
+      // A stand-in knows no runs.
+      next = loaded() ? null : attempt.leaveRun();
+      enterWhole(attempt);
+    }
+  }
+
+  private void enterWhole(CallAttempt attempt) {
     if (standIn == null && !loaded() && !hasOutbox() && !hasTail) {
       standIn =
           new StorelessCopy(shard, type, this, journal, numbered, receipts, teller, footprint);

@@ -66,7 +66,7 @@ final class HeldCalls {
     if (!delayed
         && !copyUnfit()
         && (needsNoView || (held.isEmpty() && !view.worthWaiting(news, nowMs)))) {
-      serve(attempt);
+      serve(attempt, news, nowMs);
       return;
     }
     held.add(new Held(attempt, news, nowMs));
@@ -75,7 +75,7 @@ final class HeldCalls {
 
     // One leaves for each that comes, so that the host's intake feels what the calls cost.
     if (thawing && !worthWaiting() && !slowCalls().delays(held.getFirst().attempt())) {
-      serve(held.remove().attempt());
+      serveOldest();
     }
     checkFence();
     lookSoon();
@@ -111,7 +111,7 @@ final class HeldCalls {
       shard.site().stats().add(HostStats.Event.SERVED_ON_PEERS_WORD, checkingFence ? 1 : 0);
       long endNanos = shard.site().loop().nanos() + SLICE_NANOS;
       do {
-        serve(held.remove().attempt());
+        serveOldest();
       } while (!held.isEmpty() && shard.site().loop().nanos() < endNanos && !worthWaiting());
       thaw();
     }
@@ -128,11 +128,27 @@ final class HeldCalls {
     }
   }
 
-  private void serve(CallAttempt attempt) {
-    long beganNanos = shard.site().loop().nanos();
+  /** Serves a call or a run. What is left of a run after a slice goes first in a later turn. */
+  private void serve(CallAttempt first, long news, long arrivedMs) {
+    long nowNanos = shard.site().loop().nanos();
+    long endNanos = nowNanos + SLICE_NANOS;
     subscription.served();
-    serve.accept(attempt);
-    slowCalls().ran(attempt, beganNanos);
+    CallAttempt next = first;
+    do {
+      CallAttempt attempt = next;
+      next = attempt.leaveRun();
+      serve.accept(attempt);
+      nowNanos += slowCalls().ran(attempt, nowNanos);
+    } while (next != null && nowNanos < endNanos && !slowCalls().delays(next));
+    if (next != null) {
+      held.addFirst(new Held(next, news, arrivedMs));
+      thaw();
+    }
+  }
+
+  private void serveOldest() {
+    Held oldest = held.remove();
+    serve(oldest.attempt(), oldest.news(), oldest.arrivedMs());
   }
 
   private SlowCalls slowCalls() {

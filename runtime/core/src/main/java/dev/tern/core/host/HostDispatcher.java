@@ -1,10 +1,12 @@
 package dev.tern.core.host;
 
+import dev.tern.api.Instances;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
 import dev.tern.core.access.AuthorizedConnection;
@@ -20,10 +22,12 @@ import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostContext;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.OpenAttempts;
+import dev.tern.core.shard.RunReplies;
 import dev.tern.core.sight.CallMeters;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.watch.StandingQueries;
 import dev.tern.core.witness.RollbackDetector;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +98,9 @@ final class HostDispatcher {
   }
 
   void receive(Peer from, CallMessage message) {
-    if (!(message instanceof CallMessage.Ask ask)) {
+    if (message instanceof CallMessage.Run run) {
+      admitRun(from, run.calls());
+    } else if (!(message instanceof CallMessage.Ask ask)) {
       caller.receive(message);
     } else if (tooLarge(ask)) {
       ask.decline(from, TOO_LARGE);
@@ -220,15 +226,67 @@ final class HostDispatcher {
       CallMessage.Call call,
       @Nullable ShardEnvelope forwardedIn,
       BiConsumer<OpenShard, CallAttempt> turn) {
-    site.stats().add(HostStats.Event.CALL);
-    ActorMethod method = methodOf(call);
-    long nowMs = site.loop().millis();
-    Answer objection = objection(from, call, method, nowMs);
-    if (objection != null) {
-      from.send(CallAttempt.reply(call.ticket(), objection, 0, forwardedIn));
+    if (open(from, call, methodOf(call), forwardedIn, site.loop().millis(), from)
+        instanceof CallAttempt attempt) {
+      startInTurn(attempt, turn);
+    }
+  }
+
+  /** One that holds anything but plain updates of a shared actor is taken call by call. */
+  private void admitRun(Peer from, List<CallMessage.Call> calls) {
+    ActorId actor = calls.getFirst().actor();
+    ActorType<?> type = catalog.type(actor.type());
+    if (type == null
+        || type.instances() != Instances.MULTI
+        || !actor.keyIsText()
+        || !arePlainUpdates(type, calls)) {
+      calls.forEach(call -> receive(from, call));
       return;
     }
-    slots.makeRoom();
+    site.stats().add(HostStats.Event.RUN);
+    RunReplies replies = new RunReplies(site.loop(), from, calls.size());
+    long nowMs = site.loop().millis();
+    CallAttempt first = null;
+    CallAttempt last = null;
+    for (CallMessage.Call call : calls) {
+      if (open(from, call, type.method(call.method()), null, nowMs, replies)
+          instanceof CallAttempt attempt) {
+        attempt.joinRun(replies, last);
+        first = first == null ? attempt : first;
+        last = attempt;
+      }
+    }
+    if (first != null) {
+      startInTurn(first, OpenShard::call);
+    }
+  }
+
+  private boolean arePlainUpdates(ActorType<?> type, List<CallMessage.Call> calls) {
+    for (CallMessage.Call call : calls) {
+      if (tooLarge(call)
+          || isOfTask(call)
+          || !(type.method(call.method()) instanceof ActorMethod it)
+          || it.kind() != ActorMethod.Kind.UPDATE) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Starts the clock on a call, or else sends its objection and returns null. */
+  private @Nullable CallAttempt open(
+      Peer from,
+      CallMessage.Call call,
+      @Nullable ActorMethod method,
+      @Nullable ShardEnvelope forwardedIn,
+      long nowMs,
+      Peer objectTo) {
+    site.stats().add(HostStats.Event.CALL);
+    Answer objection = objection(from, call, method, nowMs);
+    if (objection != null) {
+      objectTo.send(CallAttempt.reply(call.ticket(), objection, 0, forwardedIn));
+      return null;
+    }
     CallMeters.Probe probe =
         meters.probe(call, Objects.requireNonNull(method), forwardedIn != null);
     CallAttempt attempt =
@@ -238,6 +296,11 @@ final class HostDispatcher {
       attempt.queueAt(arrivals.next(from));
     }
     (forwardedIn == null ? ownAttempts : forwardedAttempts).open(attempt, nowMs);
+    return attempt;
+  }
+
+  private void startInTurn(CallAttempt attempt, BiConsumer<OpenShard, CallAttempt> turn) {
+    slots.makeRoom();
     if (intake.hasRoom()) {
       start(attempt, turn);
     } else {

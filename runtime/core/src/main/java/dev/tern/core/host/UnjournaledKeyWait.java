@@ -32,18 +32,29 @@ final class UnjournaledKeyWait {
     this.known = shard.epoch() == 1;
   }
 
-  /** Whether a copy may have a call now. If not, it is resumed shortly. */
+  /** Whether a copy may have a call or a run now. If not, it is resumed shortly. */
   boolean admits(CallAttempt attempt) {
-    if (known || !(needsNotes(attempt) || wouldOvertake(attempt))) {
+    if (known || !anyMustWait(attempt)) {
       return true;
     }
     held.add(attempt);
-    if (attempt.call().position() instanceof StreamPosition position) {
-      heldStreams.add(position.stream());
+    for (CallAttempt it = attempt; it != null; it = it.follower()) {
+      if (it.call().position() instanceof StreamPosition position) {
+        heldStreams.add(position.stream());
+      }
     }
     if (!asking) {
       asking = true;
       ask();
+    }
+    return false;
+  }
+
+  private boolean anyMustWait(CallAttempt first) {
+    for (CallAttempt it = first; it != null; it = it.follower()) {
+      if (needsNotes(it) || wouldOvertake(it)) {
+        return true;
+      }
     }
     return false;
   }
@@ -54,7 +65,8 @@ final class UnjournaledKeyWait {
   }
 
   private boolean wouldOvertake(CallAttempt attempt) {
-    return attempt.call().position() instanceof StreamPosition position
+    return !heldStreams.isEmpty()
+        && attempt.call().position() instanceof StreamPosition position
         && heldStreams.contains(position.stream());
   }
 

@@ -4,6 +4,7 @@ import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
+import dev.tern.core.Check;
 import dev.tern.core.access.AuthorizedConnection;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.CallMessage;
@@ -39,6 +40,12 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
   /** For a call that another region forwarded, the envelope that it came in. */
   private final @Nullable ShardEnvelope forwardedIn;
 
+  /** Where the answer goes: to the caller, or to the replies of its run. */
+  private Peer answerTo;
+
+  /** The next call of its run, for as long as this one stands for all that follow. */
+  private @Nullable CallAttempt follower;
+
   private @Nullable Shard shard;
   private @Nullable Answer staged;
   private CallMeters.@Nullable Probe probe;
@@ -58,6 +65,7 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
     this.call = call;
     this.method = method;
     this.from = from;
+    this.answerTo = from;
     this.forwardedIn = forwardedIn;
   }
 
@@ -80,6 +88,28 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
     nested.enter(shard);
     list.open(nested, shard.site().loop().millis());
     return nested;
+  }
+
+  /**
+   * Makes this a call of a run. The first stands for them all at each gate on the way to their
+   * copy, so that they wait together, and a refusal of it refuses the rest.
+   */
+  public void joinRun(RunReplies replies, @Nullable CallAttempt previous) {
+    answerTo = replies;
+    if (previous != null) {
+      previous.follower = this;
+    }
+  }
+
+  public @Nullable CallAttempt follower() {
+    return follower;
+  }
+
+  /** Leaves this call on its own, and returns the one that now stands for the rest of its run. */
+  public @Nullable CallAttempt leaveRun() {
+    CallAttempt rest = follower;
+    follower = null;
+    return rest;
   }
 
   public CallMessage.Call call() {
@@ -167,7 +197,9 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
 
   /** Ties the attempt to an epoch, with whose end it is cut short. */
   public void enter(Shard owner) {
-    shard = owner;
+    for (CallAttempt it = this; it != null; it = it.follower) {
+      it.shard = owner;
+    }
   }
 
   /** From here on the call may take effect, so cutting it short leaves it in doubt. */
@@ -204,7 +236,15 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
   /** As {@link #answer(Answer)}, for a tentative update, whose receipt bears the time of issue. */
   public void answer(Answer answer, long issuedAtS) {
     if (close(answer)) {
-      from.send(reply(call.ticket(), answer, issuedAtS, forwardedIn));
+      answerTo.send(reply(call.ticket(), answer, issuedAtS, forwardedIn));
+    }
+    for (CallAttempt next = leaveRun(); next != null; ) {
+      Check.that(
+          AnswerCodec.basisOf(answer) == null,
+          "one call's result was given to the rest of its run");
+      CallAttempt rest = next.leaveRun();
+      next.answer(answer, issuedAtS);
+      next = rest;
     }
   }
 

@@ -17,6 +17,7 @@ public final class HostStats {
     CALL_REFUSED,
     CALL_IN_DOUBT,
     CALL_REPEATED,
+    RUN,
     WATCH_EVALUATED,
     WATCH_PUSHED,
     CALL_FORWARDED,

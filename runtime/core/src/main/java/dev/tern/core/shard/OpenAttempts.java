@@ -51,6 +51,8 @@ public final class OpenAttempts {
     for (CallAttempt attempt = oldest; attempt != null; ) {
       CallAttempt next = attempt.newer;
       if (attempt.orphaned()) {
+        // The rest of its run must stay in the list until their own turns.
+        attempt.leaveRun();
         attempt.refuse(Answer.Cause.NOT_OWNER, "the shard moved to another host");
       }
       attempt = next;

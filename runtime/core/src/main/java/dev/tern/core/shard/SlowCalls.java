@@ -120,10 +120,10 @@ public final class SlowCalls {
   }
 
   /** As {@link #spend}, for a run of calls that ended with this one. */
-  public void ran(CallAttempt last, long beganNanos) {
+  public long ran(CallAttempt last, long beganNanos) {
     long tookNanos = spend(beganNanos);
     if (tookNanos < SLOW_NANOS) {
-      return;
+      return tookNanos;
     }
     long nowNanos = beganNanos + tookNanos;
     recent.removeIf(it -> nowNanos - it.endedNanos() > REMEMBERED_NANOS);
@@ -135,6 +135,7 @@ public final class SlowCalls {
           rests--;
           release();
         });
+    return tookNanos;
   }
 
   /** One culprit does not make a method suspect, or a player could slow it down for all. */

@@ -65,7 +65,11 @@ final class ScriptedNode implements Routes, OperatorApi, AutoCloseable {
   }
 
   private ScriptedNode(CallerSettings patience, int maxSockets, OpenFiles files) {
-    transport.endpoint(0).listen(Protocol.CALL, (from, in) -> host(from, CallMessage.read(in)));
+    transport
+        .endpoint(0)
+        .listen(
+            Protocol.CALL,
+            (from, in) -> CallMessage.read(in).unpacked().forEach(it -> host(from, it)));
     loop = transport.endpoint(1);
     Caller caller = loop.submit(() -> new Caller(loop, loop, this, patience)).join();
     loop.listen(Protocol.CALL, (_, in) -> caller.receive(CallMessage.read(in)));

@@ -270,10 +270,12 @@ public final class SimNetwork {
       if (connection.broken) {
         return false;
       }
-      revivals.sent(to.address, message);
-      sendListener.accept(from.process, message);
-      if (message instanceof CallMessage.Call call) {
-        callListener.accept(from.process, call);
+      for (Message each : message instanceof CallMessage it ? it.unpacked() : List.of(message)) {
+        revivals.sent(to.address, each);
+        sendListener.accept(from.process, each);
+        if (each instanceof CallMessage.Call call) {
+          callListener.accept(from.process, call);
+        }
       }
       message.write(scratch.truncate(0));
       if (scratch.size() > Limits.MESSAGE_BYTES) {
@@ -367,9 +369,12 @@ public final class SimNetwork {
         if (packet.protocol == Protocol.CALL || packet.protocol == Protocol.SHARD) {
           twinsSentNanos.add(world.nanos());
         }
-        if (packet.protocol == Protocol.CALL
-            && CallMessage.read(new Input(packet.bytes)) instanceof CallMessage.Call call) {
-          revivals.duplicated(from.address, call);
+        if (packet.protocol == Protocol.CALL) {
+          for (CallMessage each : CallMessage.read(new Input(packet.bytes)).unpacked()) {
+            if (each instanceof CallMessage.Call call) {
+              revivals.duplicated(from.address, call);
+            }
+          }
         }
         to.process.at(
             lastArrivalNanos + world.random().nextLong(1000 * World.MS), () -> deliver(packet));

@@ -100,7 +100,10 @@ final class Stage implements Routes {
       process = new SimProcess(world, "here", name, SimProcess.Role.NODE);
       internet
           .bind(process, address)
-          .listen(Protocol.CALL, (from, message) -> receive(from, CallMessage.read(message)));
+          .listen(
+              Protocol.CALL,
+              (from, message) ->
+                  CallMessage.read(message).unpacked().forEach(it -> receive(from, it)));
     }
 
     <T extends CallMessage> List<T> received(Class<T> kind) {

@@ -1,0 +1,171 @@
+package dev.tern.core.call;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.CallId;
+import dev.tern.core.call.CallMessage.Call;
+import dev.tern.core.call.CallMessage.Reply;
+import dev.tern.core.call.CallMessage.Run;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The wire form of a run and of its replies. An entry that follows on from the one before takes
+ * only what differs. Any other is written whole.
+ */
+final class RunCodec {
+  private static final int WHOLE = 0;
+  private static final int FOLLOWS = 1;
+  private static final int FOLLOWS_WITH_METHOD = 2;
+
+  private RunCodec() {}
+
+  static void writeCalls(List<Call> calls, Output out) {
+    out.writeVarLong(calls.size());
+    Call last = null;
+    for (Call call : calls) {
+      if (last != null
+          && last.position() instanceof StreamPosition before
+          && call.position() instanceof StreamPosition position
+          && position.stream() == before.stream()
+          && position.mayOvertake()
+          && follows(call, last)) {
+        if (call.method() == last.method()) {
+          out.writeByte(FOLLOWS);
+        } else {
+          out.writeByte(FOLLOWS_WITH_METHOD).writeInt(call.method());
+        }
+        out.writeVarLong(position.serial() - before.serial());
+        out.writeVarLong(call.ticket() - last.ticket()).writeBytes(call.arguments());
+        out.writeVarLong(call.bornMs() - last.bornMs());
+      } else {
+        call.writeFields(out.writeByte(WHOLE));
+      }
+      last = call;
+    }
+  }
+
+  private static boolean follows(Call call, Call last) {
+    return !call.id().named()
+        && !last.id().named()
+        && call.id().client() == last.id().client()
+        && call.id().sequence() == last.id().sequence() + 1
+        && call.floor() == last.floor()
+        && call.view() == last.view()
+        && call.ifVersion() == last.ifVersion()
+        && call.moveHere() == last.moveHere()
+        && call.trace() == null
+        && call.repeated() == last.repeated()
+        && call.era() == last.era()
+        && call.caller().equals(last.caller());
+  }
+
+  static List<Call> readCalls(Input in) {
+    int count = in.readCount();
+    if (count == 0 || count > Run.MOST_CALLS) {
+      throw new Malformed("a run must have from 1 to " + Run.MOST_CALLS + " calls");
+    }
+    List<Call> calls = new ArrayList<>(count);
+    Call last = null;
+    while (calls.size() < count) {
+      int form = in.readByte();
+      Call call = form == WHOLE ? Call.readFields(in) : readFollower(last, form, in);
+      if (last != null && form == WHOLE && !Run.mayJoin(call, last)) {
+        throw new Malformed("a run's calls must be for one actor in one region");
+      }
+      calls.add(call);
+      last = call;
+    }
+    return calls;
+  }
+
+  private static Call readFollower(@Nullable Call last, int form, Input in) {
+    if (form > FOLLOWS_WITH_METHOD
+        || last == null
+        || last.id().named()
+        || !(last.position() instanceof StreamPosition before)) {
+      throw new Malformed("a call of a run has nothing to follow on from");
+    }
+    int method = form == FOLLOWS ? last.method() : in.readInt();
+    long serial = before.serial() + in.readVarLong();
+    if (serial < StreamPosition.OVERTAKEN) {
+      throw new Malformed("the serial of an update is negative");
+    }
+    return new Call(
+        last.ticket() + in.readVarLong(),
+        last.actor(),
+        method,
+        CallId.numbered(last.id().client(), last.id().sequence() + 1),
+        last.floor(),
+        last.view(),
+        last.ifVersion(),
+        last.moveHere(),
+        in.readBytes(),
+        null,
+        last.region(),
+        new StreamPosition(before.stream(), serial, true),
+        last.repeated(),
+        last.era(),
+        last.caller(),
+        last.bornMs() + in.readVarLong());
+  }
+
+  static void writeReplies(List<Reply> replies, Output out) {
+    out.writeVarLong(replies.size());
+    Reply last = null;
+    for (Reply reply : replies) {
+      if (last != null && resultIfItFollows(reply, last) instanceof byte[] result) {
+        out.writeByte(FOLLOWS).writeVarLong(reply.ticket() - last.ticket()).writeBytes(result);
+      } else {
+        AnswerCodec.writeForCaller(
+            reply.answer(), out.writeByte(WHOLE).writeVarLong(reply.ticket()));
+        out.writeVarLong(reply.issuedAtS());
+      }
+      last = reply;
+    }
+  }
+
+  private static byte @Nullable [] resultIfItFollows(Reply reply, Reply last) {
+    return reply.answer() instanceof Answer.Tentative it
+            && last.answer() instanceof Answer.Tentative before
+            && reply.issuedAtS() == last.issuedAtS()
+            && it.objection() == null
+            && it.version() == before.version()
+            && it.epoch() == before.epoch()
+            && it.position() == before.position() + 1
+            && it.staleMs() == before.staleMs()
+        ? it.result()
+        : null;
+  }
+
+  static List<Reply> readReplies(Input in) {
+    int count = in.readCount();
+    List<Reply> replies = new ArrayList<>(Math.min(count, Run.MOST_CALLS));
+    Reply last = null;
+    while (replies.size() < count) {
+      int form = in.readByte();
+      if (form == WHOLE) {
+        last = new Reply(in.readVarLong(), AnswerCodec.read(in), in.readVarLong());
+      } else if (form == FOLLOWS && last != null && last.answer() instanceof Answer.Tentative it) {
+        long ticket = last.ticket() + in.readVarLong();
+        Answer answer =
+            new Answer.Tentative(
+                it.version(),
+                in.readBytes(),
+                null,
+                it.epoch(),
+                it.position() + 1,
+                it.staleMs(),
+                null);
+        last = new Reply(ticket, answer, last.issuedAtS());
+      } else {
+        throw new Malformed("a reply of a run has nothing to follow on from");
+      }
+      replies.add(last);
+    }
+    return replies;
+  }
+}
