@@ -300,11 +300,11 @@ final class Journal {
   }
 
   /** Reads some stored batches, from an entry's on. One that has been resolved may be missing. */
-  void read(Entry from, Consumer<List<UpdateBatch>> then) {
+  void read(Entry from, int bytes, Consumer<List<UpdateBatch>> then) {
     shard.scan(
         key(from.first),
         StoreKeys.beyond(StoreKeys.outbox(StoreKeys.Role.COPY, id)),
-        REFILL_BYTES,
+        bytes,
         activation.<Store.Page>pinned(
             page ->
                 then.accept(
@@ -400,6 +400,7 @@ final class Journal {
     refilling = true;
     read(
         from,
+        REFILL_BYTES,
         batches -> {
           refilling = false;
           Entry entry = from;

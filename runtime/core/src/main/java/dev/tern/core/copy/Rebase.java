@@ -10,16 +10,24 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The next tentative view, being built. It goes by position, from where its own prefix ends to the
  * last update accepted, so it can pause after any update and cannot leave one out.
+ *
+ * <p>It may be lent to another thread, with some batches. That thread never touches the journal,
+ * and the loop must not touch the draft until it is back.
  */
 final class Rebase {
   /** A journal that fitted one prefix gets room to spare on the next. */
   private static final int MOST_STATES = 3;
+
+  private static final int MOST_LENT_BYTES = 4 << 20;
+  private static final long STEP_NANOS = 20_000_000;
 
   private static final Answer.Refused NEWER_UPDATE =
       new Answer.Refused(
@@ -46,12 +54,19 @@ final class Rebase {
   /** Spilled batches, which are kept only until they have been applied. */
   private final ArrayDeque<UpdateBatch> readBack = new ArrayDeque<>(0);
 
+  /** The batches that the other thread has yet to begin. */
+  private final ArrayDeque<UpdateBatch> lentBatches = new ArrayDeque<>(0);
+
+  /** While it is lent: the position that it will reach, and what its draft weighed. Otherwise 0. */
+  private long lentThrough;
+
+  private long lentWeightBytes;
+  private volatile boolean dropped;
   private final List<RecordedUpdate> unpacked = new ArrayList<>();
   private @Nullable UpdateBatch batch;
   private Journal.@Nullable Entry entry;
   private Answer.@Nullable Refused objection;
   private long position;
-  private long spentNanos;
 
   /** {@code givenUp} tells the positions of updates that count as failing, and are not run. */
   Rebase(Loop loop, Journal journal, LiveState shownPrefix, LongPredicate givenUp) {
@@ -71,9 +86,22 @@ final class Rebase {
     return position;
   }
 
-  /** The time that its updates have taken. */
-  long spentNanos() {
-    return spentNanos;
+  /** How many updates it has yet to run. It must not be lent. */
+  long left() {
+    return journal.accepted() - position;
+  }
+
+  boolean lent() {
+    return lentThrough != 0;
+  }
+
+  long weightBytes() {
+    return lent() ? lentWeightBytes : draft.weightBytes();
+  }
+
+  /** Has the other thread stop soon, if it is lent. */
+  void drop() {
+    dropped = true;
   }
 
   /**
@@ -81,22 +109,77 @@ final class Rebase {
    * left the journal, and a new one has less to do.
    */
   boolean overtaken() {
-    return position < journal.contained();
+    return (lent() ? lentThrough : position) < journal.contained();
   }
 
   /** Applies at least one update, and more until the time or the count of batches runs out. */
   Halt advance(long forNanos, int batches, boolean checkpoints) {
     Check.that(!overtaken(), "a rebase went on after the prefix had passed it");
-    if (position == journal.accepted()) {
-      return Halt.DONE;
+    return position == journal.accepted()
+        ? Halt.DONE
+        : runThrough(journal.accepted(), forNanos, batches, checkpoints);
+  }
+
+  /** Picks the next closed batches to {@link #lend}, and returns false if none is in memory. */
+  boolean gather() {
+    long last = batch == null ? position : batch.last();
+    for (int bytes = 0;
+        bytes < MOST_LENT_BYTES
+            && last < journal.closedThrough()
+            && batchOf(entryAfter(last)) instanceof UpdateBatch next;
+        bytes += next.bytes().length) {
+      lentBatches.add(next);
+      last = next.last();
     }
+    return last > position;
+  }
+
+  /** {@code back} runs on the loop, and is given the halt, or what the other thread threw. */
+  void lend(boolean checkpoints, Consumer<Supplier<Halt>> back) {
+    lentWeightBytes = draft.weightBytes();
+    lentThrough = Objects.requireNonNullElse(lentBatches.peekLast(), batch).last();
+    draft.state().useOwnScratch();
+    loop.offloadSteps(() -> stepBeside(checkpoints, back));
+  }
+
+  /** Whether the batch that follows those that were lent is only in the store. */
+  boolean willWantSpilled() {
+    return entry != null && entry.last > lentThrough && batchOf(entry) == null;
+  }
+
+  private boolean stepBeside(boolean checkpoints, Consumer<Supplier<Halt>> back) {
+    try {
+      Halt halt = runThrough(lentThrough, STEP_NANOS, Integer.MAX_VALUE, checkpoints);
+      if (halt == Halt.PAUSED && !dropped) {
+        return true;
+      }
+      giveBack(back, () -> halt == Halt.DONE ? Halt.PAUSED : halt);
+    } catch (RuntimeException | Error e) {
+      giveBack(
+          back,
+          () -> {
+            throw new IllegalStateException("a rebase failed", e);
+          });
+    }
+    return false;
+  }
+
+  private void giveBack(Consumer<Supplier<Halt>> back, Supplier<Halt> halt) {
+    loop.execute(
+        () -> {
+          lentThrough = 0;
+          back.accept(halt);
+        });
+  }
+
+  private Halt runThrough(long last, long forNanos, int batches, boolean checkpoints) {
     objection = draft.state().unreadable();
     if (objection != null) {
       return draft.state().stop() == null ? Halt.UNFIT : Halt.STOPPED;
     }
     long lastNanos = loop.nanos();
     long endNanos = lastNanos + forNanos;
-    while (position < journal.accepted()) {
+    while (position < last) {
       if (lastNanos > endNanos) {
         return Halt.PAUSED;
       }
@@ -110,7 +193,7 @@ final class Rebase {
       }
       applyNext();
       long nowNanos = loop.nanos();
-      spentNanos += nowNanos - lastNanos;
+
       if (checkpoints) {
         draft.took(nowNanos - lastNanos);
       }
@@ -159,7 +242,12 @@ final class Rebase {
   }
 
   private boolean unpackNext() {
-    batch = position >= journal.closedThrough() ? journal.openBatch() : batchOf(nextEntry());
+    if (lent()) {
+      batch = lentBatches.remove();
+    } else {
+      batch =
+          position >= journal.closedThrough() ? journal.openBatch() : batchOf(entryAfter(position));
+    }
     unpacked.clear();
     if (batch == null) {
       return false;
@@ -171,9 +259,9 @@ final class Rebase {
     return true;
   }
 
-  private Journal.Entry nextEntry() {
+  private Journal.Entry entryAfter(long last) {
     entry = entry == null || journal.contains(entry.last) ? journal.oldest() : entry;
-    while (wanted().last <= position) {
+    while (wanted().last <= last) {
       entry = wanted().next;
     }
     return wanted();

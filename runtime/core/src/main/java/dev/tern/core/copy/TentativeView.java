@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Updates need not commute, so a longer prefix means applying them all again, in a {@link
  * Rebase}. That is done in slices of bounded time. A short queue is rebased when the view is next
  * used, and calls wait for that, as they do for the first view of a copy that has just been loaded.
- * A long one is rebased in the background, with rests in between, while the view on the older
- * prefix goes on serving.
+ * A long one is rebased on another thread, while the view on the older prefix goes on serving.
  *
  * <p>A stop decides nothing here. An update that is stopped as it comes is refused. If one is
  * stopped twice in rebases, the old view serves on until the prefix covers it. Only with no old
@@ -49,6 +49,14 @@ final class TentativeView {
 
   /** Rebasing takes at most one part in this many of the loop's time. */
   private static final int REST_FACTOR = 10;
+
+  /** Work on another thread is followed by as long a rest, up to this. Verdicts wait for it. */
+  private static final long LONGEST_REST_BESIDE_MS = 100;
+
+  /** A rebase with so many updates left reads spilled batches in large pages. */
+  private static final int MANY_UPDATES = 100_000;
+
+  private static final int LARGE_PAGE_BYTES = 2 << 20;
 
   private static final int LEAST_REST_MS = 50;
   private static final int LONGEST_REST_MS = 1000;
@@ -89,6 +97,17 @@ final class TentativeView {
 
   /** What new updates have taken since the last slice. */
   private long acceptingNanos;
+
+  /** What the rebase has taken of the loop's time. */
+  private long onLoopNanos;
+
+  /** How many updates it had left when it was last lent, and the journal's end at that time. */
+  private long leftWhenLent;
+
+  private long acceptedWhenLent;
+
+  /** The rebase for which spilled batches are being read, if any. */
+  private @Nullable Rebase reader;
 
   /** Why the queue could not be applied to the present prefix, if it could not. */
   private Answer.@Nullable Refused obstacle;
@@ -196,9 +215,9 @@ final class TentativeView {
   }
 
   long weightBytes() {
-    long readBytes = journal.spilled() ? Journal.REFILL_BYTES : 0;
+    long readBytes = journal.spilled() ? pageBytes() : 0;
     return (view == null ? 0 : view.weightBytes())
-        + (rebase == null ? 0 : rebase.draft().weightBytes() + readBytes);
+        + (rebase == null ? 0 : rebase.weightBytes() + readBytes);
   }
 
   /** Applies an update to a readable view. If it is confirmed there, it must be journaled next. */
@@ -231,7 +250,7 @@ final class TentativeView {
     rebaseBehindSinceMs = Math.min(rebaseBehindSinceMs, sinceMs);
     if (journal.isEmpty()) {
       view = null;
-      rebase = null;
+      dropRebase();
       stops.clear();
       leftOut = 0;
       stoppedRebases = 0;
@@ -240,7 +259,7 @@ final class TentativeView {
       stops.keySet().removeIf(position -> position <= journal.resolved());
     }
     if (rebase != null && rebase.overtaken()) {
-      rebase = null;
+      dropRebase();
     }
   }
 
@@ -256,7 +275,7 @@ final class TentativeView {
         && nowMs >= restUntilMs
         && (view == null || journal.contains(unfinishable))) {
       shard.site().stats().add(HostStats.Event.SHADOW_REBASE);
-      sliceSoon(begin());
+      proceed(begin());
     }
   }
 
@@ -281,12 +300,61 @@ final class TentativeView {
     outdated = false;
     rebaseBehindSinceMs = NOT_BEHIND;
     acceptingNanos = 0;
-    rebase = new Rebase(loop, journal, prefix.get(), this::givenUp);
+    onLoopNanos = 0;
+    rebase = new Rebase(loop, journal, prefix.get(), givenUp());
     return rebase;
   }
 
-  private boolean givenUp(long position) {
-    return !stops.isEmpty() && stops.getOrDefault(position, 0) >= MOST_STOPS;
+  /** Any thread may use the result. */
+  private LongPredicate givenUp() {
+    Map<Long, Integer> known = Map.copyOf(stops);
+    return position -> !known.isEmpty() && known.getOrDefault(position, 0) >= MOST_STOPS;
+  }
+
+  /** Goes on beside the loop if much is left, and otherwise in a slice. */
+  private void proceed(Rebase own) {
+    if (rebase != own || own.lent() || reader == own) {
+      return;
+    }
+    leftWhenLent = own.left();
+    acceptedWhenLent = journal.accepted();
+    if (leftWhenLent < shard.site().thresholds().offloadedUpdates() || !own.gather()) {
+      sliceSoon(own);
+      return;
+    }
+    shard.site().stats().add(HostStats.Event.REBASE_OFFLOADED);
+    acceptingNanos = 0;
+    own.lend(!checkpointStopped, activation.<Supplier<Rebase.Halt>>pinned(it -> back(own, it)));
+    if (own.willWantSpilled()) {
+      read(own);
+    }
+  }
+
+  /** Only the loop can end a rebase, and it has a slice whenever the other thread gains little. */
+  private void back(Rebase own, Supplier<Rebase.Halt> outcome) {
+    if (rebase != own) {
+      return;
+    }
+    Rebase.Halt halt = outcome.get();
+    long arrived = journal.accepted() - acceptedWhenLent;
+    if (halt != Rebase.Halt.PAUSED) {
+      halted(own, halt);
+    } else if (leftWhenLent - own.left() < arrived / 2 && reader != own) {
+      sliceSoon(own);
+    } else {
+      proceed(own);
+    }
+  }
+
+  private void read(Rebase own) {
+    reader = own;
+    journal.read(own.wanted(), pageBytes(), batches -> readBack(own, batches));
+  }
+
+  private int pageBytes() {
+    return journal.accepted() - journal.contained() > MANY_UPDATES
+        ? LARGE_PAGE_BYTES
+        : Journal.REFILL_BYTES;
   }
 
   private void sliceSoon(Rebase own) {
@@ -306,7 +374,10 @@ final class TentativeView {
       restUntilMs =
           loop.millis()
               + Math.clamp(
-                  REST_FACTOR * own.spentNanos() / 1_000_000, LEAST_REST_MS, LONGEST_REST_MS);
+                  REST_FACTOR * onLoopNanos / 1_000_000
+                      + Math.min(loop.millis() - begunAtMs, LONGEST_REST_BESIDE_MS),
+                  LEAST_REST_MS,
+                  LONGEST_REST_MS);
     }
   }
 
@@ -314,11 +385,16 @@ final class TentativeView {
   private boolean goOn(Rebase own, long forNanos, int batches) {
     long beganNanos = loop.nanos();
     Rebase.Halt halt = own.advance(forNanos, batches, !checkpointStopped);
-    shard.site().slowCalls().spend(beganNanos);
+    onLoopNanos += shard.site().slowCalls().spend(beganNanos);
+    halted(own, halt);
+    return halt == Rebase.Halt.DONE;
+  }
+
+  private void halted(Rebase own, Rebase.Halt halt) {
     switch (halt) {
       case DONE -> takeOver(own);
-      case PAUSED -> sliceSoon(own);
-      case SPILLED -> journal.read(own.wanted(), read -> readBack(own, read));
+      case PAUSED -> proceed(own);
+      case SPILLED -> read(own);
       case STOPPED -> stopped(own);
       case OVERFULL -> {
         rebase = null;
@@ -327,20 +403,20 @@ final class TentativeView {
       case UNFIT -> {
         view = null;
         obstacle = own.objection();
-        restUntilMs = loop.millis() + LONGEST_REST_MS + REST_FACTOR * own.spentNanos() / 1_000_000;
+        restUntilMs = loop.millis() + LONGEST_REST_MS + REST_FACTOR * (loop.millis() - begunAtMs);
         abandon();
       }
     }
-    return halt == Rebase.Halt.DONE;
   }
 
   private void readBack(Rebase own, List<UpdateBatch> batches) {
+    reader = reader == own ? null : reader;
     if (rebase != own) {
       return;
     }
     if (own.takeReadBack(batches)) {
       shard.site().stats().add(HostStats.Event.SPILLED_BATCH_REBASED, batches.size());
-      sliceSoon(own);
+      proceed(own);
     } else {
       // It has been resolved and deleted meanwhile, so there is a newer prefix to start from.
       abandon();
@@ -376,7 +452,14 @@ final class TentativeView {
   }
 
   private void abandon() {
-    rebase = null;
+    dropRebase();
     outdated = true;
+  }
+
+  private void dropRebase() {
+    if (rebase != null) {
+      rebase.drop();
+      rebase = null;
+    }
   }
 }
