@@ -73,6 +73,11 @@ public abstract class Activation implements PendingWork.Chore {
   /** Takes up one of the entries that an earlier epoch left in the outbox. */
   protected abstract void restoreEntry(byte[] entry);
 
+  /** Is offered the first of them, as an {@link Outbox.Summary}. */
+  protected byte @Nullable [] restoreSummary(byte[] entry) {
+    return null;
+  }
+
   /** Runs once all has been read from the store, before any turn that waited for that. */
   protected void afterLoad() {}
 
@@ -259,7 +264,11 @@ public abstract class Activation implements PendingWork.Chore {
           restore(image);
           if (hasOutbox) {
             Outbox.read(
-                shard, new Outbox.Sender(among.role(), id), this::restoreEntry, this::ready);
+                shard,
+                new Outbox.Sender(among.role(), id),
+                this::restoreSummary,
+                this::restoreEntry,
+                this::ready);
           } else {
             ready();
           }

@@ -54,6 +54,7 @@ public final class Copy extends Activation {
   private final CopyCallHandler teller;
   private final PushReceiver pushes;
   private final HeldCalls anteroom;
+  private final ViewSnapshots snapshots;
 
   /** Takes the call of a task, and whether the actor's deletion has been confirmed. */
   private final BiConsumer<CallAttempt, Boolean> tasks;
@@ -109,6 +110,7 @@ public final class Copy extends Activation {
     pushed = new PushedState(shard, this, prefix, shown, journal, view, saves, receipts::decide);
     pushes = new PushReceiver(shard, id, prefix, pushed, journal, subscription, saves);
     anteroom = new HeldCalls(shard, this, subscription, view, this::serve, this::thaw);
+    snapshots = new ViewSnapshots(shard, this, journal, view, saves, this::basis);
   }
 
   /** Runs an update, a run of them, or a query of the tentative or confirmed view. */
@@ -296,6 +298,11 @@ public final class Copy extends Activation {
   }
 
   @Override
+  protected byte @Nullable [] restoreSummary(byte[] entry) {
+    return ViewSnapshot.isOne(entry) ? snapshots.restore(entry, type) : null;
+  }
+
+  @Override
   protected void restoreEntry(byte[] entry) {
     UpdateBatch batch = UpdateBatch.of(entry);
     journal.restore(batch);
@@ -354,6 +361,7 @@ public final class Copy extends Activation {
     }
     journal.pursue(nowMs, subscription.reachable());
     view.pursue(nowMs);
+    snapshots.pursue(nowMs);
   }
 
   @Override
@@ -376,6 +384,11 @@ public final class Copy extends Activation {
     super.discard();
     footprint.release();
     journal.discard();
+  }
+
+  private ViewSnapshot.Basis basis() {
+    return new ViewSnapshot.Basis(
+        prefix.version(), pushed.position(), pushed.decided(), subscription.sequencer().era());
   }
 
   private void thaw() {
@@ -409,6 +422,7 @@ public final class Copy extends Activation {
     save(header.toBytes(site.scratch()), prefix.state(), change);
     savedVerdicts = pushed.decided();
     journal.trim(savedVerdicts);
+    snapshots.headerSaved();
     pushed.showOnceSaved();
     if (subscription.settling() || subscription.catchingUp()) {
       shard.afterCommit(pinned(this::thaw));

@@ -1,6 +1,8 @@
 package dev.tern.core.copy;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
@@ -56,6 +58,15 @@ final class Journal {
       this.last = batch.last();
       this.sizeBytes = batch.bytes().length;
       this.batch = batch;
+    }
+
+    /** One that is only in the store. */
+    Entry(long first, long last, int sizeBytes, long nowMs) {
+      this.closedAtMs = nowMs;
+      this.first = first;
+      this.last = last;
+      this.sizeBytes = sizeBytes;
+      this.journaled = true;
     }
   }
 
@@ -155,6 +166,10 @@ final class Journal {
     return residentBytes;
   }
 
+  long totalBytes() {
+    return totalBytes;
+  }
+
   /** The memory that spilling does not free. */
   long indexBytes() {
     return ENTRY_BYTES * entries + ids.weightBytes();
@@ -204,6 +219,29 @@ final class Journal {
     batch.after(accepted).forEach((update, _) -> note(update));
     marks.restore(batch.trailer());
     journaled(link(batch));
+  }
+
+  /** Closes the open batch, and gives the place and size of each batch, and the ids in them. */
+  byte[] writeIndex() {
+    closeBatch();
+    Output out = new Output().writeVarLong(oldest == null ? 0 : oldest.first).writeVarLong(entries);
+    for (Entry entry = oldest; entry != null; entry = entry.next) {
+      out.writeVarLong(entry.last - entry.first).writeVarLong(entry.sizeBytes);
+    }
+    ids.write(out);
+    return out.toBytes();
+  }
+
+  /** Takes up those batches as spilled ones, without reading them. */
+  void restoreIndex(Input in) {
+    long first = in.readVarLong();
+    long nowMs = shard.site().loop().millis();
+    for (int left = in.readCount(); left > 0; left--) {
+      first = link(new Entry(first, first + in.readVarLong(), in.readVarInt(), nowMs)).last + 1;
+    }
+    shard.site().stats().addBacklog(first - 1 - accepted);
+    accepted = first - 1;
+    ids.restore(in);
   }
 
   /** The batch that the next update will join. */
@@ -341,11 +379,14 @@ final class Journal {
   }
 
   private Entry link(UpdateBatch batch) {
-    long nowMs = shard.site().loop().millis();
-    Entry entry = new Entry(batch, nowMs);
+    reside(batch.bytes().length);
+    return link(new Entry(batch, shard.site().loop().millis()));
+  }
+
+  private Entry link(Entry entry) {
     if (newest == null) {
       oldest = entry;
-      retry.restart(nowMs);
+      retry.restart(entry.closedAtMs);
     } else {
       newest.next = entry;
     }
@@ -353,7 +394,6 @@ final class Journal {
     unsent = unsent == null ? entry : unsent;
     entries++;
     totalBytes += entry.sizeBytes;
-    reside(entry.sizeBytes);
     return entry;
   }
 

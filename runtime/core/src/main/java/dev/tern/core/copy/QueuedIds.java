@@ -1,5 +1,7 @@
 package dev.tern.core.copy;
 
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Map;
@@ -53,6 +55,21 @@ final class QueuedIds {
     return endOfRun(id) != id.sequence();
   }
 
+  void write(Output out) {
+    out.writeVarLong(clients.size());
+    clients.forEach((client, ranges) -> ranges.write(out.writeLong(client)));
+  }
+
+  /** Takes up what {@link #write} gave. Nothing must have been added. */
+  void restore(Input in) {
+    for (int left = in.readCount(); left > 0; left--) {
+      Ranges ranges = new Ranges();
+      clients.put(in.readLong(), ranges);
+      ranges.top = Range.read(in);
+      in.readList(Range::read).forEach(ranges::file);
+    }
+  }
+
   /** The numbers from {@code start} up to, but not including, {@code end}. */
   private static final class Range {
     long start;
@@ -61,6 +78,15 @@ final class QueuedIds {
     Range(long start, long end) {
       this.start = start;
       this.end = end;
+    }
+
+    static Range read(Input in) {
+      long start = in.readVarLong();
+      return new Range(start, start + in.readVarLong());
+    }
+
+    void write(Output out) {
+      out.writeVarLong(start).writeVarLong(end - start);
     }
   }
 
@@ -96,6 +122,11 @@ final class QueuedIds {
         lowerRanges--;
       }
       return range.start;
+    }
+
+    void write(Output out) {
+      top.write(out);
+      out.writeList(lowerByEnd.values(), Range::write);
     }
 
     long lowest() {

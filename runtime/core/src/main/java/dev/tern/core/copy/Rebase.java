@@ -4,7 +4,6 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.Check;
 import dev.tern.core.port.Loop;
 import dev.tern.core.sequencer.UpdateBatch;
-import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -68,13 +67,16 @@ final class Rebase {
   private Answer.@Nullable Refused objection;
   private long position;
 
-  /** {@code givenUp} tells the positions of updates that count as failing, and are not run. */
-  Rebase(Loop loop, Journal journal, LiveState shownPrefix, LongPredicate givenUp) {
+  /**
+   * The draft has the updates up to {@code position}. {@code givenUp} tells the positions of
+   * updates that count as failing, and are not run.
+   */
+  Rebase(Loop loop, Journal journal, TentativeState draft, long position, LongPredicate givenUp) {
     this.loop = loop;
     this.journal = journal;
-    this.draft = new TentativeState(shownPrefix, journal.contained());
+    this.draft = draft;
     this.givenUp = givenUp;
-    this.position = journal.contained();
+    this.position = position;
   }
 
   TentativeState draft() {

@@ -41,6 +41,7 @@ final class TentativeState {
   private final LiveState state;
   private final long baseVersion;
   private final long basePosition;
+  private long workNanos;
 
   /** What has been applied since the last checkpoint. */
   private int updates;
@@ -57,9 +58,14 @@ final class TentativeState {
   private boolean keepsHalves;
 
   TentativeState(LiveState prefix, long basePosition) {
+    this(prefix, prefix.version(), basePosition);
+  }
+
+  /** For a state that has tentative updates already. */
+  TentativeState(LiveState state, long baseVersion, long basePosition) {
+    this.state = state;
+    this.baseVersion = baseVersion;
     this.basePosition = basePosition;
-    this.state = prefix;
-    this.baseVersion = prefix.version();
   }
 
   LiveState state() {
@@ -86,6 +92,7 @@ final class TentativeState {
   /** Notes how long an update ran, and takes a checkpoint if one is due. */
   void took(long nanos) {
     redoNanos += nanos;
+    workNanos += nanos;
     if (state.stop() == null && checkpointDue()) {
       takeCheckpoint();
     }
@@ -102,6 +109,16 @@ final class TentativeState {
       takeCheckpoint();
     }
     return !overfull(times) ? null : failedAt == 0 ? TOO_LARGE : UNSAVABLE;
+  }
+
+  /** How long all its updates have run. */
+  long workNanos() {
+    return workNanos;
+  }
+
+  /** The state as any host could load it, or null if it cannot be saved. */
+  byte @Nullable [] encode() {
+    return keepsHalves || failedAt != 0 ? null : state.encode();
   }
 
   long weightBytes() {

@@ -70,6 +70,9 @@ final class TentativeView {
   private static final int MOST_STOPS = 2;
   private static final long NOT_BEHIND = Long.MAX_VALUE;
 
+  /** A stored view on the present prefix, which has the updates up to a position. */
+  private record Start(long position, Supplier<TentativeState> state) {}
+
   private final Shard shard;
   private final Loop loop;
   private final Activation activation;
@@ -80,6 +83,7 @@ final class TentativeView {
 
   private @Nullable TentativeState view;
   private boolean outdated = true;
+  private @Nullable Start snapshot;
 
   /** When the prefix first grew beyond that of the view, and beyond that of the rebase. */
   private long behindSinceMs = NOT_BEHIND;
@@ -223,6 +227,7 @@ final class TentativeView {
   /** Applies an update to a readable view. If it is confirmed there, it must be journaled next. */
   Answer apply(RecordedUpdate update) {
     TentativeState draft = Objects.requireNonNull(view);
+    snapshot = null;
     UpdateBatch.Builder batch = journal.joining();
     long startNanos = loop.nanos();
     Answer answer = draft.apply(update, batch, batch.count());
@@ -230,6 +235,16 @@ final class TentativeView {
     draft.took(nanos);
     acceptingNanos += nanos;
     return answer;
+  }
+
+  /** Has the first view built from a stored one, unless the prefix changes first. */
+  void startFrom(long position, Supplier<TentativeState> state) {
+    snapshot = new Start(position, state);
+  }
+
+  /** The view, if it rests on the shown prefix and has run every update. */
+  @Nullable TentativeState upToDate() {
+    return outdated || viewNews != news || !stops.isEmpty() ? null : view;
   }
 
   /** Says that updates may have joined the queue without being applied here. */
@@ -241,6 +256,7 @@ final class TentativeView {
   /** Says that the confirmed prefix has grown, or that updates have left the queue. */
   void prefixChanged() {
     outdated = true;
+    snapshot = null;
     obstacle = null;
     news++;
     // If the copy was out of touch, the view has lacked this news for longer than the copy has had
@@ -301,7 +317,15 @@ final class TentativeView {
     rebaseBehindSinceMs = NOT_BEHIND;
     acceptingNanos = 0;
     onLoopNanos = 0;
-    rebase = new Rebase(loop, journal, prefix.get(), givenUp());
+    rebase =
+        snapshot == null
+            ? new Rebase(
+                loop,
+                journal,
+                new TentativeState(prefix.get(), journal.contained()),
+                journal.contained(),
+                givenUp())
+            : new Rebase(loop, journal, snapshot.state().get(), snapshot.position(), givenUp());
     return rebase;
   }
 
@@ -401,6 +425,7 @@ final class TentativeView {
         obstacle = own.objection();
       }
       case UNFIT -> {
+        snapshot = null;
         view = null;
         obstacle = own.objection();
         restUntilMs = loop.millis() + LONGEST_REST_MS + REST_FACTOR * (loop.millis() - begunAtMs);
@@ -437,6 +462,7 @@ final class TentativeView {
 
   /** The rebase is of no use, and the next is put off. */
   private void stopped(Rebase spoiled) {
+    snapshot = null;
     StopCause.During during = Objects.requireNonNull(spoiled.draft().state().stop()).during();
     if (during == StopCause.During.METHOD
         && stops.merge(spoiled.position(), 1, Integer::sum) == MOST_STOPS) {

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The range of a shard's keys that holds what is still to be delivered: journaled batches,
@@ -22,24 +23,50 @@ public final class Outbox {
   /** An activation with entries in the outbox. */
   public record Sender(StoreKeys.Role role, ActorId actor) {}
 
+  /** Takes up an entry that stands for others. */
+  public interface Summary {
+    Summary NONE = _ -> null;
+
+    /** Returns the key to read on from, or null if the entry is no summary. */
+    byte @Nullable [] take(byte[] entry);
+  }
+
   private Outbox() {}
 
   /** Passes the values of one sender's entries to {@code each}, in key order, a page a turn. */
   public static void read(Shard shard, Sender sender, Consumer<byte[]> each, Runnable done) {
+    read(shard, sender, Summary.NONE, each, done);
+  }
+
+  /** The same, for a sender whose first entry may stand for many that follow it. */
+  public static void read(
+      Shard shard, Sender sender, Summary summary, Consumer<byte[]> each, Runnable done) {
     byte[] mark = StoreKeys.outbox(sender.role(), sender.actor());
-    read(shard, StoreKeys.after(mark), StoreKeys.beyond(mark), each, done);
+    read(shard, StoreKeys.after(mark), StoreKeys.beyond(mark), summary, each, done);
   }
 
   private static void read(
-      Shard shard, byte[] from, byte[] to, Consumer<byte[]> each, Runnable done) {
+      Shard shard, byte[] from, byte[] to, Summary summary, Consumer<byte[]> each, Runnable done) {
     shard.scan(
         from,
         to,
         ENTRY_PAGE_BYTES,
         page -> {
+          if (!page.entries().isEmpty()
+              && summary.take(page.entries().getFirst().value()) instanceof byte[] next) {
+            read(shard, next, to, Summary.NONE, each, done);
+            return;
+          }
+
           // The store finds the next page while this one is taken up.
           if (page.more()) {
-            read(shard, StoreKeys.after(page.entries().getLast().key()), to, each, done);
+            read(
+                shard,
+                StoreKeys.after(page.entries().getLast().key()),
+                to,
+                Summary.NONE,
+                each,
+                done);
           }
           page.entries().forEach(entry -> each.accept(entry.value()));
           if (!page.more()) {

@@ -62,7 +62,10 @@ public final class StoreKeys {
 
   /** Whether a key holds a copy's journal or its archive. */
   public static boolean ofJournalOrArchive(byte[] key) {
-    return key[0] == ARCHIVE || (key[0] == OUTBOX && roleOf(key) == Role.COPY);
+    return key[0] == ARCHIVE
+        || (key[0] == OUTBOX
+            && roleOf(key) == Role.COPY
+            && !Arrays.equals(key, viewSnapshot(actorOf(key))));
   }
 
   /** Only in a backup: how many losses the shard had accepted, if any. */
@@ -230,6 +233,11 @@ public final class StoreKeys {
         .writeVarLong(region)
         .writeLong(position)
         .toBytes();
+  }
+
+  /** A copy's stored tentative view, which sorts before the batches of its journal. */
+  public static byte[] viewSnapshot(ActorId actor) {
+    return outbox(Role.COPY, actor, 0, 0);
   }
 
   /** The outbox entry, with no value, that marks an actor as having letters undelivered. */
