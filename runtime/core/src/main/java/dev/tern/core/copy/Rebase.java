@@ -26,7 +26,7 @@ final class Rebase {
   private static final int MOST_STATES = 3;
 
   private static final int MOST_LENT_BYTES = 4 << 20;
-  private static final long STEP_NANOS = 20_000_000;
+  private static final long STEP_NANOS = 50_000_000;
 
   private static final Answer.Refused NEWER_UPDATE =
       new Answer.Refused(

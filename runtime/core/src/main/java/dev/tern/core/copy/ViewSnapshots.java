@@ -70,7 +70,9 @@ final class ViewSnapshots {
   byte[] restore(byte[] entry, ActorType<?> type) {
     ViewSnapshot snapshot = ViewSnapshot.read(entry);
     stored = snapshot.basis();
-    if (!stored.equals(basis.get())) { return StoreKeys.after(StoreKeys.viewSnapshot(copy.id())); }
+    if (!stored.equals(basis.get())) {
+      return StoreKeys.after(StoreKeys.viewSnapshot(copy.id()));
+    }
     journal.restoreIndex(new Input(snapshot.index()));
     Check.that(journal.accepted() == snapshot.position(), "a stored view and its index differ");
     view.startFrom(snapshot.position(), () -> snapshot.instantiate(shard.site(), type, copy.id()));

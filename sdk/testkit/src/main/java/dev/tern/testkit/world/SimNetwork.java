@@ -50,6 +50,7 @@ public final class SimNetwork {
   private final List<LinkStall> stalls = new ArrayList<>();
   private final DuplicatedCalls revivals = new DuplicatedCalls();
   private final Output scratch = new Output(4096);
+  private @Nullable Protocol lostProtocol;
   private BiConsumer<SimProcess, Message> sendListener = (_, _) -> {};
   private BiConsumer<SimProcess, CallMessage.Call> callListener = (_, _) -> {};
 
@@ -75,6 +76,11 @@ public final class SimNetwork {
   /** Sets the one listener that is shown each message, and its sender, as it leaves. */
   public void onSend(BiConsumer<SimProcess, Message> listener) {
     sendListener = listener;
+  }
+
+  /** Loses every message of a protocol from now on, as if each had met a broken connection. */
+  public void loseAll(Protocol protocol) {
+    lostProtocol = protocol;
   }
 
   /** As {@link #onSend}, for calls alone. */
@@ -269,6 +275,9 @@ public final class SimNetwork {
     public boolean send(Message message) {
       if (connection.broken) {
         return false;
+      }
+      if (message.protocol() == lostProtocol) {
+        return true;
       }
       for (Message each : message instanceof CallMessage it ? it.unpacked() : List.of(message)) {
         revivals.sent(to.address, each);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.Receipt;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.ActorId;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
@@ -40,7 +39,7 @@ final class JournalMirrorTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void everyAnsweredUpdateOutlivesItsHostInOrder(boolean restarts) {
-    SimNode host = owner();
+    SimNode host = ticker.owner();
     List<List<Answer>> calls = answerUnjournaled(30);
     host.crash();
     if (restarts) {
@@ -56,7 +55,7 @@ final class JournalMirrorTest {
 
   @Test
   void theSuccessorsFirstViewHasThem() {
-    SimNode host = owner();
+    SimNode host = ticker.owner();
     answerUnjournaled(30);
     host.crash();
     Answer first;
@@ -69,7 +68,7 @@ final class JournalMirrorTest {
 
   @Test
   void oneThatNobodyAsksAfterIsStillConfirmedAndItsKeyAppliedOnce() {
-    SimNode host = owner();
+    SimNode host = ticker.owner();
     cutFromStore(host);
     Request keyed = ticker.tick(true);
     assertThat(overHttp(keyed)).singleElement().isInstanceOf(Answer.Tentative.class);
@@ -84,7 +83,7 @@ final class JournalMirrorTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aSilentNeighbourIsPassedOver(int which) {
-    SimNode host = owner();
+    SimNode host = ticker.owner();
     SimProcess process = host.process();
     SimProcess silent = neighboursOf(host).get(which).process();
     ticker.cut((from, to) -> from == process && to == silent);
@@ -99,7 +98,7 @@ final class JournalMirrorTest {
 
   @Test
   void aHostThatReachesNeitherNeighboursNorStoreGivesNoTentativeAnswer() {
-    SimProcess host = owner().process();
+    SimProcess host = ticker.owner().process();
     ticker.cut((from, to) -> from == host && to != host && to.role() != SimProcess.Role.CLIENT);
     List<Answer> answers = ticker.submit(ticker.tick(false));
     world.runForMs(500);
@@ -124,7 +123,7 @@ final class JournalMirrorTest {
   }
 
   private List<List<Answer>> answerUnjournaled(int count) {
-    cutFromStore(owner());
+    cutFromStore(ticker.owner());
     List<List<Answer>> calls = new ArrayList<>();
     for (int i = 1; i <= count; i++) {
       calls.add(update(i));
@@ -166,13 +165,5 @@ final class JournalMirrorTest {
 
   private List<SimNode> neighboursOf(SimNode node) {
     return ticker.near.nodes().stream().filter(it -> it != node).toList();
-  }
-
-  private SimNode owner() {
-    String name = ticker.ownerOf(ActorId.of(TickerType.INSTANCE.id(), KEY));
-    return ticker.near.nodes().stream()
-        .filter(it -> it.name().equals(name))
-        .findFirst()
-        .orElseThrow();
   }
 }

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.port.Protocol;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.SimLinks;
@@ -125,6 +126,7 @@ final class MissedAssignmentsTest {
                 given.add(reply.answer());
               }
             });
+    it.cluster.internet().loseAll(Protocol.MIRROR);
     cutFromStore(it, host.process());
     it.world.runForMs(10);
 

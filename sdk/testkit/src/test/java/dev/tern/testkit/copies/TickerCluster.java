@@ -11,6 +11,7 @@ import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.world.SimLinks;
@@ -85,6 +86,11 @@ final class TickerCluster {
   /** The name of the node that serves an actor's copy in the near region. */
   String ownerOf(ActorId actor) {
     return Objects.requireNonNull(client.routes().owner(actor.shard())).host();
+  }
+
+  SimNode owner() {
+    String name = ownerOf(ActorId.of(TickerType.INSTANCE.id(), KEY));
+    return near.nodes().stream().filter(it -> it.name().equals(name)).findFirst().orElseThrow();
   }
 
   SimLinks.Cut cut(SimLinks.Cut cut) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.ActorId;
+import dev.tern.core.port.Protocol;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
@@ -98,7 +98,7 @@ final class UnjournaledKeyTest {
     assertThat(overHttp(keyed, false)).isInstanceOf(Answer.Tentative.class);
     ticker.cluster.links().remove(stall);
     world.runForMs(5000);
-    owner().crash();
+    ticker.owner().crash();
     world.runForMs(10_000);
 
     assertThat(overHttp(keyed, true)).isInstanceOf(Answer.Confirmed.class);
@@ -107,11 +107,11 @@ final class UnjournaledKeyTest {
 
   @Test
   void aNeighbourThatIsSilentDoesNotKeepNewKeysOut() {
-    SimNode first = owner();
+    SimNode first = ticker.owner();
     first.crash();
     first.start();
     world.runForMs(30_000);
-    SimNode owner = owner();
+    SimNode owner = ticker.owner();
     SimNode other =
         ticker.near.nodes().stream().filter(it -> it != owner).findFirst().orElseThrow();
     ticker.cut((from, to) -> from == other.process() && to == owner.process());
@@ -120,9 +120,10 @@ final class UnjournaledKeyTest {
   }
 
   private void loseWithItsHost(Request update, int stallMs, boolean restarts) {
+    ticker.cluster.internet().loseAll(Protocol.MIRROR);
     SimLinks.Cut stall = storeGoesAway(stallMs);
     assertThat(overHttp(update, false)).isInstanceOf(Answer.Tentative.class);
-    SimNode owner = owner();
+    SimNode owner = ticker.owner();
     owner.crash();
     if (restarts) {
       owner.start();
@@ -150,13 +151,5 @@ final class UnjournaledKeyTest {
     ticker.client.caller().callOnce(update, awaitVerdict, answers::add);
     assertThat(world.runUntil(() -> !answers.isEmpty(), 2000)).isTrue();
     return answers.getFirst();
-  }
-
-  private SimNode owner() {
-    String name = ticker.ownerOf(ActorId.of(TickerType.INSTANCE.id(), KEY));
-    return ticker.near.nodes().stream()
-        .filter(it -> it.name().equals(name))
-        .findFirst()
-        .orElseThrow();
   }
 }

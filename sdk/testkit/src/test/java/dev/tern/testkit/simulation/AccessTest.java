@@ -24,6 +24,7 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.WatchCursor;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
@@ -353,6 +354,27 @@ final class AccessTest {
     scenario.world.runForMs(15_000);
 
     assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Confirmed.class);
+  }
+
+  @Test
+  void eachUpdateOfARunIsScreenedAndGivesBackItsPartOfTheQuota() {
+    SimClient ana = player(scenario.west, "ana");
+    outcome(ana, MultiProbeRef.Requests.append("guild-1", 1, 0));
+    List<Answer> allowed = new ArrayList<>();
+    List<Answer> unlucky = new ArrayList<>();
+    for (int i = 1; i <= 40_000; i++) {
+      Request idle = MultiProbeRef.Requests.append("guild-1", i, 0).withIfVersion(0);
+      ana.caller().call(idle, i % 100 == 13 ? unlucky::add : allowed::add);
+      if (i % 50 == 0) {
+        scenario.world.runForMs(10);
+      }
+    }
+    scenario.world.runForMs(3000);
+
+    assertThat(scenario.cluster.count(HostStats.Event.RUN)).isEqualTo(800);
+    assertThat(unlucky).hasSize(400).allMatch(it -> is(Flaw.FORBIDDEN, it));
+    assertThat(allowed.stream().filter(Answer.Rejected.class::isInstance).count())
+        .isEqualTo(39_600);
   }
 
   @Test

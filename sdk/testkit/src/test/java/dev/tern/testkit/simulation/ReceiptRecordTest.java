@@ -127,9 +127,10 @@ final class ReceiptRecordTest {
     world.runForMs(25 * 60_000);
     scenario.west.store().slowDown(400);
     List<Answer> lost = new ArrayList<>();
-    scenario.inWest.caller().call(append(2), lost::add);
+    scenario.inWest.caller().callOnce(append(3), false, _ -> {});
     world.runForMs(100);
     cutOffStore();
+    scenario.inWest.caller().call(append(2), lost::add);
     assertThat(world.runUntil(() -> !lost.isEmpty(), 1400)).isTrue();
     scenario.west.store().slowDown(-400);
     restartWest();

@@ -7,6 +7,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.Limits;
 import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage;
+import dev.tern.core.port.Protocol;
 import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
@@ -109,8 +110,12 @@ final class WarmFailoverTest {
   }
 
   /** The cold start ends the epoch in which the host had accepted it. */
-  @Test
-  void aTentativeUpdateThatAwaitedTheStoreIsRejectedAfterAColdStart() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTentativeUpdateThatAwaitedTheStoreIsRejectedAfterAColdStartUnlessItWasHeld(boolean held) {
+    if (!held) {
+      it.cluster.internet().loseAll(Protocol.MIRROR);
+    }
     it.ask(west, MultiProbeRef.Requests.append("lobby", 1, 0));
     it.world.runForMs(3000);
     it.cut((from, to) -> from == west.store().process() || to == west.store().process());
@@ -123,7 +128,9 @@ final class WarmFailoverTest {
     it.heal();
     it.world.runForMs(15_000);
 
-    assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Rejected.class);
+    assertThat(answers)
+        .hasExactlyElementsOfTypes(
+            Answer.Tentative.class, held ? Answer.Confirmed.class : Answer.Rejected.class);
   }
 
   @ParameterizedTest
