@@ -53,8 +53,8 @@ final class Rebase {
   /** Spilled batches, which are kept only until they have been applied. */
   private final ArrayDeque<UpdateBatch> readBack = new ArrayDeque<>(0);
 
-  /** The batches that the other thread has yet to begin. */
-  private final ArrayDeque<UpdateBatch> lentBatches = new ArrayDeque<>(0);
+  /** The next batches, which any thread may go on to. */
+  private final ArrayDeque<UpdateBatch> gathered = new ArrayDeque<>(0);
 
   /** While it is lent: the position that it will reach, and what its draft weighed. Otherwise 0. */
   private long lentThrough;
@@ -122,24 +122,29 @@ final class Rebase {
         : runThrough(journal.accepted(), forNanos, batches, checkpoints);
   }
 
-  /** Picks the next closed batches to {@link #lend}, and returns false if none is in memory. */
-  boolean gather() {
-    long last = batch == null ? position : batch.last();
+  /** Picks the next closed batches to {@link #lend}, and returns how many updates are at hand. */
+  long gather() {
+    long last = gatheredThrough();
     for (int bytes = 0;
         bytes < MOST_LENT_BYTES
             && last < journal.closedThrough()
             && batchOf(entryAfter(last)) instanceof UpdateBatch next;
         bytes += next.bytes().length) {
-      lentBatches.add(next);
+      gathered.add(next);
       last = next.last();
     }
-    return last > position;
+    return last - position;
+  }
+
+  private long gatheredThrough() {
+    UpdateBatch last = gathered.isEmpty() ? batch : gathered.getLast();
+    return last == null ? position : last.last();
   }
 
   /** {@code back} runs on the loop, and is given the halt, or what the other thread threw. */
   void lend(boolean checkpoints, Consumer<Supplier<Halt>> back) {
     lentWeightBytes = draft.weightBytes();
-    lentThrough = Objects.requireNonNullElse(lentBatches.peekLast(), batch).last();
+    lentThrough = gatheredThrough();
     draft.state().useOwnScratch();
     loop.offloadSteps(() -> stepBeside(checkpoints, back));
   }
@@ -244,8 +249,8 @@ final class Rebase {
   }
 
   private boolean unpackNext() {
-    if (lent()) {
-      batch = lentBatches.remove();
+    if (!gathered.isEmpty()) {
+      batch = gathered.remove();
     } else {
       batch =
           position >= journal.closedThrough() ? journal.openBatch() : batchOf(entryAfter(position));

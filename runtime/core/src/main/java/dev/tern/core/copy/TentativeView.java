@@ -335,14 +335,14 @@ final class TentativeView {
     return position -> !known.isEmpty() && known.getOrDefault(position, 0) >= MOST_STOPS;
   }
 
-  /** Goes on beside the loop if much is left, and otherwise in a slice. */
+  /** Goes on beside the loop if much is at hand, and otherwise in a slice. */
   private void proceed(Rebase own) {
     if (rebase != own || own.lent() || reader == own) {
       return;
     }
     leftWhenLent = own.left();
     acceptedWhenLent = journal.accepted();
-    if (leftWhenLent < shard.site().thresholds().offloadedUpdates() || !own.gather()) {
+    if (own.gather() < shard.site().thresholds().offloadedUpdates()) {
       sliceSoon(own);
       return;
     }
