@@ -22,6 +22,7 @@ import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.sight.ActorInspection;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,11 +54,13 @@ public final class Copy extends Activation {
   private final CopyCallHandler teller;
   private final PushReceiver pushes;
   private final HeldCalls anteroom;
+  private final ViewSnapshots snapshots;
 
   /** Takes the call of a task, and whether the actor's deletion has been confirmed. */
   private final BiConsumer<CallAttempt, Boolean> tasks;
 
   private @Nullable StorelessCopy standIn;
+  private boolean hasTail;
   private long usedAtS;
   private long savedUsedAtS;
 
@@ -107,11 +110,21 @@ public final class Copy extends Activation {
     pushed = new PushedState(shard, this, prefix, shown, journal, view, saves, receipts::decide);
     pushes = new PushReceiver(shard, id, prefix, pushed, journal, subscription, saves);
     anteroom = new HeldCalls(shard, this, subscription, view, this::serve, this::thaw);
+    snapshots = new ViewSnapshots(shard, this, journal, view, saves, this::basis);
   }
 
-  /** Runs an update, or a query of the tentative or confirmed view. */
-  public void enter(CallAttempt attempt) {
-    if (standIn == null && !loaded() && !hasOutbox()) {
+  /** Runs an update, a run of them, or a query of the tentative or confirmed view. */
+  public void enter(CallAttempt first) {
+    for (CallAttempt next = first; next != null; ) {
+      CallAttempt attempt = next;
+      // A stand-in knows no runs.
+      next = loaded() ? null : attempt.leaveRun();
+      enterWhole(attempt);
+    }
+  }
+
+  private void enterWhole(CallAttempt attempt) {
+    if (standIn == null && !loaded() && !hasOutbox() && !hasTail) {
       standIn =
           new StorelessCopy(shard, type, this, journal, numbered, receipts, teller, footprint);
     }
@@ -120,6 +133,20 @@ public final class Copy extends Activation {
     } else {
       load(attempt.place());
     }
+  }
+
+  /** Takes up what a neighbour held of the journal, in order. No call has come yet. */
+  void inherit(List<TailPart> tail) {
+    hasTail = true;
+    submit(
+        () -> {
+          usedAtS = shard.clockS();
+          tail.forEach(teller::inherit);
+          view.forget();
+          if (!journal.isEmpty()) {
+            follow();
+          }
+        });
   }
 
   /** Passes the call of a task on, once the copy knows as much as it would for a query. */
@@ -271,6 +298,11 @@ public final class Copy extends Activation {
   }
 
   @Override
+  protected byte @Nullable [] restoreSummary(byte[] entry) {
+    return ViewSnapshot.isOne(entry) ? snapshots.restore(entry, type) : null;
+  }
+
+  @Override
   protected void restoreEntry(byte[] entry) {
     UpdateBatch batch = UpdateBatch.of(entry);
     journal.restore(batch);
@@ -329,6 +361,7 @@ public final class Copy extends Activation {
     }
     journal.pursue(nowMs, subscription.reachable());
     view.pursue(nowMs);
+    snapshots.pursue(nowMs);
   }
 
   @Override
@@ -351,6 +384,11 @@ public final class Copy extends Activation {
     super.discard();
     footprint.release();
     journal.discard();
+  }
+
+  private ViewSnapshot.Basis basis() {
+    return new ViewSnapshot.Basis(
+        prefix.version(), pushed.position(), pushed.decided(), subscription.sequencer().era());
   }
 
   private void thaw() {
@@ -384,6 +422,7 @@ public final class Copy extends Activation {
     save(header.toBytes(site.scratch()), prefix.state(), change);
     savedVerdicts = pushed.decided();
     journal.trim(savedVerdicts);
+    snapshots.headerSaved();
     pushed.showOnceSaved();
     if (subscription.settling() || subscription.catchingUp()) {
       shard.afterCommit(pinned(this::thaw));

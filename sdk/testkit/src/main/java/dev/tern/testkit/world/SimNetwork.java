@@ -50,6 +50,7 @@ public final class SimNetwork {
   private final List<LinkStall> stalls = new ArrayList<>();
   private final DuplicatedCalls revivals = new DuplicatedCalls();
   private final Output scratch = new Output(4096);
+  private @Nullable Protocol lostProtocol;
   private BiConsumer<SimProcess, Message> sendListener = (_, _) -> {};
   private BiConsumer<SimProcess, CallMessage.Call> callListener = (_, _) -> {};
 
@@ -75,6 +76,11 @@ public final class SimNetwork {
   /** Sets the one listener that is shown each message, and its sender, as it leaves. */
   public void onSend(BiConsumer<SimProcess, Message> listener) {
     sendListener = listener;
+  }
+
+  /** Loses every message of a protocol from now on, as if each had met a broken connection. */
+  public void loseAll(Protocol protocol) {
+    lostProtocol = protocol;
   }
 
   /** As {@link #onSend}, for calls alone. */
@@ -270,10 +276,15 @@ public final class SimNetwork {
       if (connection.broken) {
         return false;
       }
-      revivals.sent(to.address, message);
-      sendListener.accept(from.process, message);
-      if (message instanceof CallMessage.Call call) {
-        callListener.accept(from.process, call);
+      if (message.protocol() == lostProtocol) {
+        return true;
+      }
+      for (Message each : message instanceof CallMessage it ? it.unpacked() : List.of(message)) {
+        revivals.sent(to.address, each);
+        sendListener.accept(from.process, each);
+        if (each instanceof CallMessage.Call call) {
+          callListener.accept(from.process, call);
+        }
       }
       message.write(scratch.truncate(0));
       if (scratch.size() > Limits.MESSAGE_BYTES) {
@@ -367,9 +378,12 @@ public final class SimNetwork {
         if (packet.protocol == Protocol.CALL || packet.protocol == Protocol.SHARD) {
           twinsSentNanos.add(world.nanos());
         }
-        if (packet.protocol == Protocol.CALL
-            && CallMessage.read(new Input(packet.bytes)) instanceof CallMessage.Call call) {
-          revivals.duplicated(from.address, call);
+        if (packet.protocol == Protocol.CALL) {
+          for (CallMessage each : CallMessage.read(new Input(packet.bytes)).unpacked()) {
+            if (each instanceof CallMessage.Call call) {
+              revivals.duplicated(from.address, call);
+            }
+          }
         }
         to.process.at(
             lastArrivalNanos + world.random().nextLong(1000 * World.MS), () -> deliver(packet));
