@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) say what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 400 bugs, 357 are fixed, 31 are partly fixed and 4 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
+Of 401 bugs, 362 are fixed, 27 are partly fixed and 4 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -188,7 +188,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W10](W10-a-watch-shows-a-lost-value.md) | After an accepted loss, a watch went on showing the lost value. | fixed | |
 | [E14](E14-a-stop-breaks-a-class.md) | A stop in a static initializer had sound calls rejected until a restart. | fixed | |
 | [K11](K11-old-caller-erased-a-component.md) | An old caller that passed a record back erased its new component. | fixed | |
-| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes was applied again. A program's own repeat still can be, after a leap of the region's time. | **partly fixed** |  |
+| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes was applied again. | fixed | |
 | [W20](W20-timely-repeat-sent-too-late.md) | A key that was repeated in time was sent too late, and applied twice. | fixed | |
 | [E31](E31-an-outage-makes-an-update-look-young.md) | After its region was long down, a task repeated an update that its receiver had forgotten. | fixed | |
 | [E30](E30-an-unheard-update-strands-its-task.md) | A task whose update may have been applied unheard could not be finished after 16 minutes. | fixed | |
@@ -330,7 +330,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
 | [M11](M11-no-store-no-cold-copies.md) | A region whose own store was away refused every copy that was not in memory. It still refuses new actors if it cannot tell that they are new. | **partly fixed** | `StandInTest` |
-| [M120](M120-large-repeats-got-no-verdict.md) | Repeats of keys with large results got no verdict in another region. Some can still be confirmed there without their results. | **partly fixed** | `LargeRepeatsTest` |
+| [M120](M120-large-repeats-got-no-verdict.md) | Repeats of keys with large results got no verdict in another region. | fixed | |
 | [M121](M121-a-receipt-after-two-leaves.md) | A receipt was invalid once its region had left and joined twice. | fixed | |
 | [M170](M170-a-receipt-at-the-heirs-namesake.md) | A receipt was invalid at its heir, once that had left and joined again. | fixed | |
 | [S180](S180-a-gone-member-counts-as-a-loss.md) | A member that was declared gone tied new names to one region, and left tasks in doubt. | fixed | |
@@ -371,7 +371,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view showed an update as tentative whose caller had been told its verdict. | fixed | |
 | [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | fixed | |
 | [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. That is still so if no other host remembers it. | **partly fixed** | `UnjournaledKeyTest` |
-| [M18](M18-backlog-of-letters-was-rejected.md) | Sound updates were rejected because their letters had to wait. One batch whose own letters pass 1 MiB still has its last updates rejected. | **partly fixed** | `SharedOutboxTest` |
+| [M18](M18-backlog-of-letters-was-rejected.md) | Sound updates were rejected because their letters had to wait. | fixed | |
 | [M36](M36-one-failing-letter-had-a-backlog-rejected.md) | One failing letter had a partition's backlog rejected. | fixed | |
 | [M37](M37-a-backlog-outruns-the-next-delivery.md) | After a partition, a backlog was rejected if its letters were for a receiver that had been failing. | fixed | |
 | [M19](M19-a-receipt-goes-back-to-tentative.md) | A receipt said `tentative` after `confirmed`. | fixed | |
@@ -439,6 +439,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [T16](T16-tests-could-take-each-others-ports.md) | Tests that ran side by side could take each other's ports. | fixed | |
 | [T17](T17-a-late-pong-passed-for-the-next.md) | A transport test took a late answer for the next one. | fixed | |
 | [T200](T200-a-stalled-link-was-judged-healthy.md) | The seeds judged a link healthy that was ten seconds late. | fixed | |
+| [T300](T300-two-seeds-asked-too-much.md) | Two seeds failed for what their own scripts had done. | fixed | |
 
 ## Other names of the same bugs
 

@@ -78,7 +78,7 @@ public record BackupManifest(
   }
 
   /** Tells one backup from another by what it holds. */
-  long id() {
+  public long id() {
     return digests.stream()
         .mapToLong(digest -> HexFormat.fromHexDigitsToLong(digest, 0, 16))
         .reduce(0, (sum, next) -> 31 * sum + next);

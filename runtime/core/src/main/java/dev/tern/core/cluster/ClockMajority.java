@@ -16,9 +16,6 @@ final class ClockMajority {
   /** More would cost each heartbeat more, and outvote nothing that is likely. */
   private static final int MOST_OTHERS = 8;
 
-  /** A median outlasts its nodes by this long, so that one may be down while another is wrong. */
-  private static final long KEPT_MS = 10 * 60_000;
-
   private final Address self;
   private final Map<Address, HeardTime> others = new LinkedHashMap<>();
   private final long[] offsetsMs = new long[MOST_OTHERS + 1];
@@ -39,7 +36,9 @@ final class ClockMajority {
 
   /** How long ago some host found the median, or {@link ClockReading#NO_MAJORITY}. */
   int ageMs(long steadyMs) {
-    return steadyMs - foundAtMs > KEPT_MS ? ClockReading.NO_MAJORITY : (int) (steadyMs - foundAtMs);
+    return steadyMs - foundAtMs > RegionClock.MEDIAN_KEPT_MS
+        ? ClockReading.NO_MAJORITY
+        : (int) (steadyMs - foundAtMs);
   }
 
   /**

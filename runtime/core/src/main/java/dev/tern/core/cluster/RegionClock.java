@@ -16,6 +16,9 @@ public final class RegionClock {
   /** A step that has lasted this long is believed. */
   public static final long SETTLES_MS = 70_000;
 
+  /** A median outlasts its nodes by this long, so that one may be down while another is wrong. */
+  public static final long MEDIAN_KEPT_MS = 10 * 60_000;
+
   /** Clocks that differ by less agree, and a smaller step is believed at once. */
   static final long LEAST_STEP_MS = 2000;
 

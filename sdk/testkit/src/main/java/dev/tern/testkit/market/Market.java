@@ -11,6 +11,7 @@ import dev.tern.core.effects.DeadLetterOrder.Action;
 import dev.tern.core.effects.LetterBatch;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.market.Books.Fate;
 import dev.tern.testkit.market.Books.Gift;
@@ -116,6 +117,9 @@ public final class Market {
   public void audit(boolean clocksStepped) {
     if (clocksStepped) {
       cluster.nodes().forEach(node -> node.process().stepWallClock(LEAP_MS));
+      if (tooFewClocksAreLeft()) {
+        world.runForMs(RegionClock.MEDIAN_KEPT_MS);
+      }
       world.runForMs(RegionClock.SETTLES_MS + NOTICE_MS);
     }
     awaitAll(List.of(ArchiveRef.Requests.mend(Archive.KEY)));
@@ -149,6 +153,12 @@ public final class Market {
       throw new Violation("RemindersFire", diedYoung + " expired before their time");
     }
     new MarketInvariants(living, deleted, archive, confirmedGifts).check();
+  }
+
+  /** Such nodes go by their last median for a while, and most clocks may have been wrong then. */
+  private boolean tooFewClocksAreLeft() {
+    return cluster.nodes().size() < 3
+        && cluster.everyRegion().stream().anyMatch(SimRegion::destroyed);
   }
 
   private void step(SimClient client) {

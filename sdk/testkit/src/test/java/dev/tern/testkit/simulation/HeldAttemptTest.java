@@ -196,7 +196,7 @@ final class HeldAttemptTest {
     switch (leap) {
       case COMES_IN_STEPS -> {
         for (int step = 1; step <= 10; step++) {
-          setAllClocks(step * 5 * MINUTE_MS);
+          setAllClocks(step * 5L * MINUTE_MS);
         }
       }
       case FOLLOWS_A_STEP_BACK -> setAllClocks(-HOUR_MS);

@@ -78,6 +78,7 @@ final class DisasterScript {
   private int failedFences;
   private int interferencesLeft;
   private boolean heirLeavesEarly;
+  private boolean needsSameBackups;
 
   DisasterScript(World world) {
     this.world = world;
@@ -386,6 +387,7 @@ final class DisasterScript {
       world.count("recovery: a backup that the new cluster went without is refused");
       alwaysGiven.retainAll(backups);
     }
+    needsSameBackups = last.refusedOtherBackups();
     restores.clear();
     return last;
   }
@@ -393,7 +395,7 @@ final class DisasterScript {
   private SimRegion beginRestore() {
     SimDeployment deployment = current();
     SimRegion heir = pick(deployment.survivors(Standing.ACTIVE));
-    List<TakenBackup> given = backups.stream().filter(_ -> world.chance(0.85)).toList();
+    List<TakenBackup> given = backups.stream().filter(this::isGiven).toList();
     alwaysGiven.retainAll(given);
     List<Restore.Source> sources = given.stream().map(TakenBackup::source).toList();
     // This operator goes on with whatever backups there are.
@@ -408,6 +410,13 @@ final class DisasterScript {
                     .acceptingLoss()
                     .run(_ -> {})));
     return heir;
+  }
+
+  /** The operator forgets a backup now and then, but does as a refusal says. */
+  private boolean isGiven(TakenBackup backup) {
+    return needsSameBackups
+        ? topology().latestRestore().backups().contains(backup.source().manifest().id())
+        : world.chance(0.85);
   }
 
   private void interfere(Interference what, SimRegion heir) {

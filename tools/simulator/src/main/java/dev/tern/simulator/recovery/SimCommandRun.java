@@ -71,6 +71,11 @@ final class SimCommandRun<T> {
     return failedWith(region + " is leaving.");
   }
 
+  /** Whether it asked for the backups of the restore that was begun. */
+  boolean refusedOtherBackups() {
+    return failedWith("A restore from other backups was begun");
+  }
+
   private boolean failedWith(String opening) {
     return outcome.isCompletedExceptionally()
         && String.valueOf(outcome.exceptionNow().getMessage()).startsWith(opening);
