@@ -2,8 +2,9 @@ package dev.tern.core.copy;
 
 /**
  * Slows a region to what its sequencer can order. While a backlog is old and the sequencer is at
- * work, one update is accepted for every two that are resolved, so the backlog shrinks whatever is
- * offered. A region that hears nothing from its sequencer is cut off, and serves on.
+ * work, four updates are accepted for every five that are resolved. So one that shrinks by itself
+ * is left alone, and any other is made to. A region that hears nothing from its sequencer is cut
+ * off, and serves on.
  *
  * <p>Age that comes of a silence says nothing of what the sequencer can do. So a backlog counts as
  * old only if it was when the sequencer was last heard, and one that grew old during a cut, a
@@ -23,7 +24,11 @@ final class BacklogThrottle {
   private static final int INTERRUPTION_MS = 1500;
 
   private static final int SILENCE_MS = 3000;
-  private static final int RESOLVED_PER_ACCEPTED = 2;
+
+  /** What a resolved update earns, and what an accepted one costs. */
+  private static final int EARNINGS = 4;
+
+  private static final int PRICE = 5;
 
   /** An overloaded sequencer can make its store take this long, which excuses nothing. */
   private static final int BUSY_COMMIT_MS = 500;
@@ -42,12 +47,11 @@ final class BacklogThrottle {
   private boolean interrupted;
   private long drainsUntilMs = Long.MIN_VALUE;
 
-  /** The resolved updates for which none has yet been accepted. */
   private long earned;
 
   boolean refuses(long waitingUpdates, long waitedMs, long nowMs) {
     return oldWhenHeard
-        && earned < RESOLVED_PER_ACCEPTED
+        && earned < PRICE
         && waitingUpdates > LEAST_UPDATES
         && old(waitedMs, nowMs)
         && nowMs >= drainsUntilMs
@@ -55,12 +59,12 @@ final class BacklogThrottle {
   }
 
   void accepted() {
-    earned = Math.max(0, earned - RESOLVED_PER_ACCEPTED);
+    earned = Math.max(0, earned - PRICE);
   }
 
   /** Nothing is saved up while the backlog is young. */
   void resolved(long updates, long waitedMs, long nowMs) {
-    earned = (old(waitedMs, nowMs) ? earned : 0) + updates;
+    earned = (old(waitedMs, nowMs) ? earned : 0) + EARNINGS * updates;
     sequencerAtWork(waitedMs, nowMs);
   }
 

@@ -14,6 +14,7 @@ import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardMessage.Ahead;
 import dev.tern.core.link.ShardMessage.Glimpse;
 import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.link.ShardMessage.Received;
 import dev.tern.core.link.ShardMessage.Submit;
 import dev.tern.core.link.ShardMessage.ToCopy;
 import dev.tern.core.port.Peer;
@@ -227,6 +228,7 @@ public final class Copy extends Activation {
         journal.sequencerAtWork();
         pushed.addVerdicts(it.verdicts());
       }
+      case Received it -> journal.take(it);
       case Push it -> {
         pushes.take(it, shard.clockS() - usedAtS > FOLLOWS_FOR_S);
         thaw();

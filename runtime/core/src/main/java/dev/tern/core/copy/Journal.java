@@ -4,8 +4,8 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
-import dev.tern.core.link.Backoff;
 import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.link.ShardMessage.Received;
 import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
@@ -34,12 +34,6 @@ final class Journal {
   /** What stays in memory of a batch that has been spilled. */
   private static final int ENTRY_BYTES = 64;
 
-  /** A backlog leaves a little at a time. Each commit, each push and each chore sends more. */
-  private static final int SENT_BYTES_A_TURN = 512 << 10;
-
-  /** Until the sequencer has granted any. */
-  private static final int FIRST_CREDIT_BYTES = 1 << 20;
-
   /** One batch. */
   static final class Entry {
     final long first;
@@ -62,16 +56,15 @@ final class Journal {
   private final Shard shard;
   private final ActorId id;
   private final Activation activation;
-  private final Predicate<UpdateBatch> sender;
+  private final JournalSender sender;
   private final QueuedIds ids = new QueuedIds();
   private final StreamWatermarks marks = new StreamWatermarks();
-  private final Backoff retry = new Backoff();
+
   private final BacklogThrottle throttle = new BacklogThrottle();
-  private final SendRate rate = new SendRate();
 
   private @Nullable Entry oldest;
   private @Nullable Entry newest;
-  private @Nullable Entry unsent;
+
   private UpdateBatch.@Nullable Builder open;
 
   /** Positions: of the last update with a verdict, and of the last one accepted. */
@@ -90,16 +83,13 @@ final class Journal {
   private long entries;
   private long totalBytes;
   private long residentBytes;
-  private long sentBytes;
-  private int creditBytes = FIRST_CREDIT_BYTES;
-  private boolean refilling;
 
-  /** {@code sender} passes a batch to the sequencer, and says whether it left. */
-  Journal(Shard shard, ActorId id, Activation activation, Predicate<UpdateBatch> sender) {
+  /** {@code link} passes a batch to the sequencer, and says whether it left. */
+  Journal(Shard shard, ActorId id, Activation activation, Predicate<UpdateBatch> link) {
     this.shard = shard;
     this.id = id;
     this.activation = activation;
-    this.sender = sender;
+    this.sender = new JournalSender(shard, this, link);
   }
 
   void startAt(long position) {
@@ -153,6 +143,20 @@ final class Journal {
 
   long residentBytes() {
     return residentBytes;
+  }
+
+  long totalBytes() {
+    return totalBytes;
+  }
+
+  /** The time from the oldest batch to the newest. */
+  long grewForMs() {
+    return oldest == null || newest == null ? 0 : newest.closedAtMs - oldest.closedAtMs;
+  }
+
+  /** The first batch that is not wholly resolved. */
+  @Nullable Entry head() {
+    return oldest;
   }
 
   /** The memory that spilling does not free. */
@@ -226,13 +230,17 @@ final class Journal {
     }
   }
 
-  /** Takes a push's credit. If it brought verdicts, nothing need be sent again for a while. */
-  void grant(Push push, boolean progress) {
-    creditBytes = push.creditBytes();
+  /** Notes a push, and whether it brought verdicts. */
+  void pushed(Push push, boolean progress) {
     throttle.storeLags(push.storeLagMs(), shard.site().loop().millis());
     if (progress) {
-      retry.restart(shard.site().loop().millis());
+      sender.progressed();
     }
+  }
+
+  void take(Received news) {
+    throttle.storeLags(news.storeLagMs(), shard.site().loop().millis());
+    sender.take(news);
   }
 
   /** Forgets the batches up to a position, whose ids the caller has taken out. */
@@ -251,15 +259,11 @@ final class Journal {
       entries--;
       totalBytes -= oldest.sizeBytes;
       reside(oldest.batch == null ? 0 : -oldest.sizeBytes);
-      if (oldest == unsent) {
-        unsent = oldest.next;
-      } else {
-        sentBytes -= oldest.sizeBytes;
-      }
     }
     newest = oldest == null ? null : newest;
-    retry.restart(shard.site().loop().millis());
-    send();
+    sender.skipThrough(position);
+    sender.progressed();
+    sender.send();
   }
 
   /** Deletes batches up to a position, in the batch that saves their verdicts and their state. */
@@ -275,13 +279,9 @@ final class Journal {
   /** Sends on, or again from the oldest batch if nothing has been resolved for too long. */
   void pursue(long nowMs, boolean reachable) {
     if (!reachable) {
-      retry.expedite();
       throttle.interrupt();
-    } else if (sentBytes > 0 && retry.fire(nowMs)) {
-      rewind();
-    } else {
-      send();
     }
+    sender.pursue(nowMs, reachable);
   }
 
   /** Sends all again, to a sequencer in a new place. */
@@ -291,20 +291,19 @@ final class Journal {
   }
 
   void rewind() {
-    if (sentBytes > 0) {
-      shard.site().stats().add(HostStats.Event.BATCH_RESENT);
-    }
-    unsent = oldest;
-    sentBytes = 0;
-    send();
+    sender.rewind();
   }
 
   /** Reads some stored batches, from an entry's on. One that has been resolved may be missing. */
   void read(Entry from, Consumer<List<UpdateBatch>> then) {
+    read(from, REFILL_BYTES, then);
+  }
+
+  private void read(Entry from, int bytes, Consumer<List<UpdateBatch>> then) {
     shard.scan(
         key(from.first),
-        StoreKeys.beyond(StoreKeys.outbox(StoreKeys.Role.COPY, id)),
-        REFILL_BYTES,
+        key(Long.MAX_VALUE),
+        bytes,
         activation.<Store.Page>pinned(
             page ->
                 then.accept(
@@ -336,7 +335,7 @@ final class Journal {
         activation.pinned(
             () -> {
               journaled(entry);
-              send();
+              sender.send();
             }));
   }
 
@@ -345,12 +344,12 @@ final class Journal {
     Entry entry = new Entry(batch, nowMs);
     if (newest == null) {
       oldest = entry;
-      retry.restart(nowMs);
+
     } else {
       newest.next = entry;
     }
     newest = entry;
-    unsent = unsent == null ? entry : unsent;
+    sender.added(entry);
     entries++;
     totalBytes += entry.sizeBytes;
     reside(entry.sizeBytes);
@@ -359,7 +358,7 @@ final class Journal {
 
   private void journaled(Entry entry) {
     entry.journaled = true;
-    spillIf(entry != unsent && (residentBytes > MAX_RESIDENT_BYTES || crowded()), entry);
+    spillIf(!sender.sendsNext(entry) && (residentBytes > MAX_RESIDENT_BYTES || crowded()), entry);
   }
 
   private boolean crowded() {
@@ -374,34 +373,17 @@ final class Journal {
     }
   }
 
-  private void send() {
-    long limitBytes = Math.min(creditBytes, sentBytes + SENT_BYTES_A_TURN);
-    long nowMs = shard.site().loop().millis();
-    long grewForMs = oldest == null || newest == null ? 0 : newest.closedAtMs - oldest.closedAtMs;
-    while (unsent != null && unsent.journaled && sentBytes < limitBytes && rate.allows(nowMs)) {
-      if (unsent.batch == null) {
-        refill(unsent);
-        return;
-      }
-      if (!sender.test(unsent.batch.after(resolved))) {
-        return;
-      }
-      sentBytes += unsent.sizeBytes;
-      rate.sent(unsent.sizeBytes, totalBytes, grewForMs);
-      spillIf(crowded(), unsent);
-      unsent = unsent.next;
-    }
+  /** Says that a batch has left, so that its bytes are needed less. */
+  void sent(Entry entry) {
+    spillIf(crowded(), entry);
   }
 
-  private void refill(Entry from) {
-    if (refilling) {
-      return;
-    }
-    refilling = true;
+  /** Takes about so many bytes of spilled batches back into memory. */
+  void refill(Entry from, int bytes, Runnable then) {
     read(
         from,
+        bytes,
         batches -> {
-          refilling = false;
           Entry entry = from;
           for (UpdateBatch batch : batches) {
             while (entry.first < batch.first() && entry.next != null) {
@@ -412,7 +394,7 @@ final class Journal {
               reside(entry.sizeBytes);
             }
           }
-          send();
+          then.run();
         });
   }
 

@@ -133,7 +133,7 @@ final class PushedState {
       unsavedSinceMs = Math.min(unsavedSinceMs, shard.site().loop().millis());
     }
     if (longer || verdicts) {
-      journal.grant(push, verdicts);
+      journal.pushed(push, verdicts);
 
       saves.afterPush(push.heavy());
     }

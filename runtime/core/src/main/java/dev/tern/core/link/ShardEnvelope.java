@@ -24,6 +24,7 @@ import dev.tern.core.link.ShardMessage.Marks;
 import dev.tern.core.link.ShardMessage.Moved;
 import dev.tern.core.link.ShardMessage.Pull;
 import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.link.ShardMessage.Received;
 import dev.tern.core.link.ShardMessage.Redirect;
 import dev.tern.core.link.ShardMessage.Relay;
 import dev.tern.core.link.ShardMessage.Relayed;
@@ -131,7 +132,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
         it.sequencer().write(begin(12, it, out));
         out.writeVarLong(it.subscription()).writeVarLong(it.version()).writeInt(it.checksum());
         out.writeList(it.steps(), ShardEnvelope::writeStep).writeVarLong(it.position());
-        out.writeList(it.verdicts(), ShardEnvelope::writePage).writeVarLong(it.creditBytes());
+        out.writeList(it.verdicts(), ShardEnvelope::writePage);
         out.writeBoolean(it.heavy()).writeVarLong(it.storeLagMs());
       }
       case ShardMessage.Glance it ->
@@ -147,6 +148,10 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
           out.writeBytes(it.state());
         }
         out.writeVarLong(it.epoch()).writeLong(it.askedMs());
+      }
+      case Received it -> {
+        begin(70, it, out).writeVarLong(it.position()).writeVarLong(it.creditBytes());
+        out.writeBoolean(it.dropped()).writeVarLong(it.storeLagMs());
       }
       case Ahead it -> begin(14, it, out).writeList(it.verdicts(), ShardEnvelope::writePage);
     }
@@ -209,7 +214,6 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readList(ShardEnvelope::readStep),
               in.readVarLong(),
               in.readList(Input::readBytes),
-              in.readVarInt(),
               in.readBoolean(),
               in.readVarLong());
       case 13 -> new Unborn(ActorId.read(in));
@@ -244,6 +248,13 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readBoolean() ? in.readBytes() : null,
               in.readVarLong(),
               in.readLong());
+      case 70 ->
+          new Received(
+              ActorId.read(in),
+              in.readVarLong(),
+              in.readVarInt(),
+              in.readBoolean(),
+              in.readVarLong());
       case 90 -> new ShardMessage.Offences(in.readBytes());
       default -> throw new Malformed("unknown kind of shard message");
     };

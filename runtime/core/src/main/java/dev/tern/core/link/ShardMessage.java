@@ -182,11 +182,26 @@ public sealed interface ShardMessage {
   record Ahead(ActorId actor, List<byte[]> verdicts) implements ToCopy {}
 
   /**
+   * Says how much of a region's journal has reached the sequencer's memory. It promises nothing,
+   * and only spares the copy from sending too much, or twice.
+   *
+   * @param creditBytes for how much beyond that position room is kept, for {@link #CREDIT_LASTS_MS}
+   * @param dropped whether something beyond it came, and must be sent again
+   * @param storeLagMs how long the sequencer's commits take at present
+   */
+  record Received(ActorId actor, long position, int creditBytes, boolean dropped, long storeLagMs)
+      implements ToCopy {
+    public static final int CREDIT_LASTS_MS = 1500;
+
+    /** What a copy may send without any credit. */
+    public static final int FREE_BYTES = 512 << 10;
+  }
+
+  /**
    * Confirmed news for one copy.
    *
    * @param checksum of the state at {@code version}
    * @param position of the last of the receiving region's updates that {@code version} reflects
-   * @param creditBytes how much the copy may have submitted and not yet seen resolved
    * @param heavy whether the news is so much that the copy may take its time to save it
    * @param storeLagMs how long the sequencer's commits take at present
    */
@@ -199,7 +214,6 @@ public sealed interface ShardMessage {
       List<Step> steps,
       long position,
       List<byte[]> verdicts,
-      int creditBytes,
       boolean heavy,
       long storeLagMs)
       implements ToCopy {

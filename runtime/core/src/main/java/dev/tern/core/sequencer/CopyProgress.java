@@ -36,6 +36,7 @@ final class CopyProgress {
   final ArrayDeque<UpdateBatch> inbox = new ArrayDeque<>(2);
 
   long received;
+  final InboxBudget.Account room = new InboxBudget.Account();
 
   /** Decides whose batch is next; see {@link FairBatchScheduler}. */
   long servedUpdates;

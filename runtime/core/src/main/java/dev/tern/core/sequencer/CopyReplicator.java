@@ -27,11 +27,6 @@ import org.jspecify.annotations.Nullable;
  * them.
  */
 public final class CopyReplicator {
-  /**
-   * Shared evenly among the regions, so that one that is catching up cannot crowd out the rest. A
-   * far region gets its share through about once a second.
-   */
-  private static final int CREDIT_BYTES = 150 << 20;
 
   /** A push is heavy if it has more verdicts than this, or more bytes than the next. */
   private static final int LIGHT_VERDICTS = 64;
@@ -387,7 +382,6 @@ public final class CopyReplicator {
             steps,
             follower.position,
             lastPages,
-            CREDIT_BYTES / Math.max(5, followers.size()),
             heavy,
             shard.lane().lagMs());
     follower.pushing(version, heavy);

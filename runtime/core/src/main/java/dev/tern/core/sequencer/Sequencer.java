@@ -121,7 +121,7 @@ public final class Sequencer {
     this.suspects = new SuspectUpdates(shard, id);
     this.condemned = new FatalMethods(shard, id, activation, this::scheduleSlice);
     this.roomWait = new LetterBudgetWait(shard, seat, this::pause);
-    this.room = new InboxBudget(shard);
+    this.room = new InboxBudget(shard, id);
     this.window = new WriteWindow(shard, activation, this::scheduleSlice);
   }
 
@@ -204,25 +204,22 @@ public final class Sequencer {
   }
 
   private void submit(CopyProgress follower, Submit message) {
-    // The copy sends again from what it has seen resolved, so what is dropped needs no answer.
-    if (receive(follower, UpdateBatch.of(message.batch()))) {
+    UpdateBatch batch = UpdateBatch.of(message.batch());
+    if (receive(follower, batch)) {
       feed.enrol(follower, message.subscription());
       roomWait.heardFrom(follower.region);
+      room.acknowledge(follower);
+    } else {
+      room.redirect(follower, batch);
     }
   }
 
-  private boolean receive(CopyProgress follower, UpdateBatch whole) {
-    if (whole.first() > follower.received + 1 || whole.last() <= follower.received) {
-      return false;
+  private boolean receive(CopyProgress follower, UpdateBatch batch) {
+    boolean admitted = room.admit(follower, batch);
+    if (admitted) {
+      scheduleSlice();
     }
-    UpdateBatch batch = whole.after(follower.received);
-    if (!room.admits(follower, batch)) {
-      return false;
-    }
-    follower.inbox.add(batch);
-    follower.received = batch.last();
-    scheduleSlice();
-    return true;
+    return admitted;
   }
 
   private void scheduleSlice() {
@@ -388,7 +385,7 @@ public final class Sequencer {
       if (ruling.endedEarly() && seat.live().stop() == null) {
         ordered = ordered.through(ruling.latestPosition());
         from.inbox.addFirst(ruling.batch.after(ruling.latestPosition()));
-        room.split(ruling.batch, ordered, from.inbox.element());
+        room.split(from, ruling.batch, ordered, from.inbox.element());
       }
       FairBatchScheduler.count(feed.followers(), from, ordered);
       feed.fill(from, ruling.page());
@@ -544,7 +541,8 @@ public final class Sequencer {
     shard.site().stats().add(HostStats.Event.UPDATE_SEQUENCED, unsavedUpdates());
     feed.saveVerdicts();
     unsaved.forEach(each -> suspects.saved(each.from()));
-    unsaved.forEach(each -> room.saved(each.batch()));
+    unsaved.forEach(each -> room.release(each.from(), each.batch()));
+    feed.followers().forEach(room::renew);
     sharedKeys.save();
     long versionBefore = seat.savedVersion();
     long updateBytes = unsaved.stream().mapToLong(it -> it.batch().bytes().length).sum();

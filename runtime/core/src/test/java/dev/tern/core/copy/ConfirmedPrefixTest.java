@@ -39,7 +39,6 @@ final class ConfirmedPrefixTest {
             List.of(step),
             0,
             List.of(),
-            0,
             false,
             0));
 
