@@ -15,7 +15,6 @@ import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
-import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.ShardMeta;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
@@ -93,12 +92,12 @@ final class ShardBackup {
         .distinct()
         .map(
             actor ->
-                new StoppedCopy(
+                StoppedCopy.of(
                     actor,
                     region,
                     rows.getOrDefault(
                         StoreKeys.image(StoreKeys.Role.COPY, actor), StoredState.NO_BYTES),
-                    outbox(StoreKeys.Role.COPY, actor).map(UpdateBatch::of).toList(),
+                    outbox(StoreKeys.Role.COPY, actor).toList(),
                     under(StoreKeys.archives(actor)).toList()));
   }
 

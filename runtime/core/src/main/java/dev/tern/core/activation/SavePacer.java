@@ -68,7 +68,7 @@ public final class SavePacer {
       return;
     }
     wanted = false;
-    notBeforeMs = owner.site.loop().millis() + save.getAsInt();
+    putOff(owner.site.loop().millis() + save.getAsInt());
     owner.shard.afterCommit(owner.pinned(this::saved));
   }
 

@@ -15,6 +15,7 @@ import dev.tern.core.link.ShardMessage.Ahead;
 import dev.tern.core.link.ShardMessage.Glimpse;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Received;
+import dev.tern.core.link.ShardMessage.Results;
 import dev.tern.core.link.ShardMessage.Submit;
 import dev.tern.core.link.ShardMessage.ToCopy;
 import dev.tern.core.port.Peer;
@@ -43,6 +44,7 @@ public final class Copy extends Activation {
   private final Journal journal;
   private final TentativeView view;
   private final PushedState pushed;
+  private final StoredResults results;
   private final ViewGate gate;
   private final VerdictDelivery deliveries;
   private final CopyCheckpointer saves;
@@ -105,7 +107,17 @@ public final class Copy extends Activation {
             saves,
             queues,
             footprint);
-    pushed = new PushedState(shard, this, prefix, shown, journal, view, saves, receipts::decide);
+    results = new StoredResults(shard, id);
+    pushed =
+        new PushedState(
+            shard,
+            this,
+            prefix,
+            shown,
+            journal,
+            view,
+            saves,
+            page -> receipts.decide(results.whole(page)));
     pushes = new PushReceiver(shard, id, prefix, pushed, journal, subscription, saves);
     anteroom = new HeldCalls(shard, this, subscription, view, this::serve, this::thaw);
   }
@@ -228,6 +240,7 @@ public final class Copy extends Activation {
         journal.sequencerAtWork();
         pushed.addVerdicts(it.verdicts());
       }
+      case Results it -> results.store(it, pushed.decided(), journal.closedThrough());
       case Received it -> journal.take(it);
       case Push it -> {
         pushes.take(it, shard.clockS() - usedAtS > FOLLOWS_FOR_S);
@@ -274,6 +287,10 @@ public final class Copy extends Activation {
 
   @Override
   protected void restoreEntry(byte[] entry) {
+    if (StoredResults.isEntry(entry)) {
+      results.restore(entry);
+      return;
+    }
     UpdateBatch batch = UpdateBatch.of(entry);
     journal.restore(batch);
     numbered.restore(batch);
@@ -353,6 +370,7 @@ public final class Copy extends Activation {
     super.discard();
     footprint.release();
     journal.discard();
+    results.discard();
   }
 
   private void thaw() {
@@ -386,6 +404,7 @@ public final class Copy extends Activation {
     save(header.toBytes(site.scratch()), prefix.state(), change);
     savedVerdicts = pushed.decided();
     journal.trim(savedVerdicts);
+    results.trim(savedVerdicts);
     pushed.showOnceSaved();
     if (subscription.settling() || subscription.catchingUp()) {
       shard.afterCommit(pinned(this::thaw));

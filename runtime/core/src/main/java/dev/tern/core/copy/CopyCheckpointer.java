@@ -74,6 +74,11 @@ final class CopyCheckpointer {
     soon();
   }
 
+  /** Ends the pause before a save that has been asked for. */
+  void hurry() {
+    pace.hurry();
+  }
+
   /** Holds a verdict that is on record until that record is confirmed. */
   void tell(CallAttempt attempt, Answer verdict) {
     if (deliveries.held()) {

@@ -1,7 +1,7 @@
 package dev.tern.core.copy;
 
 import dev.tern.core.sequencer.VerdictPage;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 
 /**
@@ -10,7 +10,7 @@ import java.util.List;
  * can be.
  */
 final class EarlyVerdicts {
-  private final List<VerdictPage> pages = new ArrayList<>(1);
+  private final ArrayDeque<VerdictPage> pages = new ArrayDeque<>(1);
 
   private long taken;
 
@@ -42,15 +42,10 @@ final class EarlyVerdicts {
     return pages.isEmpty() ? taken : pages.getLast().last();
   }
 
-  /** Takes out the pages up to a position. */
-  List<VerdictPage> takeThrough(long position) {
-    int count = 0;
-    while (count < pages.size() && pages.get(count).last() <= position) {
-      count++;
-    }
-    taken = position;
-    List<VerdictPage> through = List.copyOf(pages.subList(0, count));
-    pages.subList(0, count).clear();
-    return through;
+  /** Takes out the next page. There must be one. */
+  VerdictPage take() {
+    VerdictPage page = pages.remove();
+    taken = page.last();
+    return page;
   }
 }

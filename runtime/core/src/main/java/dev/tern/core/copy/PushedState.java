@@ -5,7 +5,6 @@ import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.sequencer.VerdictPage;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -20,6 +19,11 @@ import java.util.function.Consumer;
 final class PushedState {
   /** A state whose save takes longer is shown all the same: promise 4 does not wait for disks. */
   private static final int SHOWN_WITHIN_MS = 1200;
+
+  /** The verdicts in one save, which bounds its turn and its commit. A slow store has few saves. */
+  private static final int RECORDED_BYTES = 2 << 20;
+
+  private static final int RECORDED_BYTES_WHEN_SLOW = 12 << 20;
 
   private static final long NOTHING_WAITS = Long.MAX_VALUE;
 
@@ -36,8 +40,12 @@ final class PushedState {
   private final Consumer<VerdictPage> decide;
   private final EarlyVerdicts early = new EarlyVerdicts();
 
-  /** Where each push ended whose verdicts are at hand and not yet recorded. */
-  private final LongArrayFIFOQueue undecidedEnds = new LongArrayFIFOQueue(1);
+  /**
+   * The position through which pushes have brought verdicts, and how much the next save records.
+   */
+  private long pushedVerdicts;
+
+  private long recordedBytes;
 
   private long position;
 
@@ -121,11 +129,10 @@ final class PushedState {
     if (!received.advance(push)) {
       return false;
     }
-    boolean verdicts =
-        push.position() > (undecidedEnds.isEmpty() ? decided() : undecidedEnds.lastLong());
+    boolean verdicts = push.position() > Math.max(decided(), pushedVerdicts);
     if (verdicts) {
       shard.site().stats().confirmed(push.sequencer().region(), journal.waitedMs());
-      undecidedEnds.enqueue(push.position());
+      pushedVerdicts = push.position();
     }
     if (longer) {
       serial++;
@@ -153,7 +160,7 @@ final class PushedState {
   /** Drops the state, and the verdicts that were not recorded. Their updates are sent again. */
   void forget() {
     early.clear();
-    undecidedEnds.clear();
+    pushedVerdicts = 0;
     received.forget();
     position = decided();
     undoneSerial = serial++;
@@ -174,6 +181,7 @@ final class PushedState {
   /** Call this once the copy is in the open batch. */
   void showOnceSaved() {
     savingSerial = serial;
+    recordedBytes = 0;
     shard.lapses().unsaved().saved(copy.id(), received.version());
     if (!allShown() || journal.resolved() < position || unsavedSinceMs != NOTHING_WAITS) {
       Snapshot saving = snapshot();
@@ -238,16 +246,21 @@ final class PushedState {
     }
     if (decided() > decidedBefore || !all) {
       saves.beforeTelling();
+      saves.hurry();
     }
   }
 
-  /** Records verdicts push by push while the batch has room, and returns whether it got so far. */
+  /** Records verdicts page by page while the save has room, and returns whether it got so far. */
   private boolean decideThrough(long last) {
-    while (!undecidedEnds.isEmpty() && undecidedEnds.firstLong() <= last) {
-      if (shard.batchFull()) {
+    while (decided() < Math.min(last, pushedVerdicts)) {
+      if (shard.batchFull()
+          || (recordedBytes >= RECORDED_BYTES
+              && (recordedBytes >= RECORDED_BYTES_WHEN_SLOW || !shard.lane().slow()))) {
         return false;
       }
-      early.takeThrough(undecidedEnds.dequeueLong()).forEach(decide);
+      VerdictPage page = early.take();
+      recordedBytes += page.weightBytes();
+      decide.accept(page);
     }
     return true;
   }

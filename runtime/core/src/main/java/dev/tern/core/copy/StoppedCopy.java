@@ -8,13 +8,16 @@ import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What a lost region's disks held of its copy of one actor. A restore does for it what it would
  * have done to leave: it has the journal ordered, and gives the heir {@link InheritedReceipts}.
  *
  * @param header the copy's stored header, which is empty if only its journal was ever saved
+ * @param results its {@link StoredResults}
  * @param archive its pages of {@link VerdictArchive}
  */
 public record StoppedCopy(
@@ -22,11 +25,26 @@ public record StoppedCopy(
     int region,
     byte[] header,
     List<UpdateBatch> journal,
+    Map<VerdictPage.Original, VerdictPage> results,
     List<Store.Entry> archive) {
-  /** Leaves out of the first batch the updates that had their verdicts. */
-  public StoppedCopy {
+  /**
+   * Of the values in a copy's outbox. Its first batch loses the updates that had their verdicts.
+   */
+  public static StoppedCopy of(
+      ActorId actor, int region, byte[] header, List<byte[]> outbox, List<Store.Entry> archive) {
     long decided = CopyHeader.read(header).position();
-    journal = journal.stream().map(batch -> batch.after(decided)).toList();
+    List<UpdateBatch> journal = batchesIn(outbox).stream().map(it -> it.after(decided)).toList();
+    Map<VerdictPage.Original, VerdictPage> results = new HashMap<>();
+    outbox.stream()
+        .filter(StoredResults::isEntry)
+        .map(StoredResults.Entry::read)
+        .forEach(it -> results.put(it.name(), it.page()));
+    return new StoppedCopy(actor, region, header, journal, results, archive);
+  }
+
+  /** The journal among the values in a copy's outbox. */
+  public static List<UpdateBatch> batchesIn(List<byte[]> outbox) {
+    return outbox.stream().filter(it -> it[0] == 0).map(UpdateBatch::of).toList();
   }
 
   /** The memories from which an heir answers for its receipts, given the sequencer's verdicts. */
@@ -41,7 +59,9 @@ public record StoppedCopy(
             saved.accounts().touch(run.first().client(), 0).add(run);
           }
         };
-    verdicts.stream().filter(it -> it.last() > saved.position()).forEach(it -> it.forEach(keep));
+    verdicts.stream()
+        .filter(it -> it.last() > saved.position())
+        .forEach(it -> StoredResults.whole(it, results).forEach(keep));
     saved.accounts().shedResults();
     InheritedReceipts.accounts(actor, region, saved).ifPresent(memories::add);
     archive.forEach(page -> memories.add(InheritedReceipts.archived(region, page)));

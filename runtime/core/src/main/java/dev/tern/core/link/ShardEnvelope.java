@@ -29,6 +29,8 @@ import dev.tern.core.link.ShardMessage.Redirect;
 import dev.tern.core.link.ShardMessage.Relay;
 import dev.tern.core.link.ShardMessage.Relayed;
 import dev.tern.core.link.ShardMessage.Release;
+import dev.tern.core.link.ShardMessage.Results;
+import dev.tern.core.link.ShardMessage.ResultsStored;
 import dev.tern.core.link.ShardMessage.Returned;
 import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.link.ShardMessage.Submit;
@@ -153,6 +155,12 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
         begin(70, it, out).writeVarLong(it.position()).writeVarLong(it.creditBytes());
         out.writeBoolean(it.dropped()).writeVarLong(it.storeLagMs());
       }
+      case Results it ->
+          begin(71, it, out)
+              .writeVarLong(it.sender())
+              .writeVarLong(it.ticket())
+              .writeBytes(it.page());
+      case ResultsStored it -> begin(72, it, out).writeVarLong(it.ticket());
       case Ahead it -> begin(14, it, out).writeList(it.verdicts(), ShardEnvelope::writePage);
     }
   }
@@ -255,6 +263,8 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readVarInt(),
               in.readBoolean(),
               in.readVarLong());
+      case 71 -> new Results(ActorId.read(in), in.readVarInt(), in.readVarLong(), in.readBytes());
+      case 72 -> new ResultsStored(ActorId.read(in), in.readVarLong());
       case 90 -> new ShardMessage.Offences(in.readBytes());
       default -> throw new Malformed("unknown kind of shard message");
     };

@@ -182,6 +182,15 @@ public sealed interface ShardMessage {
   record Ahead(ActorId actor, List<byte[]> verdicts) implements ToCopy {}
 
   /**
+   * A page of verdicts that may yet be taken back, for the copy to store and tell nobody. If they
+   * are confirmed, a push brings them without their results, in a page that names this one.
+   */
+  record Results(ActorId actor, int sender, long ticket, byte[] page) implements ToCopy {}
+
+  /** Says that some {@link Results} are durable, until their updates have their verdicts. */
+  record ResultsStored(ActorId actor, long ticket) implements ToSequencer {}
+
+  /**
    * Says how much of a region's journal has reached the sequencer's memory. It promises nothing,
    * and only spares the copy from sending too much, or twice.
    *

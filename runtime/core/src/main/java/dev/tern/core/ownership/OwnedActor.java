@@ -239,12 +239,21 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
 
   @Override
   public void saveLive(byte[] state, byte @Nullable [] change) {
+    save(live, state, change);
+  }
+
+  @Override
+  public void saveCheckpoint(long atVersion, byte[] state, byte @Nullable [] change) {
+    save(shard.site().instantiate(type, id, state, atVersion), state, change);
+  }
+
+  private void save(@Nullable LiveState of, byte[] state, byte @Nullable [] change) {
     Check.that(home.houses(this), "an actor was saved after it had been given up");
-    if (live != null && live.version() != version) {
-      Check.that(live.version() > version, "the version of an actor fell");
-      version = live.version();
-      if (live.hasEffects() || type.expiryMs() > 0) {
-        openAffairs().updated(live);
+    if (of != null && of.version() != version) {
+      Check.that(of.version() > version, "the version of an actor fell");
+      version = of.version();
+      if (of.hasEffects() || type.expiryMs() > 0) {
+        openAffairs().updated(of);
       }
     }
     savedInCommit = shard.openCommit();

@@ -1,6 +1,7 @@
 package dev.tern.core.sequencer;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.port.Loop;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.UpdateOrigin;
@@ -12,15 +13,21 @@ import org.jspecify.annotations.Nullable;
  * One batch being run for its verdicts, an update at a time. It touches only the state, its page
  * and the judge of its keys, so it can be carried on by any thread that has those to itself.
  */
-final class BatchExecution {
+final class BatchExecution implements OffloadedOrdering.Outcome {
   /** The rest of a batch whose verdicts have passed this is a batch of its own. */
   private static final int MAX_VERDICT_BYTES = 1 << 20;
 
   /** A verdict with no result cannot share a run, and takes about this much. */
   private static final int SMALL_RESULT_BYTES = 24;
 
+  /** Reading the clock is a tenth of a cheap update, so it is read once for so many of those. */
+  private static final int CHEAP_UPDATES_A_READING = 16;
+
+  private static final long CHEAP_NANOS = 10_000;
+
   final CopyProgress from;
   final UpdateBatch batch;
+  final KeyVerdicts.Judge keys;
 
   /** Whether its runs must have their full time, which they can only have beside the loop. */
   final boolean retrial;
@@ -33,27 +40,29 @@ final class BatchExecution {
   /** Whether to decline any update that leaves a state which cannot be saved. */
   private final boolean checkingSize;
 
-  private VerdictPage.@Nullable Builder page;
-  private int bytesBefore;
+  private VerdictPage.@Nullable Builder filling;
+  private @Nullable VerdictPage page;
+  private int runs;
+  private long workedNanos;
+  private boolean spoiled;
   private boolean metUnknownMethod;
   private boolean lackedRoom;
   private boolean sheddingResults;
   private int index = -1;
 
   BatchExecution(
-      CopyProgress from, UpdateBatch batch, SuspectUpdates suspects, boolean checkingSize) {
+      CopyProgress from,
+      UpdateBatch batch,
+      KeyVerdicts.Judge keys,
+      SuspectUpdates suspects,
+      boolean checkingSize) {
     this.from = from;
     this.batch = batch;
+    this.keys = keys;
     this.updates = batch.cursor();
     this.stopped = suspects.of(from);
     this.retrial = suspects.retries(from);
     this.checkingSize = checkingSize;
-  }
-
-  /** Has the verdicts added to a page that ends just before the batch, and not to a new one. */
-  void continuePage(VerdictPage.Builder earlier) {
-    page = earlier;
-    bytesBefore = earlier.weightBytes();
   }
 
   /** Leaves large results out of the page. The verdicts that are kept by key still have them. */
@@ -62,12 +71,33 @@ final class BatchExecution {
   }
 
   /** If the state is spoiled by a stop, the page is worthless. */
-  VerdictPage.Builder page() {
+  VerdictPage page() {
     return Objects.requireNonNull(page);
   }
 
   int verdictBytes() {
-    return page().weightBytes() - bytesBefore;
+    return page().weightBytes();
+  }
+
+  int runs() {
+    return runs;
+  }
+
+  long workedNanos() {
+    return workedNanos;
+  }
+
+  boolean begun() {
+    return index >= 0;
+  }
+
+  boolean finished() {
+    return page != null;
+  }
+
+  /** Whether it was run to its end, and leaves the loop nothing to decide. */
+  boolean wentThrough() {
+    return !endedEarly() && !metUnknownMethod && !lackedRoom && !spoiled;
   }
 
   /**
@@ -92,14 +122,38 @@ final class BatchExecution {
     return batch.first() + index;
   }
 
+  /** Runs updates until it has finished or the time is spent, and returns how long that took. */
+  long run(LiveState live, Loop loop, long mostNanos) {
+    VerdictPage.Builder verdicts =
+        filling != null ? filling : new VerdictPage.Builder(live.id(), from.region, batch);
+    long beganNanos = loop.nanos();
+    long spentNanos = 0;
+    int stride = 1;
+    boolean more = true;
+    while (more && spentNanos < mostNanos) {
+      for (int i = 0; more && i < stride; i++) {
+        more = runNext(live, verdicts);
+      }
+      long tookNanos = loop.nanos() - beganNanos - spentNanos;
+      spentNanos += tookNanos;
+      // Only a stint may overrun its time, should several costly updates follow the cheap ones.
+      stride =
+          tookNanos < CHEAP_NANOS && mostNanos > BatchOrderer.ON_LOOP_NANOS
+              ? CHEAP_UPDATES_A_READING
+              : 1;
+    }
+    workedNanos += spentNanos;
+    filling = more ? verdicts : null;
+    if (!more) {
+      page = verdicts.build();
+      runs = verdicts.runs();
+      spoiled = live.stop() != null;
+    }
+    return spentNanos;
+  }
+
   /** Gives the next update its verdict, and returns whether another should follow. */
-  boolean runNext(LiveState live, KeyVerdicts.Judge keys) {
-    if (page == null) {
-      page = new VerdictPage.Builder(live.id(), from.region, batch);
-    }
-    if (index < 0) {
-      page.countBatch();
-    }
+  private boolean runNext(LiveState live, VerdictPage.Builder verdicts) {
     RecordedUpdate update = updates.next();
     index++;
     Answer verdict =
@@ -113,10 +167,10 @@ final class BatchExecution {
       keys.reopen(update.id());
       return false;
     }
-    page.add(update, sheddingResults ? withNoLargeResult(verdict) : verdict);
+    verdicts.add(update, sheddingResults ? withNoLargeResult(verdict) : verdict);
     return endedEarly()
         && !lackedRoom
-        && verdictBytes() <= MAX_VERDICT_BYTES
+        && verdicts.weightBytes() <= MAX_VERDICT_BYTES
         && live.stop() == null;
   }
 

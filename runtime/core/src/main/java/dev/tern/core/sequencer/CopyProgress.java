@@ -17,8 +17,16 @@ final class CopyProgress {
   /** A heavy push takes a while to leave, and the copy is in no hurry to save it. */
   private static final int HEAVY_PATIENCE_MS = Push.HEAVY_SAVED_WITHIN_MS + 300;
 
-  /** One region's verdicts in one save. It bounds the turn in which that region takes the push. */
+  /** A region that has yet to take this much of its verdicts gets no more. */
+  private static final int MAX_HELD_BYTES = 24 << 20;
+
+  /** One region's verdicts in one save. */
   private static final int MAX_UNSAVED_BYTES = 4 << 20;
+
+  /** The same two, with the results that the region stores itself. */
+  private static final int MAX_OWED_BYTES = 64 << 20;
+
+  private static final int MAX_UNSAVED_OWED_BYTES = 16 << 20;
 
   private static final int MAX_UNSAVED_RUNS = 8192;
 
@@ -46,19 +54,25 @@ final class CopyProgress {
 
   boolean awaitedBuild;
 
-  /**
-   * Verdicts on what has been ordered since the last save: full pages, and the one being filled.
-   */
-  final List<VerdictPage> unsaved = new ArrayList<>(1);
+  /** Its verdicts since the last checkpoint, and those of one that has yet to be saved. */
+  UnsavedVerdicts.Pages unsaved = new UnsavedVerdicts.Pages();
 
-  long unsavedBytes;
-  int unsavedRuns;
-  VerdictPage.@Nullable Builder filling;
+  UnsavedVerdicts.@Nullable Pages saving;
+
+  /** Whether its results go to its own store, and when they may again after that failed. */
+  boolean storesResults;
+
+  long mayStoreResultsAtMs = Long.MIN_VALUE;
+  final WriteWindow ownStore = new WriteWindow();
 
   /** Saved verdicts that the region has yet to take. */
   final ArrayDeque<VerdictPage> untaken = new ArrayDeque<>(2);
 
   long untakenBytes;
+  private long untakenHeldBytes;
+
+  /** Those of them that are not in the store. They are put there before the turn ends. */
+  final List<VerdictPage> unwritten = new ArrayList<>(0);
 
   /** The pages of the last save, until they have been pushed. */
   List<VerdictPage> unpushed = List.of();
@@ -113,7 +127,17 @@ final class CopyProgress {
 
   /** The weight of all the verdicts that it has been given and has yet to take. */
   long owedBytes() {
-    return untakenBytes + unsavedBytes + (filling == null ? 0 : filling.weightBytes());
+    return untakenBytes + unsaved.weightBytes + (saving == null ? 0 : saving.weightBytes);
+  }
+
+  /** The same, without the results that have gone to the region's own store. */
+  long heldBytes() {
+    return untakenHeldBytes + unsaved.heldBytes + (saving == null ? 0 : saving.heldBytes);
+  }
+
+  /** Whether it must get no more verdicts until some are saved, or taken. */
+  boolean isOverdrawn() {
+    return saveIsDue() || heldBytes() > MAX_HELD_BYTES || owedBytes() > MAX_OWED_BYTES;
   }
 
   /** Gives the copy its full time to answer. */
@@ -132,13 +156,9 @@ final class CopyProgress {
   }
 
   boolean saveIsDue() {
-    return unsavedBytes >= MAX_UNSAVED_BYTES || unsavedRuns >= MAX_UNSAVED_RUNS;
-  }
-
-  void clearUnsaved() {
-    unsaved.clear();
-    unsavedBytes = 0;
-    unsavedRuns = 0;
+    return unsaved.heldBytes >= MAX_UNSAVED_BYTES
+        || unsaved.weightBytes >= MAX_UNSAVED_OWED_BYTES
+        || unsaved.runs >= MAX_UNSAVED_RUNS;
   }
 
   /** Counts a page as saved. A region's updates are ordered one after another, each once. */
@@ -151,5 +171,13 @@ final class CopyProgress {
   void keep(VerdictPage page) {
     untaken.add(page);
     untakenBytes += page.weightBytes();
+    untakenHeldBytes += page.heldBytes();
+  }
+
+  VerdictPage takeFirst() {
+    VerdictPage page = untaken.remove();
+    untakenBytes -= page.weightBytes();
+    untakenHeldBytes -= page.heldBytes();
+    return page;
   }
 }

@@ -3,7 +3,6 @@ package dev.tern.core.sequencer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
-import dev.tern.core.Check;
 import dev.tern.core.activation.SavePacer;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.SendPacer;
@@ -252,51 +251,6 @@ public final class CopyReplicator {
     }
   }
 
-  /** Makes a page the one that is being filled for a region. It follows on from the last. */
-  void fill(CopyProgress follower, VerdictPage.Builder page) {
-    closePage(follower);
-    follower.filling = page;
-    if (page.weightBytes() >= shard.site().thresholds().verdictPageBytes()) {
-      closePage(follower);
-    }
-  }
-
-  /**
-   * Writes a page ahead of the state that it belongs to, so that no one commit is large. It counts
-   * only once a saved header's position covers it.
-   */
-  private void closePage(CopyProgress follower) {
-    if (follower.filling != null) {
-      VerdictPage page = follower.filling.build();
-      follower.unsavedRuns += follower.filling.runs();
-      follower.filling = null;
-      follower.unsaved.add(page);
-      follower.unsavedBytes += page.weightBytes();
-      shard.put(key(page), page.bytes());
-    }
-  }
-
-  /** Takes back the verdicts given since the last save. */
-  void revertVerdicts() {
-    for (CopyProgress follower : followers) {
-      follower.unsaved.forEach(page -> shard.delete(key(page)));
-      follower.clearUnsaved();
-      follower.filling = null;
-    }
-  }
-
-  /** Makes the verdicts given since the last save count, along with the open batch. */
-  void saveVerdicts() {
-    for (CopyProgress follower : followers) {
-      closePage(follower);
-      if (!follower.unsaved.isEmpty()) {
-        follower.unpushed = List.copyOf(follower.unsaved);
-        follower.unsaved.forEach(follower::saved);
-        follower.clearUnsaved();
-      }
-    }
-  }
-
   /** Says that the header and state are in the open batch. */
   void saved(long versionBefore, byte @Nullable [] change) {
     if (seat.savedVersion() != versionBefore) {
@@ -308,7 +262,11 @@ public final class CopyReplicator {
   /** Holds at the gate a push for each copy that lacks something. */
   void push() {
     int checksum = Push.checksum(seat.savedState());
-    followers.forEach(follower -> push(follower, checksum));
+    for (CopyProgress follower : followers) {
+      push(follower, checksum);
+      follower.unwritten.forEach(page -> shard.put(key(page), page.bytes()));
+      follower.unwritten.clear();
+    }
     if (!marked && anyBehind()) {
       mark();
     }
@@ -323,8 +281,8 @@ public final class CopyReplicator {
   /** Tells each copy that has updates waiting for their turn that the sequencer is at work. */
   void signalWork() {
     for (CopyProgress follower : followers) {
-      if (follower.inbox.peek() instanceof UpdateBatch next
-          && next.first() < follower.awaitsBuildAt
+      if (follower.received > follower.position
+          && follower.position + 1 < follower.awaitsBuildAt
           && shard.reaches(follower.region)) {
         send(follower, new Ahead(id, List.of()), 0);
       }
@@ -337,9 +295,7 @@ public final class CopyReplicator {
   }
 
   private void push(CopyProgress follower, int checksum) {
-    Check.that(
-        follower.unsaved.isEmpty() && follower.filling == null,
-        "a push left out verdicts that were given");
+
     long version = seat.savedVersion();
     List<VerdictPage> fresh = follower.unpushed;
     follower.unpushed = List.of();
@@ -410,9 +366,7 @@ public final class CopyReplicator {
 
   private void take(CopyProgress follower, long position) {
     while (!follower.untaken.isEmpty() && follower.untaken.element().last() <= position) {
-      VerdictPage page = follower.untaken.remove();
-      follower.untakenBytes -= page.weightBytes();
-      shard.delete(key(page));
+      shard.delete(key(follower.takeFirst()));
     }
   }
 
@@ -438,6 +392,6 @@ public final class CopyReplicator {
   }
 
   private byte[] key(VerdictPage page) {
-    return StoreKeys.outbox(StoreKeys.Role.HOME, id, page.region(), page.first());
+    return page.key(id);
   }
 }

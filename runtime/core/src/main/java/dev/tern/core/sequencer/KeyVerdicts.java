@@ -42,7 +42,7 @@ final class KeyVerdicts {
   }
 
   /**
-   * Decides the keys of one stint. It shares nothing with the loop, so it can go with the state.
+   * Decides the keys of one batch. The loop leaves it alone meanwhile, so it can go with the state.
    */
   static final class Judge {
     private final Map<CallId, StoredOutcome> earlier = new HashMap<>();
@@ -51,17 +51,26 @@ final class KeyVerdicts {
     private int tooOld;
     private long forgottenThroughMs;
 
+    /** The verdicts of the batch's whole stint, of which the loop may not know yet. */
+    private final Map<CallId, StoredOutcome> ofStint;
+
+    private Judge(Map<CallId, StoredOutcome> ofStint) {
+      this.ofStint = ofStint;
+    }
+
     /** Gives a named update the verdict that its key has, or else has it run. */
     Answer decide(RecordedUpdate update, Supplier<Answer> run) {
-      StoredOutcome first = earlier.getOrDefault(update.id(), decided.get(update.id()));
+      StoredOutcome first = earlier.getOrDefault(update.id(), ofStint.get(update.id()));
       if (first == null && update.bornMs() != 0 && update.bornMs() <= forgottenThroughMs) {
         tooOld++;
         return CallDates.TOO_OLD;
       }
       if (first == null) {
         Answer verdict = update.isWithdrawal() ? VerdictRun.LOST : run.get();
-        decided.put(
-            update.id(), new StoredOutcome(0, update.method(), verdict).bornAt(update.bornMs()));
+        StoredOutcome outcome =
+            new StoredOutcome(0, update.method(), verdict).bornAt(update.bornMs());
+        decided.put(update.id(), outcome);
+        ofStint.put(update.id(), outcome);
         return verdict;
       }
       repeats++;
@@ -74,6 +83,7 @@ final class KeyVerdicts {
     /** Takes back the verdict of an update that has just been run, and changed nothing. */
     void reopen(CallId id) {
       decided.remove(id);
+      ofStint.remove(id);
     }
   }
 
@@ -83,6 +93,9 @@ final class KeyVerdicts {
   private final IdentityHashMap<UpdateBatch, Reading> readings = new IdentityHashMap<>(2);
   private final Map<CallId, StoredOutcome> unsaved = new LinkedHashMap<>();
   private long unsavedBytes;
+
+  /** Those of a checkpoint that has yet to be saved. */
+  private final Map<CallId, StoredOutcome> saving = new LinkedHashMap<>();
 
   /** {@code whenRead} supplies what to run after a key has been read from the store. */
   KeyVerdicts(Shard shard, Sequencer.Seat seat, Supplier<Runnable> whenRead) {
@@ -96,19 +109,23 @@ final class KeyVerdicts {
     return !batch.hasKeys() || readings.computeIfAbsent(batch, this::read).unknown == 0;
   }
 
-  /** Tells a judge the verdicts so far on a batch's keys, which are {@link #known}. */
-  void brief(Judge judge, UpdateBatch batch) {
+  /** A judge that has the verdicts so far on a batch's keys, which are {@link #known}. */
+  Judge judgeOf(UpdateBatch batch, Map<CallId, StoredOutcome> ofStint) {
+    Judge judge = new Judge(ofStint);
     judge.forgottenThroughMs = shard.meta().keysForgottenThroughMs();
     if (readings.get(batch) instanceof Reading reading) {
       reading.lookups.forEach(
           (id, lookup) -> {
             @Nullable StoredOutcome first =
-                lookup.memory() != null ? lookup.memory() : unsaved.get(id);
+                lookup.memory() != null
+                    ? lookup.memory()
+                    : unsaved.getOrDefault(id, saving.get(id));
             if (first != null) {
               judge.earlier.put(id, first);
             }
           });
     }
+    return judge;
   }
 
   /** Ends the lookups for a batch that has been run. */
@@ -118,7 +135,7 @@ final class KeyVerdicts {
     }
   }
 
-  /** Takes up the verdicts of a stint that has ended. */
+  /** Takes up the verdicts of a batch that has been run. */
   void adopt(Judge judge) {
     unsaved.putAll(judge.decided);
     for (StoredOutcome each : judge.decided.values()) {
@@ -132,16 +149,22 @@ final class KeyVerdicts {
     return unsavedBytes >= MAX_UNSAVED_BYTES;
   }
 
-  /** Forgets the verdicts since the last save, which are about to be given again. */
+  /** Forgets the verdicts since the last checkpoint, which are about to be given again. */
   void revert() {
     unsaved.clear();
     unsavedBytes = 0;
   }
 
-  /** Adds the verdicts since the last save to the open batch, which must also hold the state. */
-  void save() {
-    unsaved.forEach((id, it) -> shard.memories().keep(key(id), it.arrivingAt(shard.clockS())));
+  /** Sets the verdicts so far aside for the next {@link #save}. */
+  void checkpoint() {
+    saving.putAll(unsaved);
     revert();
+  }
+
+  /** Adds the verdicts of the checkpoint to the open batch, which must also hold its state. */
+  void save() {
+    saving.forEach((id, it) -> shard.memories().keep(key(id), it.arrivingAt(shard.clockS())));
+    saving.clear();
   }
 
   /** Ends the lookups that are under way. */

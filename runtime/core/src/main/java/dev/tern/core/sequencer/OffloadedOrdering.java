@@ -1,172 +1,174 @@
 package dev.tern.core.sequencer;
 
+import dev.tern.core.CallId;
+import dev.tern.core.Check;
 import dev.tern.core.port.Loop;
-import dev.tern.core.shard.SlowCalls;
+import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.state.LiveState;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Some batches being ordered. A stint may begin on the loop, but whatever is left of it after a few
- * milliseconds is done beside the loop, which has its own region's calls to serve, and its
- * heartbeats to send.
+ * A stint of ordering beside the loop. The loop adds batches as they come and collects what is
+ * done, and the other thread never waits for it. The stint ends when there is nothing left to
+ * order, or at a batch about which the loop must decide.
  *
  * <p>The running state is lent to the stint, and the loop must not touch it until the stint has
- * ended. The batches stay in their inboxes meanwhile, so a stint can be abandoned, with its state.
+ * ended. A stint can be abandoned, with its state.
  */
 final class OffloadedOrdering {
-  static final int LEAST_UPDATES = 512;
+  /** What the thread hands back, in order. */
+  sealed interface Outcome permits BatchExecution, StateCheckpoint, Ended {}
 
-  private static final int MOST_UPDATES = 32_768;
-  private static final int MOST_VERDICT_BYTES = 1 << 20;
+  /** The last outcome. {@code failure} is a fault of the node's, and no verdict on an update. */
+  record Ended(@Nullable Throwable failure) implements Outcome {}
 
-  /** A save waits for the stint under way, so one should take about this long. */
-  private static final long AIMED_NANOS = 8_000_000;
+  private record Wish(Function<LiveState, StateCheckpoint> take, boolean ends) {}
 
-  /** After so much work no further batch is begun, however few updates that makes. */
-  private static final long LONGEST_NANOS = 4 * AIMED_NANOS;
+  /** So much work is kept ready, which outlasts a long turn of the loop. */
+  private static final long READY_NANOS = 40_000_000;
 
-  /**
-   * No further update is begun on the loop after this, nor in one step beside it after the next.
-   */
-  private static final long ON_LOOP_NANOS = 2_000_000;
+  private static final int LEAST_READY_UPDATES = 512;
+  private static final int MOST_READY_UPDATES = 128 << 10;
+  private static final int MOST_UNCOLLECTED_BYTES = 4 << 20;
 
+  /** A stint remembers the verdicts on all its keys. */
+  private static final int MOST_KEYED_BYTES = 8 << 20;
+
+  /** No further update is begun in one step after this. */
   private static final long STEP_NANOS = 20_000_000;
 
-  /**
-   * Updates are ordered at the rate that would clear those waiting in this time, or else at the
-   * least rate. All at once, what gathers during a save would make one large commit of verdicts.
-   */
-  private static final long SPREAD_NANOS = 80_000_000;
+  /** The loop is woken no more often than this, since that costs both threads. */
+  private static final long REPORT_NANOS = 2_000_000;
 
-  private static final long LEAST_SPREAD_UPDATES = 20_000;
-
-  /** A stint takes no more than is due in this time, which is about that between two commits. */
-  private static final long SHARE_NANOS = 4_000_000;
-
-  final KeyVerdicts.Judge keys = new KeyVerdicts.Judge();
-
+  final Map<CallId, StoredOutcome> decidedKeys;
   private final Loop loop;
   private final LiveState live;
-  private final List<BatchExecution> planned = new ArrayList<>(1);
-  private final long spreadUpdates;
-  private int plannedUpdates;
-  private int doneBatches;
-  private int doneUpdates;
-  private int verdictBytes;
-  private boolean over;
-  private long lentAtNanos;
-  private long workedNanos;
-  private @Nullable Throwable failure;
+  private final Runnable collect;
 
-  OffloadedOrdering(Loop loop, LiveState live, long waitingUpdates) {
+  // Both threads use these.
+  private final Queue<BatchExecution> ready = new ConcurrentLinkedQueue<>();
+  private final Queue<Outcome> outcomes = new ConcurrentLinkedQueue<>();
+  private final AtomicLong uncollectedBytes = new AtomicLong();
+  private volatile @Nullable Wish wish;
+  private volatile boolean ending;
+
+  // Only the loop uses these.
+  private final ArrayDeque<BatchExecution> uncollected = new ArrayDeque<>();
+  private long uncollectedUpdates;
+  private long keyedBytes;
+
+  /** {@code collect} runs on the loop whenever there are outcomes to {@link #poll}. */
+  OffloadedOrdering(
+      Loop loop, LiveState live, Map<CallId, StoredOutcome> decidedKeys, Runnable collect) {
     this.loop = loop;
     this.live = live;
-    this.spreadUpdates = Math.max(LEAST_SPREAD_UPDATES, waitingUpdates);
+    this.decidedKeys = decidedKeys;
+    this.collect = collect;
   }
 
-  void plan(BatchExecution next) {
-    planned.add(next);
-    plannedUpdates += next.batch.count();
-  }
-
-  /** Whether it has neither so many updates nor its share. */
-  boolean hasRoom(int mostUpdates) {
-    return plannedUpdates < Math.min(mostUpdates, spreadUpdates * SHARE_NANOS / SPREAD_NANOS);
-  }
-
-  /** Works for as long as the loop can spare, and returns whether that ended the stint. */
-  boolean runOnLoop(SlowCalls slowCalls) {
-    if (slowCalls.anyLately() || planned.getFirst().retrial) {
-      return false;
-    }
-    long beganNanos = loop.nanos();
-    step(ON_LOOP_NANOS);
-    slowCalls.spend(beganNanos);
-    return over;
-  }
-
-  /** Has another thread do the rest. {@code ended} runs on the loop, in a later turn. */
-  void runBesideLoop(Runnable ended) {
-    lentAtNanos = loop.nanos();
+  void start() {
     live.useOwnScratch();
-    BooleanSupplier step =
-        () -> {
-          try {
-            step(STEP_NANOS);
-            if (!over) {
-              return true;
-            }
-          } catch (RuntimeException | Error e) {
-            failure = e;
-          }
-          loop.execute(ended);
-          return false;
-        };
-    if (planned.getFirst().retrial) {
-      loop.offloadRetrial(step);
+    if (uncollected.peek() instanceof BatchExecution first && first.retrial) {
+      loop.offloadRetrial(this::step);
     } else {
-      loop.offloadSteps(step);
+      loop.offloadSteps(this::step);
     }
   }
 
-  /**
-   * The batches that were run, in their order. Only the last can have met an unknown method, a lack
-   * of room or a stop.
-   */
-  List<BatchExecution> done() {
-    if (failure != null) {
-      throw new IllegalStateException("ordering failed", failure);
+  boolean wantsMore(long nanosAnUpdate) {
+    return !ending
+        && keyedBytes < MOST_KEYED_BYTES
+        && uncollectedUpdates
+            < Math.clamp(READY_NANOS / nanosAnUpdate, LEAST_READY_UPDATES, MOST_READY_UPDATES);
+  }
+
+  void add(BatchExecution next) {
+    uncollected.add(next);
+    uncollectedUpdates += next.batch.count();
+    ready.add(next);
+  }
+
+  /** Has a checkpoint taken after the batch under way, unless the stint ends first. */
+  void requestCheckpoint(Function<LiveState, StateCheckpoint> take, boolean thenEnd) {
+    wish = new Wish(take, thenEnd);
+  }
+
+  /** Has the stint end after the batch under way. */
+  void end() {
+    ending = true;
+  }
+
+  @Nullable Outcome poll() {
+    Outcome next = outcomes.poll();
+    if (next instanceof BatchExecution done) {
+      Check.that(uncollected.remove() == done, "batches were ordered out of their turn");
+      uncollectedUpdates -= done.batch.count();
+      uncollectedBytes.addAndGet(-done.verdictBytes());
+      keyedBytes += done.batch.hasKeys() ? done.verdictBytes() : 0;
     }
-    return planned.subList(0, doneBatches);
+    return next;
   }
 
-  /** How long its updates ran, without the waits in between. */
-  long workedNanos() {
-    return workedNanos;
+  /** Once it has ended, the batches that were never begun, the latest first. */
+  Iterable<BatchExecution> unordered() {
+    return uncollected.reversed();
   }
 
-  int verdictBytes() {
-    return verdictBytes;
-  }
-
-  /** How long the next stint should wait. One that has a long backlog to order never does. */
-  long restMs(long nowNanos) {
-    long dueNanos = lentAtNanos + doneUpdates * SPREAD_NANOS / spreadUpdates;
-    return Math.max(0, dueNanos - nowNanos) / 1_000_000;
-  }
-
-  /** How many updates the next stint should take, by how long this one took. */
-  int nextUpdates(long nowNanos) {
-    long fitting = doneUpdates * AIMED_NANOS / Math.max(1, nowNanos - lentAtNanos);
-    return Math.clamp(fitting, LEAST_UPDATES, MOST_UPDATES);
-  }
-
-  /** Runs to the end of a batch, or until the time is spent. */
-  private void step(long mostNanos) {
-    BatchExecution ruling = planned.get(doneBatches);
-    long beganNanos = loop.nanos();
-    long spentNanos;
-    boolean more;
-    do {
-      more = ruling.runNext(live, keys);
-      spentNanos = loop.nanos() - beganNanos;
-    } while (more && spentNanos < mostNanos);
-    workedNanos += spentNanos;
-    if (!more) {
-      doneBatches++;
-      doneUpdates += ruling.batch.count();
-      verdictBytes += ruling.verdictBytes();
-      over =
-          doneBatches == planned.size()
-              || ruling.metUnknownMethod()
-              || ruling.lackedRoom()
-              || ruling.endedEarly()
-              || live.stop() != null
-              || verdictBytes >= MOST_VERDICT_BYTES
-              || workedNanos >= LONGEST_NANOS;
+  private boolean step() {
+    boolean goesOn = false;
+    Throwable failure = null;
+    try {
+      goesOn = work();
+    } catch (RuntimeException | Error e) {
+      failure = e;
     }
+    if (!goesOn) {
+      outcomes.add(new Ended(failure));
+    }
+    loop.execute(collect);
+    return goesOn;
+  }
+
+  private boolean work() {
+    long spentNanos = 0;
+    long reportedNanos = 0;
+    while (spentNanos < STEP_NANOS) {
+      BatchExecution next = ready.peek();
+      if (next == null || !next.begun()) {
+        if (!grantWish() || ending || next == null) {
+          return false;
+        }
+      }
+      spentNanos += next.run(live, loop, STEP_NANOS - spentNanos);
+      if (next.finished()) {
+        long bytes = uncollectedBytes.addAndGet(next.verdictBytes());
+        outcomes.add(ready.remove());
+        if (!next.wentThrough() || bytes > MOST_UNCOLLECTED_BYTES) {
+          return false;
+        }
+        if (spentNanos - reportedNanos > REPORT_NANOS) {
+          reportedNanos = spentNanos;
+          loop.execute(collect);
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Takes a checkpoint if one is asked for, and returns whether ordering may go on. */
+  private boolean grantWish() {
+    if (!(wish instanceof Wish asked)) {
+      return true;
+    }
+    wish = null;
+    StateCheckpoint taken = asked.take().apply(live);
+    outcomes.add(taken);
+    return !asked.ends() && taken.state() != null && !taken.hasEffects();
   }
 }

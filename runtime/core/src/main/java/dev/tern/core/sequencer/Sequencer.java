@@ -9,15 +9,15 @@ import dev.tern.core.directory.Location;
 import dev.tern.core.effects.DeliveryProgress;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Cached;
+import dev.tern.core.link.ShardMessage.ResultsStored;
 import dev.tern.core.link.ShardMessage.Submit;
 import dev.tern.core.link.ShardMessage.Subscribe;
-import dev.tern.core.port.Loop;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.LiveState;
-import dev.tern.core.state.StopCause;
-import java.util.ArrayList;
+import dev.tern.core.state.StoredState;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Orders the updates of one multi-instance actor, for as long as it resides in this region. */
@@ -42,6 +42,9 @@ public final class Sequencer {
     /** Adds the running state to the open batch, under a header that includes this sequencer's. */
     void saveLive(byte[] state, byte @Nullable [] change);
 
+    /** The same for a state that the running one may have left behind, and that had no effects. */
+    void saveCheckpoint(long version, byte[] state, byte @Nullable [] change);
+
     /** The saved state's undelivered letters. Failures from before a region's return are void. */
     DeliveryProgress departures(long returnedAtMs);
 
@@ -49,80 +52,54 @@ public final class Sequencer {
     void published();
   }
 
-  /** A region that has yet to take this much of its verdicts gets no more. */
-  private static final int MAX_UNTAKEN_BYTES = 24 << 20;
-
-  /** A lost region takes none until its restore ends, so later ones go without large results. */
-  private static final int MAX_RESULT_BYTES_WHEN_LOST = 4 << 20;
-
-  /** Less in a region that is leaving, so that the verdicts soon fit a handover. */
-  private static final int MAX_UNTAKEN_BYTES_WHEN_LEAVING = 512 << 10;
-
   /** All that is untaken moves in one message and one batch, beside the state and the header. */
   private static final int MAX_HANDED_OVER_BYTES = 24 << 20;
-
-  /** How long an upgrade may take to reach this host. After that the method counts as removed. */
-  private static final int AWAIT_BUILD_MS = 10 * 60_000;
-
-  private static final int SIGNAL_EVERY_MS = 1000;
-
-  private static final long SLICE_NANOS = 500_000;
-  private static final int SLICE_BATCHES = 64;
-
-  /**
-   * An undo runs again all that is unsaved, in one go. So with more work than this unsaved, not
-   * even one update is run on the loop.
-   */
-  private static final long LONGEST_UNDO_NANOS = 50_000_000;
 
   private final Shard shard;
   private final Activation activation;
   private final Seat seat;
   private final SavePacer pace;
   private final CopyReplicator feed;
-  private final KeyVerdicts sharedKeys;
-  private final SuspectUpdates suspects;
-  private final FatalMethods condemned;
-  private final LetterBudgetWait roomWait;
-  private final WriteWindow window;
   private final InboxBudget room;
-  private final SaveCosts costs = new SaveCosts();
+  private final UnsavedVerdicts verdicts;
+  private final BatchOrderer orderer;
 
-  /** What has been ordered since the last save, in case it has to be done again. */
-  private final List<FairBatchScheduler.Turn> unsaved = new ArrayList<>();
+  /** The checkpoint that waits for its verdicts or its state to be written ahead. */
+  private @Nullable StateCheckpoint pending;
 
-  private long unsavedNanos;
-
-  /** So many batches left a state that could not be saved. The next save is of no more. */
-  private int batchesToCheck;
-
-  private boolean sliceScheduled;
-  private int pauses;
-  private boolean retired;
+  private long pendingUpdates;
+  private long checkpointAtMs;
+  private boolean staging;
   private boolean savedWhole;
 
-  /** While the state is written ahead of its save, nothing is ordered. */
-  private boolean staging;
+  /** Whether a save was asked for while one was under way. */
+  private boolean saveAgain;
 
-  /** While there is one, it has the running state. */
-  private @Nullable OffloadedOrdering stint;
-
-  private int stintUpdates = OffloadedOrdering.LEAST_UPDATES;
-  private boolean publishAfterStint;
-  private boolean signalling;
+  private boolean publicationWanted;
+  private boolean retired;
 
   public Sequencer(Shard shard, ActorId id, Activation activation, Seat seat) {
     this.shard = shard;
     this.activation = activation;
     this.seat = seat;
-    this.pace = new SavePacer(activation, this::stageOrPublish);
+    this.pace = new SavePacer(activation, this::beginSave);
     this.feed = new CopyReplicator(shard, id, seat, pace);
-    this.sharedKeys = new KeyVerdicts(shard, seat, () -> activation.pinned(this::scheduleSlice));
-    this.suspects = new SuspectUpdates(shard, id);
-    this.condemned = new FatalMethods(shard, id, activation, this::scheduleSlice);
-    this.roomWait = new LetterBudgetWait(shard, seat, this::pause);
     this.room = new InboxBudget(shard, id);
-    this.window = new WriteWindow(shard, activation, this::scheduleSlice);
+    this.verdicts =
+        new UnsavedVerdicts(shard, activation, feed.followers(), this::verdictsAdvanced);
+    BatchOrderer.Saver saver =
+        new BatchOrderer.Saver() {
+          @Override
+          public void save(@Nullable StateCheckpoint checkpoint, long updates) {
+            took(checkpoint, updates);
+          }
+
+          @Override
+          public void request() {
+            requestSave();
+          }
+        };
+    this.orderer = new BatchOrderer(shard, activation, seat, feed, verdicts, room, saver);
   }
 
   public CopyReplicator feed() {
@@ -136,10 +113,9 @@ public final class Sequencer {
       case Submit it -> submit(follower, it);
       case Cached it -> {
         feed.cached(follower, it);
-        if (!follower.inbox.isEmpty()) {
-          scheduleSlice();
-        }
+        orderer.scheduleSlice();
       }
+      case ResultsStored it -> verdicts.stored(follower, it.ticket());
     }
   }
 
@@ -159,11 +135,12 @@ public final class Sequencer {
 
   /** Whether another thread has the running state, so that the loop must leave it alone. */
   public boolean stateIsLent() {
-    return stint != null;
+    return orderer.stateIsLent();
   }
 
   /** Asks for a turn in which the running state is the saved one; see {@link Seat#published}. */
   public void requestPublication() {
+    publicationWanted = true;
     pace.request();
   }
 
@@ -178,7 +155,7 @@ public final class Sequencer {
    * a great many of them.
    */
   public boolean fitToHandOver() {
-    return feed.followers().stream().mapToLong(CopyProgress::owedBytes).sum()
+    return feed.followers().stream().mapToLong(CopyProgress::heldBytes).sum()
         <= MAX_HANDED_OVER_BYTES;
   }
 
@@ -187,13 +164,20 @@ public final class Sequencer {
    * once.
    */
   public void retire() {
-    if (stint != null) {
-      stint = null;
-      takeBack();
+    orderer.retire();
+    savedWhole = false;
+    if (pending == null) {
+      orderer.checkpoint(true);
     }
-    publish();
+    if (pending != null) {
+      if (!verdicts.secured()) {
+        verdicts.abandon();
+        seat.revert();
+        pending = null;
+      }
+      publish();
+    }
     retired = true;
-    sharedKeys.close();
     feed.followers().forEach(follower -> follower.inbox.clear());
     discard();
   }
@@ -207,7 +191,7 @@ public final class Sequencer {
     UpdateBatch batch = UpdateBatch.of(message.batch());
     if (receive(follower, batch)) {
       feed.enrol(follower, message.subscription());
-      roomWait.heardFrom(follower.region);
+      orderer.heardFrom(follower.region);
       room.acknowledge(follower);
     } else {
       room.redirect(follower, batch);
@@ -217,340 +201,110 @@ public final class Sequencer {
   private boolean receive(CopyProgress follower, UpdateBatch batch) {
     boolean admitted = room.admit(follower, batch);
     if (admitted) {
-      scheduleSlice();
+      orderer.scheduleSlice();
     }
     return admitted;
   }
 
-  private void scheduleSlice() {
-    if (!sliceScheduled) {
-      sliceScheduled = true;
-      shard.schedule(
-          0,
-          activation.pinned(
-              () -> {
-                sliceScheduled = false;
-                slice();
-              }));
-    }
-  }
-
-  /** Orders the regions' batches in turn, then lets the loop's other actors run. */
-  private void slice() {
-    if (retired || pauses > 0 || staging || stint != null) {
-      return;
-    }
-    if (shard.site().sequencerStops().stopInTurn() || shard.site().slowCalls().turnIsSpent()) {
-      scheduleSlice();
-      return;
-    }
-    if (seat.live().unwritable() != null) {
-      takeBackIfStopped(null);
-      return;
-    }
-    Loop loop = shard.site().loop();
-    long endNanos = loop.nanos() + SLICE_NANOS;
-    for (int ordered = 0; ordered < SLICE_BATCHES && loop.nanos() <= endNanos; ordered++) {
-      FairBatchScheduler turns = new FairBatchScheduler(feed.followers(), this::ready);
-      FairBatchScheduler.Turn first = turns.next();
-      if (first == null || window.full() || mustSaveBefore(first.from())) {
-        // The commit or the save that is awaited brings the next slice.
-        return;
-      }
-      if (shard.batchFull() || shard.site().unconfirmed().halfUsed()) {
-        shard.afterCommit(pause());
-        return;
-      }
-      boolean beside =
-          unsavedNanos > LONGEST_UNDO_NANOS
-              || first.from().waitingUpdates() >= shard.site().thresholds().offloadedUpdates();
-      boolean singly = suspects.any() || batchesToCheck > 0 || roomWait.batchesToSave() > 0;
-      OffloadedOrdering next = plan(first, beside && !singly ? turns : null);
-      if (beside || !next.runOnLoop(shard.site().slowCalls())) {
-        lend(next);
-        return;
-      }
-      collect(next);
-      if (pauses > 0) {
-        return;
-      }
-      requestSave();
-    }
-    scheduleSlice();
-  }
-
-  private boolean ready(CopyProgress follower, UpdateBatch next) {
-    return next.first() < follower.awaitsBuildAt
-        && !follower.saveIsDue()
-        && !condemned.holdUp(next)
-        && follower.owedBytes()
-            <= (shard.sealed() ? MAX_UNTAKEN_BYTES_WHEN_LEAVING : MAX_UNTAKEN_BYTES)
-        && sharedKeys.known(next);
-  }
-
-  private boolean mustSaveBefore(CopyProgress next) {
-    return !unsaved.isEmpty()
-        && (sharedKeys.saveIsDue()
-            || unsaved.size() == batchesToCheck
-            || unsaved.size() == roomWait.batchesToSave()
-            || suspects.includeNext(next));
-  }
-
-  /** A stint of one batch, and of as many {@code others} as suit it. */
-  private OffloadedOrdering plan(
-      FairBatchScheduler.Turn first, @Nullable FairBatchScheduler others) {
-    OffloadedOrdering next =
-        new OffloadedOrdering(shard.site().loop(), seat.live(), waitingUpdates());
-    BatchExecution opening = plan(next, first);
-    if (first.from().filling instanceof VerdictPage.Builder page) {
-      opening.continuePage(page);
-      first.from().filling = null;
-    }
-    while (others != null
-        && next.hasRoom(stintUpdates)
-        && others.next() instanceof FairBatchScheduler.Turn turn) {
-      plan(next, turn);
-    }
-    return next;
-  }
-
-  private BatchExecution plan(OffloadedOrdering next, FairBatchScheduler.Turn turn) {
-    boolean checkingSize = batchesToCheck > 0 || suspects.careful();
-    BatchExecution ruling = new BatchExecution(turn.from(), turn.batch(), suspects, checkingSize);
-    if (turn.from().owedBytes() > MAX_RESULT_BYTES_WHEN_LOST
-        && shard.site().cluster().topology().lost(turn.from().region)) {
-      ruling.shedResults();
-    }
-    sharedKeys.brief(next.keys, turn.batch());
-    next.plan(ruling);
-    return ruling;
-  }
-
-  private void lend(OffloadedOrdering lent) {
-    stint = lent;
-    shard.site().stats().add(HostStats.Event.ORDERED_ASIDE);
-    Runnable ended = activation.pinned(() -> stintEnded(lent));
-    lent.runBesideLoop(() -> shard.run(ended));
-    signalWhileLent();
-  }
-
-  /** Costly updates leave long gaps between verdicts, which a copy must not take for a cut. */
-  private void signalWhileLent() {
-    if (stint != null && !signalling) {
-      signalling = true;
-      shard.schedule(
-          SIGNAL_EVERY_MS,
-          activation.pinned(
-              () -> {
-                signalling = false;
-                feed.signalWork();
-                signalWhileLent();
-              }));
-    }
-  }
-
-  private void stintEnded(OffloadedOrdering ended) {
-    if (stint != ended) {
-      return;
-    }
-    if (shard.batchFull()) {
-      shard.afterCommit(activation.pinned(() -> stintEnded(ended)));
-      return;
-    }
-    stint = null;
-    long nowMs = shard.site().loop().millis();
-    stintUpdates = ended.nextUpdates(shard.site().loop().nanos());
-    collect(ended);
-    if (publishAfterStint && !shard.batchFull()) {
-      pace.putOff(nowMs + stageOrPublish());
-    } else {
-      requestSave();
-    }
-    long restMs = ended.restMs(shard.site().loop().nanos());
-    if (restMs > 0) {
-      shard.schedule(restMs, pause());
-    }
-    slice();
-  }
-
-  /** Takes a stint's batches out of their inboxes, and keeps its verdicts for the next save. */
-  private void collect(OffloadedOrdering ended) {
-    Check.that(!retired, "a sequencer gave verdicts after its actor was handed over");
-    List<BatchExecution> done = ended.done();
-    for (BatchExecution ruling : done) {
-      CopyProgress from = ruling.from;
-      UpdateBatch ordered = from.inbox.remove();
-      Check.that(ordered == ruling.batch, "an inbox changed while it was being ordered");
-      sharedKeys.ordered(ordered);
-      if (ruling.endedEarly() && seat.live().stop() == null) {
-        ordered = ordered.through(ruling.latestPosition());
-        from.inbox.addFirst(ruling.batch.after(ruling.latestPosition()));
-        room.split(from, ruling.batch, ordered, from.inbox.element());
-      }
-      FairBatchScheduler.count(feed.followers(), from, ordered);
-      feed.fill(from, ruling.page());
-      unsaved.add(new FairBatchScheduler.Turn(from, ordered));
-    }
-    sharedKeys.adopt(ended.keys);
-    unsavedNanos += ended.workedNanos();
-    window.add(ended.verdictBytes());
-    BatchExecution last = done.getLast();
-    if (takeBackIfStopped(last)) {
-      return;
-    }
-    if (last.metUnknownMethod() && !last.from.awaitedBuild) {
-      putBack(last);
-    } else if (last.lackedRoom() && roomWait.putsOff(unsaved.size() - 1)) {
-      // It keeps its turn, or other regions would take whatever room comes free.
-      last.from.servedUpdates--;
-      takeBack();
-    }
-  }
-
-  /** Orders nothing until the result is run. */
-  private Runnable pause() {
-    pauses++;
-    return activation.pinned(
-        () -> {
-          pauses--;
-          scheduleSlice();
-        });
-  }
-
   private void requestSave() {
-    if (anySaveIsDue()) {
+    if (orderer.checkpointUnderWay()) {
+      saveAgain = true;
+    } else if (orderer.saveIsDue()) {
       pace.hurry();
     } else {
       pace.request();
     }
   }
 
-  private boolean anySaveIsDue() {
-    return sharedKeys.saveIsDue() || feed.followers().stream().anyMatch(CopyProgress::saveIsDue);
-  }
-
-  /**
-   * A copy on a newer build has accepted an update that this one cannot run. Its region's queue
-   * waits, and is sent again to whichever host takes over when this one is upgraded.
-   */
-  private void putBack(BatchExecution ruling) {
-    CopyProgress from = ruling.from;
-    from.awaitsBuildAt = ruling.batch.first();
-    takeBack();
-    shard.schedule(
-        AWAIT_BUILD_MS,
-        activation.pinned(
-            () -> {
-              from.awaitsBuildAt = Long.MAX_VALUE;
-              from.awaitedBuild = true;
-              scheduleSlice();
-            }));
-  }
-
-  /** After a stop, takes back all that is unsaved, and pauses. */
-  private boolean takeBackIfStopped(@Nullable BatchExecution in) {
-    if (!(seat.live().stop() instanceof StopCause stop)) {
-      return false;
+  /** The pause that follows is set when the save is made. */
+  private int beginSave() {
+    if (orderer.checkpointUnderWay()) {
+      saveAgain = true;
+    } else if (!retired) {
+      orderer.checkpoint(publicationWanted);
     }
-    takeBack();
-    shard.schedule(suspects.stopped(stop, in), pause());
-    return true;
+    return 0;
   }
 
-  /**
-   * Drops the running state and all the unsaved verdicts, none of which has left this host, and
-   * returns their batches to the inboxes.
-   */
-  private void takeBack() {
-    seat.revert();
-    feed.revertVerdicts();
-    sharedKeys.revert();
-    unsaved.reversed().forEach(each -> each.from().inbox.addFirst(each.batch()));
-    unsaved.clear();
-    unsavedNanos = 0;
+  private void took(@Nullable StateCheckpoint checkpoint, long updates) {
+    pending = checkpoint;
+    pendingUpdates = updates;
+    checkpointAtMs = shard.site().loop().millis();
+    if (checkpoint == null) {
+      publish();
+    } else {
+      advance();
+    }
   }
 
-  /** A sequencer that is catching up has no time to write its state ahead. */
-  private int stageOrPublish() {
-    if (savedWhole
-        && !retired
-        && stint == null
-        && !unsaved.isEmpty()
-        && shard.staged().suits(seat.savedState().length)
-        && !catchingUp()
-        && seat.live().encode() instanceof byte[] state) {
+  private void verdictsAdvanced() {
+    advance();
+    orderer.scheduleSlice();
+  }
+
+  /** Saves the pending checkpoint, once no result that it confirms could be lost. */
+  private void advance() {
+    if (pending == null || staging || !verdicts.secured()) {
+      return;
+    }
+    byte[] state = Objects.requireNonNull(pending.state());
+    if (shard.batchFull()) {
+      staging = true;
+      shard.afterCommit(activation.pinned(this::staged));
+    } else if (savedWhole && pending.change() == null && shard.staged().suits(state.length)) {
       staging = true;
       shard.staged().write(state, activation.pinned(this::staged));
+    } else {
+      publish();
     }
-    return staging ? 0 : publish();
-  }
-
-  private boolean catchingUp() {
-    return anySaveIsDue() || 2 * waitingUpdates() > unsavedUpdates();
-  }
-
-  private long waitingUpdates() {
-    return feed.followers().stream().mapToLong(CopyProgress::waitingUpdates).sum();
-  }
-
-  private long unsavedUpdates() {
-    return unsaved.stream().mapToLong(each -> each.batch().count()).sum();
   }
 
   private void staged() {
     staging = false;
-    if (shard.batchFull()) {
-      pace.request();
-    } else {
-      pace.putOff(shard.site().loop().millis() + publish());
-    }
+    savedWhole = false;
+    advance();
   }
 
-  /**
-   * Saves what has been ordered, and holds at the gate a push for each copy that lacks something.
-   */
-  private int publish() {
-    publishAfterStint = stint != null;
-    if (retired || publishAfterStint) {
-      return 0;
-    }
+  /** Saves the checkpoint, and holds at the gate a push for each copy that lacks something. */
+  private void publish() {
     feed.restartWaits();
-    int writtenBytes = feed.headerChanged() || !unsaved.isEmpty() ? save() : 0;
-    feed.push();
-    seat.published();
-    if (feed.followers().stream().anyMatch(follower -> !follower.inbox.isEmpty())) {
-      scheduleSlice();
+    StateCheckpoint checkpoint = pending;
+    pending = null;
+    int writtenBytes = 0;
+    if (checkpoint != null) {
+      shard.site().stats().add(HostStats.Event.UPDATE_SEQUENCED, pendingUpdates);
+      verdicts.save();
+      writtenBytes = save(checkpoint);
+    } else if (feed.headerChanged()) {
+      save(
+          new StateCheckpoint(seat.savedVersion(), seat.savedState(), StoredState.NO_BYTES, false));
     }
-    return SaveCosts.pauseMs(writtenBytes, seat.savedState().length, feed.lastPushHeavy());
+    orderer.saved(checkpoint != null);
+    feed.push();
+    if (!orderer.isAhead()) {
+      publicationWanted = false;
+      seat.published();
+    }
+    pace.putOff(
+        checkpointAtMs
+            + SaveCosts.pauseMs(writtenBytes, seat.savedState().length, feed.lastPushHeavy()));
+    if (saveAgain || publicationWanted) {
+      saveAgain = false;
+      requestSave();
+    }
   }
 
-  private int save() {
-    byte[] state = unsaved.isEmpty() ? seat.savedState() : seat.live().encode();
-    if (state == null) {
-      if (!takeBackIfStopped(null)) {
-        shard.site().stats().add(HostStats.Event.STATE_TOO_LARGE);
-        batchesToCheck = unsaved.size();
-        takeBack();
-      }
-      state = seat.savedState();
-    }
-    if (!unsaved.isEmpty()) {
-      batchesToCheck = 0;
-      roomWait.saved();
-    }
-    shard.site().stats().add(HostStats.Event.UPDATE_SEQUENCED, unsavedUpdates());
-    feed.saveVerdicts();
-    unsaved.forEach(each -> suspects.saved(each.from()));
-    unsaved.forEach(each -> room.release(each.from(), each.batch()));
-    feed.followers().forEach(room::renew);
-    sharedKeys.save();
+  private int save(StateCheckpoint checkpoint) {
+    byte[] state = Objects.requireNonNull(checkpoint.state());
+    byte[] change = checkpoint.change();
     long versionBefore = seat.savedVersion();
-    long updateBytes = unsaved.stream().mapToLong(it -> it.batch().bytes().length).sum();
-    byte[] change = costs.change(seat.savedState(), state, updateBytes);
-    seat.saveLive(state, change);
+    if (checkpoint.hasEffects()) {
+      Check.that(!orderer.isAhead(), "letters were saved with a state that lacks their updates");
+      seat.saveLive(state, change);
+    } else {
+      seat.saveCheckpoint(checkpoint.version(), state, change);
+    }
     feed.saved(versionBefore, change);
-    unsaved.clear();
-    unsavedNanos = 0;
     savedWhole = change == null;
     return change == null ? state.length : change.length;
   }

@@ -7,18 +7,39 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.Limits;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.call.VerdictRun.Kind;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.StoredState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A page of the sequencer's verdicts on consecutive updates from one region, in runs.
+ * A page of the sequencer's verdicts on consecutive updates from one region, in runs. A <i>bare</i>
+ * one has no results or reasons, and names the whole page, which that region has stored.
  *
  * @param weightBytes about what the region must write to take the page
  */
 public record VerdictPage(int region, long first, int count, int weightBytes, byte[] bytes) {
   private static final int COUNT_AT = Integer.BYTES + Long.BYTES;
+
+  private static final int RUNS_AT = COUNT_AT + 2 * Integer.BYTES;
+
+  /** Comes before the runs of a bare page, with its {@link Original}. No run begins so. */
+  private static final int BARE = 0x7F;
+
+  /** Names a whole page: the region that sent it, and its ticket there. */
+  public record Original(int sender, long ticket, int checksum) {
+    public static Original read(Input in) {
+      return new Original(in.readVarInt(), in.readVarLong(), in.readInt());
+    }
+
+    public Output write(Output out) {
+      return out.writeVarLong(sender).writeVarLong(ticket).writeInt(checksum);
+    }
+  }
 
   /** Takes one run. The method is given only for a named update. */
   public interface Visitor {
@@ -34,9 +55,63 @@ public record VerdictPage(int region, long first, int count, int weightBytes, by
     return first + count - 1;
   }
 
+  /** Null unless the page is bare. */
+  public @Nullable Original original() {
+    return readOriginal(body());
+  }
+
+  byte[] key(ActorId actor) {
+    return StoreKeys.outbox(StoreKeys.Role.HOME, actor, region, first);
+  }
+
+  /** About what the sequencer holds of it. */
+  int heldBytes() {
+    return bytes[RUNS_AT] == BARE
+        ? Math.min(weightBytes, bytes.length + Limits.KEY_BYTES)
+        : weightBytes;
+  }
+
+  VerdictPage bare(Original original) {
+    Output out = new Output(256).writeRaw(bytes, 0, RUNS_AT);
+    original.write(out.writeByte(BARE));
+    forEach(
+        (run, method) -> {
+          run.withoutPayloads().write(out);
+          if (run.first().named()) {
+            out.writeInt(method);
+          }
+        });
+    return of(out.toBytes());
+  }
+
+  /** One page of several that follow on from each other. */
+  static VerdictPage join(List<VerdictPage> parts) {
+    VerdictPage opening = parts.getFirst();
+    if (parts.size() == 1) {
+      return opening;
+    }
+    int weightBytes = parts.stream().mapToInt(VerdictPage::weightBytes).sum();
+    Output out = new Output(weightBytes).writeInt(opening.region).writeLong(opening.first);
+    out.writeInt((int) (parts.getLast().last() - opening.first + 1)).writeInt(weightBytes);
+    parts.forEach(part -> out.writeRaw(part.bytes, RUNS_AT, part.bytes.length - RUNS_AT));
+    return of(out.toBytes());
+  }
+
+  private Input body() {
+    return new Input(bytes, RUNS_AT, bytes.length - RUNS_AT);
+  }
+
+  private @Nullable Original readOriginal(Input body) {
+    if (bytes[RUNS_AT] != BARE) {
+      return null;
+    }
+    body.skip(1);
+    return Original.read(body);
+  }
+
   public void forEach(Visitor visitor) {
-    Input in = new Input(bytes);
-    in.skip(COUNT_AT + 2 * Integer.BYTES);
+    Input in = body();
+    readOriginal(in);
     while (in.remaining() > 0) {
       VerdictRun run = VerdictRun.read(in);
       visitor.run(run, run.first().named() ? in.readInt() : 0);
@@ -54,9 +129,11 @@ public record VerdictPage(int region, long first, int count, int weightBytes, by
     private final int memoryKeyBytes;
     private int count;
     private int runs;
-    private int keys;
 
-    /** Begins with the verdicts on a batch, which are likely to take about as many bytes. */
+    /** The copy deletes each batch under a key of its own, and so may the sequencer its page. */
+    private int keys = 1;
+
+    /** For the verdicts on a batch, which are likely to take about as many bytes. */
     Builder(ActorId actor, int region, UpdateBatch opening) {
       this.out = new Output(opening.bytes().length + 64);
       this.memoryKeyBytes = actor.keyBytes() + MEMORY_OVERHEAD_BYTES;
@@ -87,11 +164,6 @@ public record VerdictPage(int region, long first, int count, int weightBytes, by
         out.writeInt(update.method());
         keys++;
       }
-    }
-
-    /** The copy deletes each batch under a key of its own, and so may the sequencer its page. */
-    void countBatch() {
-      keys++;
     }
 
     int runs() {

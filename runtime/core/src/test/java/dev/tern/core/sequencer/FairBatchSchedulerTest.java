@@ -42,9 +42,8 @@ final class FairBatchSchedulerTest {
 
   private void order(int batches) {
     for (int i = 0; i < batches; i++) {
-      CopyProgress from =
-          requireNonNull(new FairBatchScheduler(followers, (_, _) -> true).next()).from();
-      FairBatchScheduler.count(followers, from, from.inbox.remove());
+      CopyProgress from = requireNonNull(FairBatchScheduler.next(followers, (_, _) -> true)).from();
+      FairBatchScheduler.take(followers, from);
     }
   }
 }

@@ -4,8 +4,8 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
 import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.copy.StoppedCopy;
 import dev.tern.core.directory.Topology.Standing;
-import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.simulator.recovery.RecoveryWorkload.Issued;
 import dev.tern.testkit.cluster.SimClient;
@@ -45,10 +45,13 @@ final class KeptReceipts {
   static List<CallId> journalOf(TrackedActor actor, SimRegion region) {
     List<CallId> ids = new ArrayList<>();
     int shard = actor.id().shard();
-    region.store().keys(shard, StoreKeys.outbox(StoreKeys.Role.COPY, actor.id())).stream()
-        .flatMap(key -> region.store().peek(shard, key).stream())
-        .filter(value -> value.length > 0)
-        .forEach(value -> UpdateBatch.of(value).forEach((update, _) -> ids.add(update.id())));
+    List<byte[]> outbox =
+        region.store().keys(shard, StoreKeys.outbox(StoreKeys.Role.COPY, actor.id())).stream()
+            .flatMap(key -> region.store().peek(shard, key).stream())
+            .filter(value -> value.length > 0)
+            .toList();
+    StoppedCopy.batchesIn(outbox)
+        .forEach(batch -> batch.forEach((update, _) -> ids.add(update.id())));
     return ids;
   }
 

@@ -1,0 +1,113 @@
+package dev.tern.core.copy;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.link.ShardMessage.Results;
+import dev.tern.core.link.ShardMessage.ResultsStored;
+import dev.tern.core.sequencer.VerdictPage;
+import dev.tern.core.shard.BudgetShare;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.store.Commit;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The pages of verdicts that a sequencer has had this region store before it confirmed them. None
+ * counts until a pushed page names it. They lie in the outbox behind the journal, and leave it with
+ * their updates.
+ */
+final class StoredResults {
+  /** The first byte of a stored page. That of a journal's batch is 0. */
+  private static final int TAG = 0x7F;
+
+  /** A page as it is stored. */
+  record Entry(VerdictPage.Original name, VerdictPage page) {
+    static Entry read(byte[] stored) {
+      Input in = new Input(stored, 1, stored.length - 1);
+      return new Entry(VerdictPage.Original.read(in), VerdictPage.of(in.readBytes()));
+    }
+  }
+
+  private final Shard shard;
+  private final ActorId id;
+  private final Map<VerdictPage.Original, VerdictPage> pages = new LinkedHashMap<>(0);
+  private final BudgetShare held;
+
+  StoredResults(Shard shard, ActorId id) {
+    this.shard = shard;
+    this.id = id;
+    this.held = new BudgetShare(shard.site().inboxes());
+  }
+
+  static boolean isEntry(byte[] stored) {
+    return stored[0] == TAG;
+  }
+
+  /** A page with its results. They are missing only if this region's store has lost data. */
+  static VerdictPage whole(VerdictPage page, Map<VerdictPage.Original, VerdictPage> stored) {
+    return page.original() instanceof VerdictPage.Original name
+        ? stored.getOrDefault(name, page)
+        : page;
+  }
+
+  VerdictPage whole(VerdictPage page) {
+    return whole(page, pages);
+  }
+
+  void restore(byte[] stored) {
+    Entry entry = Entry.read(stored);
+    keep(entry.name(), entry.page());
+  }
+
+  /**
+   * Stores a page, if its updates lie between two positions and there is room. Otherwise the
+   * sequencer hears nothing, and logs the page itself.
+   */
+  void store(Results results, long decided, long accepted) {
+    VerdictPage page = VerdictPage.of(results.page());
+    if (page.first() <= decided
+        || page.last() > accepted
+        || shard.site().inboxes().halfUsed()
+        || shard.site().unconfirmed().halfUsed()) {
+      return;
+    }
+    VerdictPage.Original name =
+        new VerdictPage.Original(results.sender(), results.ticket(), Push.checksum(page.bytes()));
+    if (!pages.containsKey(name)) {
+      keep(name, page);
+      Output value =
+          name.write(shard.site().scratch().truncate(0).writeByte(TAG)).writeBytes(page.bytes());
+      shard.write(Commit.Operation.PUT, key(name), value.array(), value.size());
+    }
+    ResultsStored stored = new ResultsStored(id, results.ticket());
+    shard.afterCommit(() -> shard.send(name.sender(), stored));
+  }
+
+  /** Deletes the pages up to a position, in the batch that saves those verdicts. */
+  void trim(long decided) {
+    for (var each = pages.entrySet().iterator(); each.hasNext(); ) {
+      Map.Entry<VerdictPage.Original, VerdictPage> next = each.next();
+      if (next.getValue().last() <= decided) {
+        held.take(-next.getValue().bytes().length);
+        shard.delete(key(next.getKey()));
+        each.remove();
+      }
+    }
+  }
+
+  void discard() {
+    held.end();
+  }
+
+  private void keep(VerdictPage.Original name, VerdictPage page) {
+    pages.put(name, page);
+    held.take(page.bytes().length);
+  }
+
+  private byte[] key(VerdictPage.Original name) {
+    return StoreKeys.outbox(StoreKeys.Role.COPY, id, name.sender(), name.ticket());
+  }
+}

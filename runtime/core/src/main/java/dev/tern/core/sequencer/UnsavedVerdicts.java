@@ -1,0 +1,319 @@
+package dev.tern.core.sequencer;
+
+import dev.tern.core.Check;
+import dev.tern.core.activation.Activation;
+import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.link.ShardMessage.Results;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.Shard;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a sequencer's verdicts durable ahead of the save that confirms them, so that no one commit
+ * is large. They count only once a saved header's position covers them.
+ *
+ * <p>Pages go into this shard's outbox. But those of a busy region go to that region's own store,
+ * and only their bare ranges are logged here. The save then waits until the region has stored them,
+ * or else until they are logged here after all. So no crash loses a confirmed result.
+ */
+final class UnsavedVerdicts {
+  /**
+   * A region is busy if it gets so many full pages in one save. Its verdicts then take a round trip
+   * longer.
+   */
+  private static final int BUSY_PAGES = 16;
+
+  private static final int STORED_WITHIN_MS = 1000;
+
+  /** After a region has kept all the others waiting, its results are logged here for so long. */
+  private static final int DISTRUST_MS = 10_000;
+
+  /** A region that is leaving gives few verdicts ahead, so that they soon fit a handover. */
+  private static final int MAX_OWED_BYTES_WHEN_LEAVING = 512 << 10;
+
+  private enum Standing {
+    /** It is small, or bare, and goes with the save. */
+    UNWRITTEN,
+    LOGGED,
+    SENT,
+    /** Its region did not say in time that it has stored it. */
+    OVERDUE
+  }
+
+  private static final class Page {
+    final CopyProgress to;
+    final Pages among;
+    VerdictPage verdicts;
+    @Nullable VerdictPage bare;
+    Standing standing = Standing.UNWRITTEN;
+    long dueMs;
+
+    Page(CopyProgress to, VerdictPage verdicts) {
+      this.to = to;
+      this.among = to.unsaved;
+      this.verdicts = verdicts;
+    }
+  }
+
+  /** One region's verdicts between two checkpoints. */
+  static final class Pages {
+    long weightBytes;
+
+    /** Without the results that are on their way to the region, or there. */
+    long heldBytes;
+
+    int runs;
+    private final List<Page> closed = new ArrayList<>(0);
+    private final List<VerdictPage> filling = new ArrayList<>(0);
+    private int fillingBytes;
+
+    /** How many pages are durable nowhere, and too large to go with the save. */
+    private int unsecured;
+  }
+
+  private final Shard shard;
+  private final Activation activation;
+  private final List<CopyProgress> followers;
+  private final Runnable advanced;
+  private final WriteWindow window = new WriteWindow();
+  private final SequencedMap<Long, Page> sent = new LinkedHashMap<>(0);
+  private final ArrayDeque<Page> overdue = new ArrayDeque<>(0);
+  private boolean watching;
+
+  /** Whether ordering stood still for the last save, so that the next should await no region. */
+  private boolean stoodStill;
+
+  /**
+   * {@code advanced} runs when there may be more room, or the checkpoint may be {@link #secured}.
+   */
+  UnsavedVerdicts(
+      Shard shard, Activation activation, List<CopyProgress> followers, Runnable advanced) {
+    this.shard = shard;
+    this.activation = activation;
+    this.followers = followers;
+    this.advanced = advanced;
+  }
+
+  boolean hasRoomFor(CopyProgress to) {
+    return !to.isOverdrawn()
+        && !(to.storesResults ? to.ownStore : window).full()
+        && (!shard.sealed() || to.owedBytes() <= MAX_OWED_BYTES_WHEN_LEAVING);
+  }
+
+  /** Takes the verdicts that follow on from a region's last. */
+  void add(CopyProgress to, VerdictPage verdicts, int runs) {
+    Pages pages = to.unsaved;
+    pages.filling.add(verdicts);
+    pages.fillingBytes += verdicts.weightBytes();
+    pages.weightBytes += verdicts.weightBytes();
+    pages.heldBytes += verdicts.weightBytes();
+    pages.runs += runs;
+    if (pages.fillingBytes >= pageBytes()) {
+      Page page = close(to);
+      to.storesResults = (to.storesResults || isBusy(pages)) && !stoodStill && send(page);
+      if (!to.storesResults) {
+        log(page);
+      }
+    }
+  }
+
+  /** Sets the verdicts so far aside for the next {@link #save}. */
+  void checkpoint(boolean standsStill) {
+    stoodStill = standsStill;
+    for (CopyProgress to : followers) {
+      if (!to.unsaved.filling.isEmpty()) {
+        close(to);
+      }
+      to.storesResults &= isBusy(to.unsaved);
+      if (!to.unsaved.closed.isEmpty()) {
+        to.saving = to.unsaved;
+        to.unsaved = new Pages();
+      }
+    }
+  }
+
+  void stored(CopyProgress by, long ticket) {
+    if (sent.get(ticket) instanceof Page page && page.to == by) {
+      sent.remove(ticket);
+      shard.site().stats().add(HostStats.Event.RESULTS_STORED_AHEAD, page.verdicts.count());
+      boolean opened =
+          by.ownStore.confirmed(page.verdicts.weightBytes(), shard.site().loop().millis());
+      page.verdicts = Objects.requireNonNull(page.bare);
+      page.standing = Standing.UNWRITTEN;
+      if (--page.among.unsecured == 0 || opened) {
+        advanced.run();
+      }
+    }
+  }
+
+  /** Whether all the checkpoint's results would outlive this host, if it were saved now. */
+  boolean secured() {
+    for (CopyProgress to : followers) {
+      if (to.saving != null && to.saving.unsecured > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Makes the checkpoint's verdicts count, along with the open batch. They must be pushed next. */
+  void save() {
+    for (CopyProgress to : followers) {
+      if (to.saving instanceof Pages pages) {
+        to.saving = null;
+        to.unpushed = new ArrayList<>(pages.closed.size());
+        for (Page page : pages.closed) {
+          to.unpushed.add(page.verdicts);
+          to.saved(page.verdicts);
+          if (page.standing == Standing.UNWRITTEN) {
+            to.unwritten.add(page.verdicts);
+          } else {
+            Check.that(
+                page.standing == Standing.LOGGED, "results were confirmed that no store has");
+          }
+        }
+      }
+    }
+  }
+
+  /** Takes back the verdicts given since the last checkpoint. */
+  void revert() {
+    for (CopyProgress to : followers) {
+      drop(to.unsaved);
+      to.unsaved = new Pages();
+    }
+  }
+
+  /** Takes back those of the checkpoint. */
+  void abandon() {
+    for (CopyProgress to : followers) {
+      if (to.saving != null) {
+        drop(to.saving);
+        to.saving = null;
+      }
+    }
+  }
+
+  private void drop(Pages pages) {
+    sent.values().removeIf(page -> page.among == pages);
+    overdue.removeIf(page -> page.among == pages);
+    for (Page page : pages.closed) {
+      if (page.standing == Standing.LOGGED) {
+        shard.delete(page.verdicts.key(activation.id()));
+      } else if (page.standing == Standing.SENT) {
+        page.to.ownStore.givenUp(page.verdicts.weightBytes());
+      }
+    }
+  }
+
+  private boolean isBusy(Pages pages) {
+    return pages.weightBytes > (long) BUSY_PAGES * pageBytes();
+  }
+
+  private int pageBytes() {
+    return shard.site().thresholds().verdictPageBytes();
+  }
+
+  private static Page close(CopyProgress to) {
+    Page page = new Page(to, VerdictPage.join(to.unsaved.filling));
+    to.unsaved.filling.clear();
+    to.unsaved.fillingBytes = 0;
+    to.unsaved.closed.add(page);
+    return page;
+  }
+
+  private void log(Page page) {
+    page.standing = Standing.LOGGED;
+    shard.put(page.verdicts.key(activation.id()), page.verdicts.bytes());
+    int bytes = page.verdicts.weightBytes();
+    window.written(bytes, shard.site().loop().millis());
+    shard.afterCommit(
+        activation.pinned(
+            () -> {
+              if (window.confirmed(bytes, shard.site().loop().millis())) {
+                logOverdue();
+              }
+            }));
+  }
+
+  /** Sends a page to its region, if that is worthwhile and likely to work. */
+  private boolean send(Page page) {
+    int here = shard.site().cluster().region();
+    int there = page.to.region;
+    long nowMs = shard.site().loop().millis();
+    if (there == here
+        || nowMs < page.to.mayStoreResultsAtMs
+        || shard.sealed()
+        || !shard.reaches(there)) {
+      return false;
+    }
+    byte[] whole = page.verdicts.bytes();
+    long ticket = shard.nextTicket();
+    VerdictPage bare =
+        page.verdicts.bare(new VerdictPage.Original(here, ticket, Push.checksum(whole)));
+    if (whole.length - bare.bytes().length < pageBytes() / 2
+        || !shard.send(there, new Results(activation.id(), here, ticket, whole))) {
+      return false;
+    }
+    page.bare = bare;
+    page.standing = Standing.SENT;
+    page.dueMs = nowMs + STORED_WITHIN_MS;
+    page.among.unsecured++;
+    page.among.heldBytes -= bare.weightBytes() - bare.heldBytes();
+    sent.put(ticket, page);
+    page.to.ownStore.written(bare.weightBytes(), nowMs);
+    watch(nowMs);
+    return true;
+  }
+
+  private void watch(long nowMs) {
+    if (!watching && !sent.isEmpty()) {
+      watching = true;
+      shard.schedule(
+          sent.firstEntry().getValue().dueMs - nowMs, activation.pinned(this::giveUpOnLate));
+    }
+  }
+
+  private void giveUpOnLate() {
+    watching = false;
+    long nowMs = shard.site().loop().millis();
+    for (Iterator<Page> pages = sent.values().iterator(); pages.hasNext(); ) {
+      Page page = pages.next();
+      if (page.dueMs <= nowMs) {
+        page.to.storesResults = false;
+        page.to.mayStoreResultsAtMs = nowMs + DISTRUST_MS;
+      }
+      if (nowMs < page.to.mayStoreResultsAtMs) {
+        VerdictPage bare = Objects.requireNonNull(page.bare);
+        page.among.heldBytes += bare.weightBytes() - bare.heldBytes();
+        page.to.ownStore.givenUp(bare.weightBytes());
+        page.standing = Standing.OVERDUE;
+        overdue.add(page);
+        pages.remove();
+      }
+    }
+    watch(nowMs);
+    logOverdue();
+  }
+
+  private void logOverdue() {
+    while (!overdue.isEmpty() && !window.full()) {
+      if (shard.batchFull()) {
+        shard.afterCommit(activation.pinned(this::logOverdue));
+        return;
+      }
+      Page page = overdue.remove();
+      shard.site().stats().add(HostStats.Event.RESULTS_LOGGED_LATE, page.verdicts.count());
+      page.among.unsecured--;
+      log(page);
+    }
+    advanced.run();
+  }
+}
