@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +59,7 @@ public final class Shard {
   private long lastTicket;
   private Commit.@Nullable Visitor tap;
   private @Nullable Consumer<ActorId> changeListener;
+  private Predicate<ShardMessage.AboutActor> offerListener = _ -> false;
 
   /**
    * {@code onLost} runs if the store refuses the epoch, or a turn fails and memory is not to be
@@ -298,6 +300,16 @@ public final class Shard {
   public boolean send(int region, ShardMessage message) {
     return witnesses.cleared(region)
         && site.links().send(region, number, witnesses.postmark(), message);
+  }
+
+  /** Sets the one listener for {@link #offer}. */
+  public void onOffer(Predicate<ShardMessage.AboutActor> listener) {
+    offerListener = listener;
+  }
+
+  /** Returns whether this very shard took a message in this turn. It may rest on the open batch. */
+  public boolean offer(ShardMessage.AboutActor message) {
+    return offerListener.test(message);
   }
 
   public boolean reaches(int region) {
