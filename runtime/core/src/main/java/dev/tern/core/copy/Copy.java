@@ -16,7 +16,6 @@ import dev.tern.core.link.ShardMessage.Glimpse;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Received;
 import dev.tern.core.link.ShardMessage.Results;
-import dev.tern.core.link.ShardMessage.Submit;
 import dev.tern.core.link.ShardMessage.ToCopy;
 import dev.tern.core.port.Peer;
 import dev.tern.core.sequencer.UpdateBatch;
@@ -80,12 +79,7 @@ public final class Copy extends Activation {
     prefix = new ConfirmedPrefix(type, id, site);
     ConfirmedPrefix shown = new ConfirmedPrefix(type, id, site);
     subscription = new Subscription(shard, id);
-    journal =
-        new Journal(
-            shard,
-            id,
-            this,
-            batch -> subscription.send(new Submit(id, subscription.number(), batch.bytes())));
+    journal = new Journal(shard, id, this, subscription);
     view = new TentativeView(shard, this, journal, subscription, shown::instantiate, this::thaw);
     gate = new ViewGate(shard, this, journal, view);
     deliveries = new VerdictDelivery(shard, id, gate, unheard);
@@ -247,6 +241,16 @@ public final class Copy extends Activation {
         thaw();
       }
     }
+  }
+
+  /**
+   * Saves a push in the open batch, which has the sequencer's save too, and returns whether it has
+   * all of it. Nothing of it is shown or told until that batch is confirmed.
+   */
+  public boolean takeAtOnce(Push push) {
+    return shard.clockS() - usedAtS <= FOLLOWS_FOR_S
+        && image().header().length <= LARGE_BYTES
+        && pushes.takeAtOnce(push);
   }
 
   /**

@@ -60,6 +60,11 @@ final class CopyCheckpointer {
     return !dirty;
   }
 
+  /** Whether no save is due, under way or being put off. */
+  boolean idle() {
+    return !dirty && !staging && !pace.paused();
+  }
+
   void soon() {
     dirty = true;
     pace.request();

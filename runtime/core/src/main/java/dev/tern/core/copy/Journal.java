@@ -15,7 +15,6 @@ import dev.tern.core.store.Store;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +42,9 @@ final class Journal {
     @Nullable UpdateBatch batch;
     @Nullable Entry next;
     boolean journaled;
+
+    /** Whether it has been kept out of the store, because its verdicts may join the open batch. */
+    boolean withheld;
 
     Entry(UpdateBatch batch, long nowMs) {
       this.closedAtMs = nowMs;
@@ -84,8 +86,7 @@ final class Journal {
   private long totalBytes;
   private long residentBytes;
 
-  /** {@code link} passes a batch to the sequencer, and says whether it left. */
-  Journal(Shard shard, ActorId id, Activation activation, Predicate<UpdateBatch> link) {
+  Journal(Shard shard, ActorId id, Activation activation, Subscription link) {
     this.shard = shard;
     this.id = id;
     this.activation = activation;
@@ -215,7 +216,7 @@ final class Journal {
     if (open == null) {
       open = new UpdateBatch.Builder(accepted + 1);
 
-      shard.beforeCommit(activation.pinned(this::closeBatch));
+      shard.beforeCommit(activation.pinned(this::closeForCommit));
     }
     return open;
   }
@@ -269,7 +270,9 @@ final class Journal {
   /** Deletes batches up to a position, in the batch that saves their verdicts and their state. */
   void trim(long position) {
     for (Entry entry = oldest; entry != null && entry.last <= position; entry = entry.next) {
-      obsolete.add(entry.first);
+      if (!entry.withheld) {
+        obsolete.add(entry.first);
+      }
     }
     trimmed = position;
     obsolete.forEach(first -> shard.delete(key(first)));
@@ -324,12 +327,36 @@ final class Journal {
   }
 
   private void closeBatch() {
-    UpdateBatch batch = open == null ? null : open.close(marks::writeRaised);
-    open = null;
-    if (batch == null || batch.count() == 0) {
+    if (takeOpen() instanceof UpdateBatch batch) {
+      store(link(batch), batch);
+    }
+  }
+
+  /** A batch that gets its verdicts in this very commit need not be stored. */
+  private void closeForCommit() {
+    if (!(takeOpen() instanceof UpdateBatch batch)) {
       return;
     }
     Entry entry = link(batch);
+    entry.withheld = sender.offer(entry, batch);
+    if (entry.withheld) {
+      shard.beforeCommit(activation.pinned(() -> store(entry, batch)));
+    } else {
+      store(entry, batch);
+    }
+  }
+
+  private @Nullable UpdateBatch takeOpen() {
+    UpdateBatch batch = open == null ? null : open.close(marks::writeRaised);
+    open = null;
+    return batch == null || batch.count() == 0 ? null : batch;
+  }
+
+  private void store(Entry entry, UpdateBatch batch) {
+    if (entry.last <= trimmed) {
+      return;
+    }
+    entry.withheld = false;
     shard.put(key(batch.first()), batch.bytes());
     shard.afterCommit(
         activation.pinned(

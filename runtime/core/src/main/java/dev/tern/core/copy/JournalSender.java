@@ -5,7 +5,6 @@ import dev.tern.core.link.ShardMessage.Received;
 import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +20,12 @@ final class JournalSender {
 
   private static final int READ_AHEAD_BATCHES = 256;
 
+  /** More would hold up the commit that is about to leave, and share their saves anyway. */
+  private static final int OFFERED_UPDATES = 32;
+
   private final Shard shard;
   private final Journal journal;
-  private final Predicate<UpdateBatch> link;
+  private final Subscription link;
   private final Backoff retry = new Backoff();
   private final SendRate rate = new SendRate();
 
@@ -37,8 +39,7 @@ final class JournalSender {
   private long creditEndsMs = Long.MIN_VALUE;
   private boolean refilling;
 
-  /** {@code link} passes a batch to the sequencer, and says whether it left. */
-  JournalSender(Shard shard, Journal journal, Predicate<UpdateBatch> link) {
+  JournalSender(Shard shard, Journal journal, Subscription link) {
     this.shard = shard;
     this.journal = journal;
     this.link = link;
@@ -51,6 +52,18 @@ final class JournalSender {
     }
     unreceived = unreceived == null ? entry : unreceived;
     unsent = unsent == null ? entry : unsent;
+  }
+
+  /**
+   * Returns whether a sequencer in this shard has taken the newest batch, which is not yet stored.
+   */
+  boolean offer(Journal.Entry newest, UpdateBatch batch) {
+    if (newest != unreceived || batch.count() > OFFERED_UPDATES || !link.offer(batch)) {
+      return false;
+    }
+    flyingBytes += newest.sizeBytes;
+    unsent = null;
+    return true;
   }
 
   boolean sendsNext(Journal.Entry entry) {
@@ -124,7 +137,7 @@ final class JournalSender {
         refill(unsent, nowMs);
         return;
       }
-      if (!link.test(unsent.batch.after(journal.resolved()))) {
+      if (!link.submit(unsent.batch.after(journal.resolved()))) {
         return;
       }
       flyingBytes += unsent.sizeBytes;

@@ -78,6 +78,15 @@ final class PushReceiver {
     }
   }
 
+  /** See {@link Copy#takeAtOnce}. */
+  boolean takeAtOnce(Push push) {
+    if (!subscription.isSteadyUnder(push) || !saves.idle() || !pushed.takeUnconfirmed(push)) {
+      return false;
+    }
+    saves.now();
+    return pushed.decided() == push.position();
+  }
+
   /** A sequencer that was restored has gone back in time, so the prefix is not one of its order. */
   void startOverIfRestored(Location location) {
     if (location.era() <= subscription.sequencer().era()) {

@@ -60,6 +60,13 @@ final class PushedState {
   /** Snapshots up to this serial were of a sequencer that has since been restored. */
   private long undoneSerial = -1;
 
+  /**
+   * The last that was taken before its sequencer had confirmed it, and the last known to be saved.
+   */
+  private long unconfirmedSerial;
+
+  private long confirmedSerial;
+
   private long unsavedSinceMs = NOTHING_WAITS;
   private long savingSinceMs = NOTHING_WAITS;
 
@@ -147,6 +154,35 @@ final class PushedState {
     return true;
   }
 
+  /**
+   * Takes a push that the open batch will confirm, if all before it is shown. Save the copy next.
+   */
+  boolean takeUnconfirmed(Push push) {
+    if (!allShown()
+        || early.reach() != position
+        || decided() != position
+        || journal.spilled()
+        || push.version() < received.version()
+        || push.position() < position
+        || push.position() > journal.accepted()
+        || !received.leadsTo(push)) {
+      return false;
+    }
+    early.add(push.verdicts());
+    if (early.reach() != push.position() || !received.advance(push)) {
+      early.clear();
+      return false;
+    }
+    if (push.position() > position) {
+      shard.site().stats().confirmed(push.sequencer().region(), journal.waitedMs());
+    }
+    serial++;
+    position = push.position();
+    pushedVerdicts = position;
+    unconfirmedSerial = serial;
+    return true;
+  }
+
   /** Takes and shows a state that callers have already been shown, unless it has a later one. */
   void catchUpWith(long version, long glimpsedPosition, byte[] state) {
     if (version > received.version() && glimpsedPosition == position) {
@@ -200,7 +236,7 @@ final class PushedState {
 
   /** An epoch that is ending may have told its successor already what it has shown. */
   void showUnsaved() {
-    if (!allShown() && !shard.tenure().ending()) {
+    if (!allShown() && confirmedSerial >= unconfirmedSerial && !shard.tenure().ending()) {
       showEarly();
     }
   }
@@ -232,6 +268,7 @@ final class PushedState {
   }
 
   private void saved(Snapshot saved) {
+    confirmedSerial = Math.max(confirmedSerial, saved.serial());
     if (saved.serial() <= undoneSerial) {
       return;
     }

@@ -5,8 +5,11 @@ import dev.tern.core.cluster.Cluster;
 import dev.tern.core.directory.Location;
 import dev.tern.core.link.Backoff;
 import dev.tern.core.link.ShardMessage;
+import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.link.ShardMessage.Submit;
 import dev.tern.core.link.ShardMessage.Subscribe;
 import dev.tern.core.port.Peer;
+import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.CommitPipeline;
 import dev.tern.core.shard.Shard;
 import java.util.Objects;
@@ -343,8 +346,31 @@ final class Subscription {
     return shard.reaches(region());
   }
 
+  /** Whether the copy follows under a push's number and from its sequencer, and awaits nothing. */
+  boolean isSteadyUnder(Push push) {
+    return current
+        && !renewing
+        && !settling
+        && !mayHaveGoneBack
+        && !catchingUp()
+        && number == push.subscription()
+        && sequencer.equals(push.sequencer());
+  }
+
+  /** Passes a journaled batch to the sequencer, and says whether it left. */
+  boolean submit(UpdateBatch batch) {
+    return send(new Submit(id, number, batch.bytes()));
+  }
+
+  /** Returns whether the sequencer is in this shard, and has taken a batch of the open commit. */
+  boolean offer(UpdateBatch batch) {
+    return current
+        && sequencer.region() == shard.site().cluster().region()
+        && shard.offer(new Submit(id, number, batch.bytes()));
+  }
+
   boolean send(ShardMessage.ToSequencer message) {
-    if (submittedTo == null && message instanceof ShardMessage.Submit) {
+    if (submittedTo == null && message instanceof Submit) {
       submittedTo = host();
     }
     return reachable() && shard.send(region(), message);

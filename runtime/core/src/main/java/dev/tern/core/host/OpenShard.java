@@ -81,6 +81,7 @@ final class OpenShard {
             StoreKeys.Role.COPY,
             (among, type, id) ->
                 new Copy(among, type, id, archives, clients, unheard, tasks::callAtCopy));
+    shard.onOffer(new HomeShortcut(shard, catalog, ownership, copies)::take);
     shard.meta().storedCopies().start();
     this.estate = new InheritedReceiptTransfer(shard);
     this.horizon = new KeyHorizon(shard, catalog, copies);

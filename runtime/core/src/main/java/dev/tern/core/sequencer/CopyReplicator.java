@@ -15,6 +15,7 @@ import dev.tern.core.link.ShardMessage.ToCopy;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -340,8 +341,25 @@ public final class CopyReplicator {
             lastPages,
             heavy,
             shard.lane().lagMs());
+    boolean taken = !heavy && isInStepHere(follower) && shard.offer(push);
     follower.pushing(version, heavy);
-    send(follower, push, lastBytes + stepBytes);
+    if (taken) {
+      shard.site().stats().add(HostStats.Event.PUSH_TAKEN_AT_ONCE);
+      follower.cachedVersion = version;
+      follower.unwritten.forEach(_ -> follower.takeFirst());
+      follower.unwritten.clear();
+    } else {
+      send(follower, push, lastBytes + stepBytes);
+    }
+  }
+
+  /** Whether it is this region's copy, and has taken all but the save that has just been made. */
+  private boolean isInStepHere(CopyProgress follower) {
+    return follower.region == shard.site().cluster().region()
+        && !follower.catchingUp
+        && follower.cachedVersion == follower.baseVersion
+        && follower.untaken.size() == follower.unwritten.size()
+        && !LiveState.isDeleted(seat.savedState());
   }
 
   private void send(CopyProgress follower, ToCopy message, int bytes) {

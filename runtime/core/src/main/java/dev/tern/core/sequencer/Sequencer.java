@@ -110,13 +110,28 @@ public final class Sequencer {
     CopyProgress follower = feed.follower(region);
     switch (message) {
       case Subscribe it -> feed.subscribe(follower, it);
-      case Submit it -> submit(follower, it);
+      case Submit it -> {
+        if (admit(follower, it)) {
+          orderer.scheduleSlice();
+        } else {
+          room.redirect(follower, UpdateBatch.of(it.batch()));
+        }
+      }
       case Cached it -> {
         feed.cached(follower, it);
         orderer.scheduleSlice();
       }
       case ResultsStored it -> verdicts.stored(follower, it.ticket());
     }
+  }
+
+  /** Takes a batch of this region's copy, and orders it in this turn if it can. */
+  public boolean takeAtOnce(Submit message) {
+    boolean admitted = admit(feed.follower(shard.site().cluster().region()), message);
+    if (admitted) {
+      orderer.slice();
+    }
+    return admitted;
   }
 
   /**
@@ -130,7 +145,8 @@ public final class Sequencer {
     if (before > follower.received && follower.received == follower.position) {
       feed.skipTo(follower, before);
     }
-    batches.forEach(batch -> receive(follower, batch));
+    batches.forEach(batch -> room.admit(follower, batch));
+    orderer.scheduleSlice();
   }
 
   /** Whether another thread has the running state, so that the loop must leave it alone. */
@@ -187,21 +203,12 @@ public final class Sequencer {
     room.vacate();
   }
 
-  private void submit(CopyProgress follower, Submit message) {
-    UpdateBatch batch = UpdateBatch.of(message.batch());
-    if (receive(follower, batch)) {
+  private boolean admit(CopyProgress follower, Submit message) {
+    boolean admitted = room.admit(follower, UpdateBatch.of(message.batch()));
+    if (admitted) {
       feed.enrol(follower, message.subscription());
       orderer.heardFrom(follower.region);
       room.acknowledge(follower);
-    } else {
-      room.redirect(follower, batch);
-    }
-  }
-
-  private boolean receive(CopyProgress follower, UpdateBatch batch) {
-    boolean admitted = room.admit(follower, batch);
-    if (admitted) {
-      orderer.scheduleSlice();
     }
     return admitted;
   }
