@@ -1,0 +1,79 @@
+package dev.tern.testkit.backlog;
+
+import dev.tern.core.shard.HostStats;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.tern.testkit.world.SimLinks;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.tern.core.shard.HostThresholds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+
+/** A busy region stores its own results, and its sequencer logs only their ranges. */
+final class StoredResultsTest {
+  private final ArenaCluster arena = new ArenaCluster(1L << 30, HostThresholds.DEFAULTS.withOffloadedUpdates(16));
+
+  @Test
+  void mostResultsAreNeverInTheSequencersLog() {
+    arena.playAbroad(4000);
+    arena.assertAllHaveTheirResults();
+
+    assertThat(arena.count(HostStats.Event.RESULTS_STORED_AHEAD)).isGreaterThan(3500);
+    assertThat(arena.count(HostStats.Event.RESULTS_LOGGED_LATE)).isZero();
+  }
+
+  /** A burst starts it, and from then on each save waits a round trip and gathers as much. */
+  @BeforeEach
+  void theOtherRegionIsBusy() {
+    for (int i = 0; i < 500; i++) {
+      arena.score(arena.abroad);
+    }
+    arena.playAbroad(1000);
+    assertThat(arena.count(HostStats.Event.RESULTS_STORED_AHEAD)).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, 130, 220, 310, 400, 550})
+  void everyResultOutlivesACrashOfBothHosts(int laterMs) {
+    arena.world.runForMs(laterMs);
+    ArenaCluster.restart(arena.home);
+    ArenaCluster.restart(arena.away);
+
+    arena.assertAllHaveTheirResults();
+  }
+
+  /** The home region's scores shift the versions, so a page from before the crash would be wrong. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 70, 140})
+  void resultsThatACrashedSequencerSentAreNotTakenForItsSuccessors(int laterMs) {
+    arena.playAbroad(laterMs);
+    arena.score(arena.atHome);
+    arena.playAbroad(50);
+    ArenaCluster.restart(arena.home);
+    arena.playAbroad(4000);
+
+    arena.assertAllHaveTheirResults();
+  }
+
+  @Test
+  void resultsThatDoNotReachTheirRegionAreLoggedAfterAll() {
+    SimLinks.Cut outwards = (from, to) -> from.region().equals("home") && to.region().equals("away");
+    arena.cluster.links().add(outwards);
+    arena.playAbroad(3000);
+    assertThat(arena.count(HostStats.Event.RESULTS_LOGGED_LATE)).isPositive();
+    ArenaCluster.restart(arena.home);
+    arena.cluster.links().remove(outwards);
+
+    arena.assertAllHaveTheirResults();
+  }
+
+  @Test
+  void theyOutliveAHandover() {
+    arena.home.nodes().getFirst().requestLeave("away");
+    arena.playAbroad(4000);
+
+    assertThat(arena.count(HostStats.Event.HANDOVER_STARTED)).isOne();
+    arena.assertAllHaveTheirResults();
+  }
+}
