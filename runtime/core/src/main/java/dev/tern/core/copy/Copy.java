@@ -23,6 +23,7 @@ import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.sight.ActorInspection;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,11 +56,13 @@ public final class Copy extends Activation {
   private final CopyCallHandler teller;
   private final PushReceiver pushes;
   private final HeldCalls anteroom;
+  private final ViewSnapshots snapshots;
 
   /** Takes the call of a task, and whether the actor's deletion has been confirmed. */
   private final BiConsumer<CallAttempt, Boolean> tasks;
 
   private @Nullable StorelessCopy standIn;
+  private boolean hasTail;
   private long usedAtS;
   private long savedUsedAtS;
 
@@ -114,11 +117,21 @@ public final class Copy extends Activation {
             page -> receipts.decide(results.whole(page)));
     pushes = new PushReceiver(shard, id, prefix, pushed, journal, subscription, saves);
     anteroom = new HeldCalls(shard, this, subscription, view, this::serve, this::thaw);
+    snapshots = new ViewSnapshots(shard, this, journal, view, saves, this::basis);
   }
 
-  /** Runs an update, or a query of the tentative or confirmed view. */
-  public void enter(CallAttempt attempt) {
-    if (standIn == null && !loaded() && !hasOutbox()) {
+  /** Runs an update, a run of them, or a query of the tentative or confirmed view. */
+  public void enter(CallAttempt first) {
+    for (CallAttempt next = first; next != null; ) {
+      CallAttempt attempt = next;
+      // A stand-in knows no runs.
+      next = loaded() ? null : attempt.leaveRun();
+      enterWhole(attempt);
+    }
+  }
+
+  private void enterWhole(CallAttempt attempt) {
+    if (standIn == null && !loaded() && !hasOutbox() && !hasTail) {
       standIn =
           new StorelessCopy(shard, type, this, journal, numbered, receipts, teller, footprint);
     }
@@ -127,6 +140,20 @@ public final class Copy extends Activation {
     } else {
       load(attempt.place());
     }
+  }
+
+  /** Takes up what a neighbour held of the journal, in order. No call has come yet. */
+  void inherit(List<TailPart> tail) {
+    hasTail = true;
+    submit(
+        () -> {
+          usedAtS = shard.clockS();
+          tail.forEach(teller::inherit);
+          view.forget();
+          if (!journal.isEmpty()) {
+            follow();
+          }
+        });
   }
 
   /** Passes the call of a task on, once the copy knows as much as it would for a query. */
@@ -290,6 +317,11 @@ public final class Copy extends Activation {
   }
 
   @Override
+  protected byte @Nullable [] restoreSummary(byte[] entry) {
+    return ViewSnapshot.isOne(entry) ? snapshots.restore(entry, type) : null;
+  }
+
+  @Override
   protected void restoreEntry(byte[] entry) {
     if (StoredResults.isEntry(entry)) {
       results.restore(entry);
@@ -352,6 +384,7 @@ public final class Copy extends Activation {
     }
     journal.pursue(nowMs, subscription.reachable());
     view.pursue(nowMs);
+    snapshots.pursue(nowMs);
   }
 
   @Override
@@ -375,6 +408,11 @@ public final class Copy extends Activation {
     footprint.release();
     journal.discard();
     results.discard();
+  }
+
+  private ViewSnapshot.Basis basis() {
+    return new ViewSnapshot.Basis(
+        prefix.version(), pushed.position(), pushed.decided(), subscription.sequencer().era());
   }
 
   private void thaw() {
@@ -409,6 +447,7 @@ public final class Copy extends Activation {
     savedVerdicts = pushed.decided();
     journal.trim(savedVerdicts);
     results.trim(savedVerdicts);
+    snapshots.headerSaved();
     pushed.showOnceSaved();
     if (subscription.settling() || subscription.catchingUp()) {
       shard.afterCommit(pinned(this::thaw));

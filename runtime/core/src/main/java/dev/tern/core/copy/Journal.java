@@ -1,6 +1,8 @@
 package dev.tern.core.copy;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
@@ -52,6 +54,15 @@ final class Journal {
       this.last = batch.last();
       this.sizeBytes = batch.bytes().length;
       this.batch = batch;
+    }
+
+    /** One that is only in the store. */
+    Entry(long first, long last, int sizeBytes, long nowMs) {
+      this.closedAtMs = nowMs;
+      this.first = first;
+      this.last = last;
+      this.sizeBytes = sizeBytes;
+      this.journaled = true;
     }
   }
 
@@ -211,6 +222,29 @@ final class Journal {
     journaled(link(batch));
   }
 
+  /** Closes the open batch, and gives the place and size of each batch, and the ids in them. */
+  byte[] writeIndex() {
+    closeBatch();
+    Output out = new Output().writeVarLong(oldest == null ? 0 : oldest.first).writeVarLong(entries);
+    for (Entry entry = oldest; entry != null; entry = entry.next) {
+      out.writeVarLong(entry.last - entry.first).writeVarLong(entry.sizeBytes);
+    }
+    ids.write(out);
+    return out.toBytes();
+  }
+
+  /** Takes up those batches as spilled ones, without reading them. */
+  void restoreIndex(Input in) {
+    long first = in.readVarLong();
+    long nowMs = shard.site().loop().millis();
+    for (int left = in.readCount(); left > 0; left--) {
+      first = link(new Entry(first, first + in.readVarLong(), in.readVarInt(), nowMs)).last + 1;
+    }
+    shard.site().stats().addBacklog(first - 1 - accepted);
+    accepted = first - 1;
+    ids.restore(in);
+  }
+
   /** The batch that the next update will join. */
   UpdateBatch.Builder joining() {
     if (open == null) {
@@ -298,11 +332,7 @@ final class Journal {
   }
 
   /** Reads some stored batches, from an entry's on. One that has been resolved may be missing. */
-  void read(Entry from, Consumer<List<UpdateBatch>> then) {
-    read(from, REFILL_BYTES, then);
-  }
-
-  private void read(Entry from, int bytes, Consumer<List<UpdateBatch>> then) {
+  void read(Entry from, int bytes, Consumer<List<UpdateBatch>> then) {
     shard.scan(
         key(from.first),
         key(Long.MAX_VALUE),
@@ -367,11 +397,13 @@ final class Journal {
   }
 
   private Entry link(UpdateBatch batch) {
-    long nowMs = shard.site().loop().millis();
-    Entry entry = new Entry(batch, nowMs);
+    reside(batch.bytes().length);
+    return link(new Entry(batch, shard.site().loop().millis()));
+  }
+
+  private Entry link(Entry entry) {
     if (newest == null) {
       oldest = entry;
-
     } else {
       newest.next = entry;
     }
@@ -379,7 +411,6 @@ final class Journal {
     sender.added(entry);
     entries++;
     totalBytes += entry.sizeBytes;
-    reside(entry.sizeBytes);
     return entry;
   }
 

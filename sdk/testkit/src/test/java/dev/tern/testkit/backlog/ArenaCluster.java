@@ -1,24 +1,24 @@
 package dev.tern.testkit.backlog;
 
-import dev.tern.api.spi.Answer;
-import dev.tern.core.shard.HostThresholds;
-import dev.tern.testkit.cluster.SimRegion;
-import dev.tern.testkit.cluster.Wiring;
-import dev.tern.core.shard.HostStats;
-import dev.tern.testkit.cluster.SimClient;
-import java.util.ArrayList;
-import java.util.BitSet;
-import dev.tern.core.caller.CallerSettings;
-import java.util.List;
-import dev.tern.testkit.cluster.RegionShape;
-import dev.tern.core.shard.StoreKeys;
-import dev.tern.testkit.world.World;
-import dev.tern.testkit.cluster.SimCluster;
-import dev.tern.core.Catalog;
-import dev.tern.core.ActorId;
-import dev.tern.testkit.cluster.SimNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.Catalog;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.HostThresholds;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /** An arena whose sequencer is at home, and a second region that uses it. Each has one node. */
@@ -26,7 +26,8 @@ final class ArenaCluster {
   static final int SCORE_BYTES = 4000;
 
   final World world = new World(1);
-  final SimCluster cluster = new SimCluster(world, new Catalog(List.of(ArenaType.INSTANCE)), Wiring.DIRECT);
+  final SimCluster cluster =
+      new SimCluster(world, new Catalog(List.of(ArenaType.INSTANCE)), Wiring.DIRECT);
   final SimRegion home;
   final SimRegion away;
   final SimClient atHome;
@@ -50,11 +51,15 @@ final class ArenaCluster {
 
   void score(SimClient client) {
     submitted++;
-    client.caller().call(ArenaRef.Requests.score("a", new byte[SCORE_BYTES]), answer -> {
-      if (!(answer instanceof Answer.Tentative)) {
-        verdicts.add(answer);
-      }
-    });
+    client
+        .caller()
+        .call(
+            ArenaRef.Requests.score("a", new byte[SCORE_BYTES]),
+            answer -> {
+              if (!(answer instanceof Answer.Tentative)) {
+                verdicts.add(answer);
+              }
+            });
   }
 
   /** The other region scores once a millisecond. */
@@ -74,7 +79,9 @@ final class ArenaCluster {
     region.nodes().forEach(SimNode::start);
   }
 
-  /** Each score must be confirmed once, with the result of its version, and leave nothing behind. */
+  /**
+   * Each score must be confirmed once, with the result of its version, and leave nothing behind.
+   */
   void assertAllHaveTheirResults() {
     world.runUntil(() -> verdicts.size() == submitted, 60_000);
     BitSet versions = new BitSet();
@@ -83,14 +90,17 @@ final class ArenaCluster {
       Answer.Confirmed confirmed = (Answer.Confirmed) verdict;
       byte[] expected = new byte[SCORE_BYTES];
       new SplittableRandom(confirmed.version()).nextBytes(expected);
-      assertThat(confirmed.result()).as("the result of version %d", confirmed.version()).endsWith(expected);
+      assertThat(confirmed.result())
+          .as("the result of version %d", confirmed.version())
+          .endsWith(expected);
       versions.set((int) confirmed.version());
     }
     assertThat(versions.cardinality()).isEqualTo(submitted).isEqualTo(versions.length() - 1);
 
     world.runForMs(10_000);
     int shard = ActorId.of(ArenaType.INSTANCE.id(), "a").shard();
-    assertThat(cluster.regions()).allSatisfy(it -> assertThat(it.store().keys(shard, StoreKeys.outboxes())).isEmpty());
+    assertThat(cluster.regions())
+        .allSatisfy(it -> assertThat(it.store().keys(shard, StoreKeys.outboxes())).isEmpty());
     assertThat(count(HostStats.Event.SHARD_CRASHED)).isZero();
   }
 }

@@ -1,13 +1,13 @@
 package dev.tern.testkit.backlog;
 
-import dev.tern.core.link.ShardMessage.Submit;
-import dev.tern.core.link.ShardEnvelope;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import dev.tern.testkit.world.SimLinks;
-import dev.tern.core.shard.HostThresholds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.core.link.ShardEnvelope;
+import dev.tern.core.link.ShardMessage.Submit;
+import dev.tern.core.shard.HostThresholds;
+import dev.tern.testkit.world.SimLinks;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** A region sends no more than its sequencer has room for, and little of it twice. */
 final class CreditTest {
@@ -16,11 +16,15 @@ final class CreditTest {
 
   @BeforeEach
   void countWhatIsSubmitted() {
-    arena.cluster.internet().onSend((_, message) -> {
-      if (message instanceof ShardEnvelope it && it.body() instanceof Submit submit) {
-        sentBytes += submit.batch().length;
-      }
-    });
+    arena
+        .cluster
+        .internet()
+        .onSend(
+            (_, message) -> {
+              if (message instanceof ShardEnvelope it && it.body() instanceof Submit submit) {
+                sentBytes += submit.batch().length;
+              }
+            });
   }
 
   @Test

@@ -1,16 +1,16 @@
 package dev.tern.testkit.backlog;
 
-import dev.tern.core.shard.StoreKeys;
-import dev.tern.core.shard.HostStats;
-import java.util.ArrayList;
-import dev.tern.api.View;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import dev.tern.core.ActorId;
-import dev.tern.api.spi.Answer;
-import dev.tern.core.shard.HostThresholds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.View;
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.HostThresholds;
+import dev.tern.core.shard.StoreKeys;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** An update in its sequencer's own region is ordered and decided in one commit. */
 final class HomeCommitTest {
@@ -24,7 +24,9 @@ final class HomeCommitTest {
     List<Answer> answers = new ArrayList<>();
     arena.atHome.caller().call(ArenaRef.Requests.note("a", new byte[1]), answers::add);
 
-    assertThat(arena.world.runUntil(() -> !arena.home.store().keys(id.shard(), journal).isEmpty(), 75)).isFalse();
+    assertThat(
+            arena.world.runUntil(() -> !arena.home.store().keys(id.shard(), journal).isEmpty(), 75))
+        .isFalse();
     assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
   }
 
@@ -36,10 +38,16 @@ final class HomeCommitTest {
     arena.atHome.caller().call(ArenaRef.Requests.note("a", new byte[1]), answers::add);
     for (int i = 0; i < 20; i++) {
       arena.world.runForMs(200);
-      arena.atHome.caller().call(ArenaRef.Requests.scores("a").withView(View.CONFIRMED), answers::add);
+      arena
+          .atHome
+          .caller()
+          .call(ArenaRef.Requests.scores("a").withView(View.CONFIRMED), answers::add);
     }
 
     assertThat(arena.count(HostStats.Event.PUSH_TAKEN_AT_ONCE)).isEqualTo(takenBefore + 1);
-    assertThat(answers).filteredOn(Answer.Confirmed.class::isInstance).isNotEmpty().allMatch(it -> ((Answer.Confirmed) it).version() == 2);
+    assertThat(answers)
+        .filteredOn(Answer.Confirmed.class::isInstance)
+        .isNotEmpty()
+        .allMatch(it -> ((Answer.Confirmed) it).version() == 2);
   }
 }

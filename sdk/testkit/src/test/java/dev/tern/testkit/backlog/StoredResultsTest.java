@@ -1,18 +1,19 @@
 package dev.tern.testkit.backlog;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.HostThresholds;
+import dev.tern.testkit.world.SimLinks;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import dev.tern.testkit.world.SimLinks;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.tern.core.shard.HostThresholds;
-import static org.assertj.core.api.Assertions.assertThat;
-
 
 /** A busy region stores its own results, and its sequencer logs only their ranges. */
 final class StoredResultsTest {
-  private final ArenaCluster arena = new ArenaCluster(1L << 30, HostThresholds.DEFAULTS.withOffloadedUpdates(16));
+  private final ArenaCluster arena =
+      new ArenaCluster(1L << 30, HostThresholds.DEFAULTS.withOffloadedUpdates(16));
 
   @Test
   void mostResultsAreNeverInTheSequencersLog() {
@@ -43,7 +44,9 @@ final class StoredResultsTest {
     arena.assertAllHaveTheirResults();
   }
 
-  /** The home region's scores shift the versions, so a page from before the crash would be wrong. */
+  /**
+   * The home region's scores shift the versions, so a page from before the crash would be wrong.
+   */
   @ParameterizedTest
   @ValueSource(ints = {0, 70, 140})
   void resultsThatACrashedSequencerSentAreNotTakenForItsSuccessors(int laterMs) {
@@ -58,7 +61,8 @@ final class StoredResultsTest {
 
   @Test
   void resultsThatDoNotReachTheirRegionAreLoggedAfterAll() {
-    SimLinks.Cut outwards = (from, to) -> from.region().equals("home") && to.region().equals("away");
+    SimLinks.Cut outwards =
+        (from, to) -> from.region().equals("home") && to.region().equals("away");
     arena.cluster.links().add(outwards);
     arena.playAbroad(3000);
     assertThat(arena.count(HostStats.Event.RESULTS_LOGGED_LATE)).isPositive();
