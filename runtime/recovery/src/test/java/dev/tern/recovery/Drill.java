@@ -12,10 +12,12 @@ import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.host.HostSettings;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Result;
+import dev.tern.core.shard.HostThresholds;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.RegionShape;
@@ -86,6 +88,10 @@ final class Drill {
 
   /** The operator is in the first region. */
   Drill(long seed, String name, int formerRegions, String... regionNames) {
+    this(seed, name, formerRegions, HostThresholds.DEFAULTS, regionNames);
+  }
+
+  Drill(long seed, String name, int formerRegions, HostThresholds sizes, String... regionNames) {
     this.world = new World(seed);
     this.name = name;
     this.cluster =
@@ -93,6 +99,11 @@ final class Drill {
             world,
             PROBES,
             new Wiring() {
+              @Override
+              public HostSettings settings(HostSettings defaults) {
+                return defaults.withThresholds(sizes);
+              }
+
               @Override
               public Directory directory(Directory directory, Loop loop) {
                 return lagging(directory);

@@ -8,6 +8,7 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.shard.HostThresholds;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.testkit.probe.MultiProbeRef;
@@ -29,7 +30,11 @@ final class StoppedCopiesTest {
   private static final ActorId LOBBY = ActorId.of(MultiProbeType.INSTANCE.id(), "lobby");
   private static final long LONG_TAG = 1L << 60;
 
-  private final Drill old = new Drill(1, "tern", 0, "east");
+  /** Even one update is then too many to be decided in the commit that would journal it. */
+  private static final HostThresholds ALL_JOURNALED =
+      HostThresholds.DEFAULTS.withOffloadedUpdates(15);
+
+  private final Drill old = new Drill(1, "tern", 0, ALL_JOURNALED, "east");
   private final Drill next = new Drill(2, "tern-2", 1, "east");
   private final SimStore store = old.region("east").store();
   private final List<String> receipts = new ArrayList<>();

@@ -20,8 +20,11 @@ final class JournalSender {
 
   private static final int READ_AHEAD_BATCHES = 256;
 
-  /** More would hold up the commit that is about to leave, and share their saves anyway. */
-  private static final int OFFERED_UPDATES = 32;
+  /**
+   * A larger part of what is ordered beside the loop would hold up the commit that is about to
+   * leave.
+   */
+  private static final int OFFERED_DIVISOR = 16;
 
   private final Shard shard;
   private final Journal journal;
@@ -58,7 +61,8 @@ final class JournalSender {
    * Returns whether a sequencer in this shard has taken the newest batch, which is not yet stored.
    */
   boolean offer(Journal.Entry newest, UpdateBatch batch) {
-    if (newest != unreceived || batch.count() > OFFERED_UPDATES || !link.offer(batch)) {
+    int mostUpdates = shard.site().thresholds().updatesAtOnce();
+    if (newest != unreceived || batch.count() > mostUpdates || !link.offer(batch)) {
       return false;
     }
     flyingBytes += newest.sizeBytes;

@@ -341,7 +341,11 @@ public final class CopyReplicator {
             lastPages,
             heavy,
             shard.lane().lagMs());
-    boolean taken = !heavy && isInStepHere(follower) && shard.offer(push);
+    boolean taken =
+        !heavy
+            && verdicts <= shard.site().thresholds().updatesAtOnce()
+            && isInStepHere(follower)
+            && shard.offer(push);
     follower.pushing(version, heavy);
     if (taken) {
       shard.site().stats().add(HostStats.Event.PUSH_TAKEN_AT_ONCE);

@@ -70,7 +70,7 @@ public final class Sequencer {
   private long pendingUpdates;
   private long checkpointAtMs;
   private boolean staging;
-  private boolean savedWhole;
+  private boolean mayStage;
 
   /** Whether a save was asked for while one was under way. */
   private boolean saveAgain;
@@ -180,8 +180,8 @@ public final class Sequencer {
    * once.
    */
   public void retire() {
+    retired = true;
     orderer.retire();
-    savedWhole = false;
     if (pending == null) {
       orderer.checkpoint(true);
     }
@@ -193,7 +193,6 @@ public final class Sequencer {
       }
       publish();
     }
-    retired = true;
     feed.followers().forEach(follower -> follower.inbox.clear());
     discard();
   }
@@ -236,6 +235,7 @@ public final class Sequencer {
   private void took(@Nullable StateCheckpoint checkpoint, long updates) {
     pending = checkpoint;
     pendingUpdates = updates;
+    mayStage = checkpoint != null && checkpoint.change() == null && !retired;
     checkpointAtMs = shard.site().loop().millis();
     if (checkpoint == null) {
       publish();
@@ -258,7 +258,7 @@ public final class Sequencer {
     if (shard.batchFull()) {
       staging = true;
       shard.afterCommit(activation.pinned(this::staged));
-    } else if (savedWhole && pending.change() == null && shard.staged().suits(state.length)) {
+    } else if (mayStage && shard.staged().suits(state.length)) {
       staging = true;
       shard.staged().write(state, activation.pinned(this::staged));
     } else {
@@ -268,7 +268,7 @@ public final class Sequencer {
 
   private void staged() {
     staging = false;
-    savedWhole = false;
+    mayStage = false;
     advance();
   }
 
@@ -312,7 +312,7 @@ public final class Sequencer {
       seat.saveCheckpoint(checkpoint.version(), state, change);
     }
     feed.saved(versionBefore, change);
-    savedWhole = change == null;
+
     return change == null ? state.length : change.length;
   }
 }

@@ -23,6 +23,13 @@ public record HostThresholds(
   public static final HostThresholds DEFAULTS =
       new HostThresholds(4 << 20, 32 << 10, 60 << 10, 512, 128 << 10);
 
+  /**
+   * So many of a home region's updates are decided in one commit. More would hold that commit up.
+   */
+  public int updatesAtOnce() {
+    return offloadedUpdates / 16;
+  }
+
   public HostThresholds withOffloadedUpdates(int updates) {
     return new HostThresholds(commitBytes, verdictPageBytes, pushBytes, updates, stagedPieceBytes);
   }
