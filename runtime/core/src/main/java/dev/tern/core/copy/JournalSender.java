@@ -20,12 +20,6 @@ final class JournalSender {
 
   private static final int READ_AHEAD_BATCHES = 256;
 
-  /**
-   * A larger part of what is ordered beside the loop would hold up the commit that is about to
-   * leave.
-   */
-  private static final int OFFERED_DIVISOR = 16;
-
   private final Shard shard;
   private final Journal journal;
   private final Subscription link;
