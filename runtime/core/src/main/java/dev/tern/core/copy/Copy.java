@@ -14,7 +14,8 @@ import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardMessage.Ahead;
 import dev.tern.core.link.ShardMessage.Glimpse;
 import dev.tern.core.link.ShardMessage.Push;
-import dev.tern.core.link.ShardMessage.Submit;
+import dev.tern.core.link.ShardMessage.Received;
+import dev.tern.core.link.ShardMessage.Results;
 import dev.tern.core.link.ShardMessage.ToCopy;
 import dev.tern.core.port.Peer;
 import dev.tern.core.sequencer.UpdateBatch;
@@ -43,6 +44,7 @@ public final class Copy extends Activation {
   private final Journal journal;
   private final TentativeView view;
   private final PushedState pushed;
+  private final StoredResults results;
   private final ViewGate gate;
   private final VerdictDelivery deliveries;
   private final CopyCheckpointer saves;
@@ -80,12 +82,7 @@ public final class Copy extends Activation {
     prefix = new ConfirmedPrefix(type, id, site);
     ConfirmedPrefix shown = new ConfirmedPrefix(type, id, site);
     subscription = new Subscription(shard, id);
-    journal =
-        new Journal(
-            shard,
-            id,
-            this,
-            batch -> subscription.send(new Submit(id, subscription.number(), batch.bytes())));
+    journal = new Journal(shard, id, this, subscription);
     view = new TentativeView(shard, this, journal, subscription, shown::instantiate, this::thaw);
     gate = new ViewGate(shard, this, journal, view);
     deliveries = new VerdictDelivery(shard, id, gate, unheard);
@@ -107,7 +104,17 @@ public final class Copy extends Activation {
             saves,
             queues,
             footprint);
-    pushed = new PushedState(shard, this, prefix, shown, journal, view, saves, receipts::decide);
+    results = new StoredResults(shard, id);
+    pushed =
+        new PushedState(
+            shard,
+            this,
+            prefix,
+            shown,
+            journal,
+            view,
+            saves,
+            page -> receipts.decide(results.whole(page)));
     pushes = new PushReceiver(shard, id, prefix, pushed, journal, subscription, saves);
     anteroom = new HeldCalls(shard, this, subscription, view, this::serve, this::thaw);
     snapshots = new ViewSnapshots(shard, this, journal, view, saves, this::basis);
@@ -254,11 +261,23 @@ public final class Copy extends Activation {
         journal.sequencerAtWork();
         pushed.addVerdicts(it.verdicts());
       }
+      case Results it -> results.store(it, pushed.decided(), journal.closedThrough());
+      case Received it -> journal.take(it);
       case Push it -> {
         pushes.take(it, shard.clockS() - usedAtS > FOLLOWS_FOR_S);
         thaw();
       }
     }
+  }
+
+  /**
+   * Saves a push in the open batch, which has the sequencer's save too, and returns whether it has
+   * all of it. Nothing of it is shown or told until that batch is confirmed.
+   */
+  public boolean takeAtOnce(Push push) {
+    return shard.clockS() - usedAtS <= FOLLOWS_FOR_S
+        && image().header().length <= LARGE_BYTES
+        && pushes.takeAtOnce(push);
   }
 
   /**
@@ -304,6 +323,10 @@ public final class Copy extends Activation {
 
   @Override
   protected void restoreEntry(byte[] entry) {
+    if (StoredResults.isEntry(entry)) {
+      results.restore(entry);
+      return;
+    }
     UpdateBatch batch = UpdateBatch.of(entry);
     journal.restore(batch);
     numbered.restore(batch);
@@ -384,6 +407,7 @@ public final class Copy extends Activation {
     super.discard();
     footprint.release();
     journal.discard();
+    results.discard();
   }
 
   private ViewSnapshot.Basis basis() {
@@ -422,6 +446,7 @@ public final class Copy extends Activation {
     save(header.toBytes(site.scratch()), prefix.state(), change);
     savedVerdicts = pushed.decided();
     journal.trim(savedVerdicts);
+    results.trim(savedVerdicts);
     snapshots.headerSaved();
     pushed.showOnceSaved();
     if (subscription.settling() || subscription.catchingUp()) {

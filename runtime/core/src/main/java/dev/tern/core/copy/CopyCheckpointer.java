@@ -60,6 +60,11 @@ final class CopyCheckpointer {
     return !dirty;
   }
 
+  /** Whether no save is due, under way or being put off. */
+  boolean idle() {
+    return !dirty && !staging && !pace.paused();
+  }
+
   void soon() {
     dirty = true;
     pace.request();
@@ -72,6 +77,11 @@ final class CopyCheckpointer {
   void beforeTelling() {
     deliveries.hold(true);
     soon();
+  }
+
+  /** Ends the pause before a save that has been asked for. */
+  void hurry() {
+    pace.hurry();
   }
 
   /** Holds a verdict that is on record until that record is confirmed. */

@@ -6,8 +6,8 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
-import dev.tern.core.link.Backoff;
 import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.link.ShardMessage.Received;
 import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
@@ -17,7 +17,6 @@ import dev.tern.core.store.Store;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +35,6 @@ final class Journal {
   /** What stays in memory of a batch that has been spilled. */
   private static final int ENTRY_BYTES = 64;
 
-  /** A backlog leaves a little at a time. Each commit, each push and each chore sends more. */
-  private static final int SENT_BYTES_A_TURN = 512 << 10;
-
-  /** Until the sequencer has granted any. */
-  private static final int FIRST_CREDIT_BYTES = 1 << 20;
-
   /** One batch. */
   static final class Entry {
     final long first;
@@ -51,6 +44,9 @@ final class Journal {
     @Nullable UpdateBatch batch;
     @Nullable Entry next;
     boolean journaled;
+
+    /** Whether it has been kept out of the store, because its verdicts may join the open batch. */
+    boolean withheld;
 
     Entry(UpdateBatch batch, long nowMs) {
       this.closedAtMs = nowMs;
@@ -73,16 +69,15 @@ final class Journal {
   private final Shard shard;
   private final ActorId id;
   private final Activation activation;
-  private final Predicate<UpdateBatch> sender;
+  private final JournalSender sender;
   private final QueuedIds ids = new QueuedIds();
   private final StreamWatermarks marks = new StreamWatermarks();
-  private final Backoff retry = new Backoff();
+
   private final BacklogThrottle throttle = new BacklogThrottle();
-  private final SendRate rate = new SendRate();
 
   private @Nullable Entry oldest;
   private @Nullable Entry newest;
-  private @Nullable Entry unsent;
+
   private UpdateBatch.@Nullable Builder open;
 
   /** Positions: of the last update with a verdict, and of the last one accepted. */
@@ -101,16 +96,12 @@ final class Journal {
   private long entries;
   private long totalBytes;
   private long residentBytes;
-  private long sentBytes;
-  private int creditBytes = FIRST_CREDIT_BYTES;
-  private boolean refilling;
 
-  /** {@code sender} passes a batch to the sequencer, and says whether it left. */
-  Journal(Shard shard, ActorId id, Activation activation, Predicate<UpdateBatch> sender) {
+  Journal(Shard shard, ActorId id, Activation activation, Subscription link) {
     this.shard = shard;
     this.id = id;
     this.activation = activation;
-    this.sender = sender;
+    this.sender = new JournalSender(shard, this, link);
   }
 
   void startAt(long position) {
@@ -168,6 +159,16 @@ final class Journal {
 
   long totalBytes() {
     return totalBytes;
+  }
+
+  /** The time from the oldest batch to the newest. */
+  long grewForMs() {
+    return oldest == null || newest == null ? 0 : newest.closedAtMs - oldest.closedAtMs;
+  }
+
+  /** The first batch that is not wholly resolved. */
+  @Nullable Entry head() {
+    return oldest;
   }
 
   /** The memory that spilling does not free. */
@@ -249,7 +250,7 @@ final class Journal {
     if (open == null) {
       open = new UpdateBatch.Builder(accepted + 1);
 
-      shard.beforeCommit(activation.pinned(this::closeBatch));
+      shard.beforeCommit(activation.pinned(this::closeForCommit));
     }
     return open;
   }
@@ -264,13 +265,17 @@ final class Journal {
     }
   }
 
-  /** Takes a push's credit. If it brought verdicts, nothing need be sent again for a while. */
-  void grant(Push push, boolean progress) {
-    creditBytes = push.creditBytes();
+  /** Notes a push, and whether it brought verdicts. */
+  void pushed(Push push, boolean progress) {
     throttle.storeLags(push.storeLagMs(), shard.site().loop().millis());
     if (progress) {
-      retry.restart(shard.site().loop().millis());
+      sender.progressed();
     }
+  }
+
+  void take(Received news) {
+    throttle.storeLags(news.storeLagMs(), shard.site().loop().millis());
+    sender.take(news);
   }
 
   /** Forgets the batches up to a position, whose ids the caller has taken out. */
@@ -289,21 +294,19 @@ final class Journal {
       entries--;
       totalBytes -= oldest.sizeBytes;
       reside(oldest.batch == null ? 0 : -oldest.sizeBytes);
-      if (oldest == unsent) {
-        unsent = oldest.next;
-      } else {
-        sentBytes -= oldest.sizeBytes;
-      }
     }
     newest = oldest == null ? null : newest;
-    retry.restart(shard.site().loop().millis());
-    send();
+    sender.skipThrough(position);
+    sender.progressed();
+    sender.send();
   }
 
   /** Deletes batches up to a position, in the batch that saves their verdicts and their state. */
   void trim(long position) {
     for (Entry entry = oldest; entry != null && entry.last <= position; entry = entry.next) {
-      obsolete.add(entry.first);
+      if (!entry.withheld) {
+        obsolete.add(entry.first);
+      }
     }
     trimmed = position;
     obsolete.forEach(first -> shard.delete(key(first)));
@@ -313,13 +316,9 @@ final class Journal {
   /** Sends on, or again from the oldest batch if nothing has been resolved for too long. */
   void pursue(long nowMs, boolean reachable) {
     if (!reachable) {
-      retry.expedite();
       throttle.interrupt();
-    } else if (sentBytes > 0 && retry.fire(nowMs)) {
-      rewind();
-    } else {
-      send();
     }
+    sender.pursue(nowMs, reachable);
   }
 
   /** Sends all again, to a sequencer in a new place. */
@@ -329,19 +328,14 @@ final class Journal {
   }
 
   void rewind() {
-    if (sentBytes > 0) {
-      shard.site().stats().add(HostStats.Event.BATCH_RESENT);
-    }
-    unsent = oldest;
-    sentBytes = 0;
-    send();
+    sender.rewind();
   }
 
   /** Reads some stored batches, from an entry's on. One that has been resolved may be missing. */
   void read(Entry from, int bytes, Consumer<List<UpdateBatch>> then) {
     shard.scan(
         key(from.first),
-        StoreKeys.beyond(StoreKeys.outbox(StoreKeys.Role.COPY, id)),
+        key(Long.MAX_VALUE),
         bytes,
         activation.<Store.Page>pinned(
             page ->
@@ -363,18 +357,42 @@ final class Journal {
   }
 
   private void closeBatch() {
-    UpdateBatch batch = open == null ? null : open.close(marks::writeRaised);
-    open = null;
-    if (batch == null || batch.count() == 0) {
+    if (takeOpen() instanceof UpdateBatch batch) {
+      store(link(batch), batch);
+    }
+  }
+
+  /** A batch that gets its verdicts in this very commit need not be stored. */
+  private void closeForCommit() {
+    if (!(takeOpen() instanceof UpdateBatch batch)) {
       return;
     }
     Entry entry = link(batch);
+    entry.withheld = sender.offer(entry, batch);
+    if (entry.withheld) {
+      shard.beforeCommit(activation.pinned(() -> store(entry, batch)));
+    } else {
+      store(entry, batch);
+    }
+  }
+
+  private @Nullable UpdateBatch takeOpen() {
+    UpdateBatch batch = open == null ? null : open.close(marks::writeRaised);
+    open = null;
+    return batch == null || batch.count() == 0 ? null : batch;
+  }
+
+  private void store(Entry entry, UpdateBatch batch) {
+    if (entry.last <= trimmed) {
+      return;
+    }
+    entry.withheld = false;
     shard.put(key(batch.first()), batch.bytes());
     shard.afterCommit(
         activation.pinned(
             () -> {
               journaled(entry);
-              send();
+              sender.send();
             }));
   }
 
@@ -386,12 +404,11 @@ final class Journal {
   private Entry link(Entry entry) {
     if (newest == null) {
       oldest = entry;
-      retry.restart(entry.closedAtMs);
     } else {
       newest.next = entry;
     }
     newest = entry;
-    unsent = unsent == null ? entry : unsent;
+    sender.added(entry);
     entries++;
     totalBytes += entry.sizeBytes;
     return entry;
@@ -399,7 +416,7 @@ final class Journal {
 
   private void journaled(Entry entry) {
     entry.journaled = true;
-    spillIf(entry != unsent && (residentBytes > MAX_RESIDENT_BYTES || crowded()), entry);
+    spillIf(!sender.sendsNext(entry) && (residentBytes > MAX_RESIDENT_BYTES || crowded()), entry);
   }
 
   private boolean crowded() {
@@ -414,35 +431,17 @@ final class Journal {
     }
   }
 
-  private void send() {
-    long limitBytes = Math.min(creditBytes, sentBytes + SENT_BYTES_A_TURN);
-    long nowMs = shard.site().loop().millis();
-    long grewForMs = oldest == null || newest == null ? 0 : newest.closedAtMs - oldest.closedAtMs;
-    while (unsent != null && unsent.journaled && sentBytes < limitBytes && rate.allows(nowMs)) {
-      if (unsent.batch == null) {
-        refill(unsent);
-        return;
-      }
-      if (!sender.test(unsent.batch.after(resolved))) {
-        return;
-      }
-      sentBytes += unsent.sizeBytes;
-      rate.sent(unsent.sizeBytes, totalBytes, grewForMs);
-      spillIf(crowded(), unsent);
-      unsent = unsent.next;
-    }
+  /** Says that a batch has left, so that its bytes are needed less. */
+  void sent(Entry entry) {
+    spillIf(crowded(), entry);
   }
 
-  private void refill(Entry from) {
-    if (refilling) {
-      return;
-    }
-    refilling = true;
+  /** Takes about so many bytes of spilled batches back into memory. */
+  void refill(Entry from, int bytes, Runnable then) {
     read(
         from,
-        REFILL_BYTES,
+        bytes,
         batches -> {
-          refilling = false;
           Entry entry = from;
           for (UpdateBatch batch : batches) {
             while (entry.first < batch.first() && entry.next != null) {
@@ -453,7 +452,7 @@ final class Journal {
               reside(entry.sizeBytes);
             }
           }
-          send();
+          then.run();
         });
   }
 

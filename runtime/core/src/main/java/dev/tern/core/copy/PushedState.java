@@ -5,7 +5,6 @@ import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.sequencer.VerdictPage;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -20,6 +19,11 @@ import java.util.function.Consumer;
 final class PushedState {
   /** A state whose save takes longer is shown all the same: promise 4 does not wait for disks. */
   private static final int SHOWN_WITHIN_MS = 1200;
+
+  /** The verdicts in one save, which bounds its turn and its commit. A slow store has few saves. */
+  private static final int RECORDED_BYTES = 2 << 20;
+
+  private static final int RECORDED_BYTES_WHEN_SLOW = 12 << 20;
 
   private static final long NOTHING_WAITS = Long.MAX_VALUE;
 
@@ -36,8 +40,12 @@ final class PushedState {
   private final Consumer<VerdictPage> decide;
   private final EarlyVerdicts early = new EarlyVerdicts();
 
-  /** Where each push ended whose verdicts are at hand and not yet recorded. */
-  private final LongArrayFIFOQueue undecidedEnds = new LongArrayFIFOQueue(1);
+  /**
+   * The position through which pushes have brought verdicts, and how much the next save records.
+   */
+  private long pushedVerdicts;
+
+  private long recordedBytes;
 
   private long position;
 
@@ -51,6 +59,13 @@ final class PushedState {
 
   /** Snapshots up to this serial were of a sequencer that has since been restored. */
   private long undoneSerial = -1;
+
+  /**
+   * The last that was taken before its sequencer had confirmed it, and the last known to be saved.
+   */
+  private long unconfirmedSerial;
+
+  private long confirmedSerial;
 
   private long unsavedSinceMs = NOTHING_WAITS;
   private long savingSinceMs = NOTHING_WAITS;
@@ -121,11 +136,10 @@ final class PushedState {
     if (!received.advance(push)) {
       return false;
     }
-    boolean verdicts =
-        push.position() > (undecidedEnds.isEmpty() ? decided() : undecidedEnds.lastLong());
+    boolean verdicts = push.position() > Math.max(decided(), pushedVerdicts);
     if (verdicts) {
       shard.site().stats().confirmed(push.sequencer().region(), journal.waitedMs());
-      undecidedEnds.enqueue(push.position());
+      pushedVerdicts = push.position();
     }
     if (longer) {
       serial++;
@@ -133,10 +147,39 @@ final class PushedState {
       unsavedSinceMs = Math.min(unsavedSinceMs, shard.site().loop().millis());
     }
     if (longer || verdicts) {
-      journal.grant(push, verdicts);
+      journal.pushed(push, verdicts);
 
       saves.afterPush(push.heavy());
     }
+    return true;
+  }
+
+  /**
+   * Takes a push that the open batch will confirm, if all before it is shown. Save the copy next.
+   */
+  boolean takeUnconfirmed(Push push) {
+    if (!allShown()
+        || early.reach() != position
+        || decided() != position
+        || journal.spilled()
+        || push.version() < received.version()
+        || push.position() < position
+        || push.position() > journal.accepted()
+        || !received.leadsTo(push)) {
+      return false;
+    }
+    early.add(push.verdicts());
+    if (early.reach() != push.position() || !received.advance(push)) {
+      early.clear();
+      return false;
+    }
+    if (push.position() > position) {
+      shard.site().stats().confirmed(push.sequencer().region(), journal.waitedMs());
+    }
+    serial++;
+    position = push.position();
+    pushedVerdicts = position;
+    unconfirmedSerial = serial;
     return true;
   }
 
@@ -153,7 +196,7 @@ final class PushedState {
   /** Drops the state, and the verdicts that were not recorded. Their updates are sent again. */
   void forget() {
     early.clear();
-    undecidedEnds.clear();
+    pushedVerdicts = 0;
     received.forget();
     position = decided();
     undoneSerial = serial++;
@@ -174,6 +217,7 @@ final class PushedState {
   /** Call this once the copy is in the open batch. */
   void showOnceSaved() {
     savingSerial = serial;
+    recordedBytes = 0;
     shard.lapses().unsaved().saved(copy.id(), received.version());
     if (!allShown() || journal.resolved() < position || unsavedSinceMs != NOTHING_WAITS) {
       Snapshot saving = snapshot();
@@ -192,7 +236,7 @@ final class PushedState {
 
   /** An epoch that is ending may have told its successor already what it has shown. */
   void showUnsaved() {
-    if (!allShown() && !shard.tenure().ending()) {
+    if (!allShown() && confirmedSerial >= unconfirmedSerial && !shard.tenure().ending()) {
       showEarly();
     }
   }
@@ -224,6 +268,7 @@ final class PushedState {
   }
 
   private void saved(Snapshot saved) {
+    confirmedSerial = Math.max(confirmedSerial, saved.serial());
     if (saved.serial() <= undoneSerial) {
       return;
     }
@@ -238,16 +283,21 @@ final class PushedState {
     }
     if (decided() > decidedBefore || !all) {
       saves.beforeTelling();
+      saves.hurry();
     }
   }
 
-  /** Records verdicts push by push while the batch has room, and returns whether it got so far. */
+  /** Records verdicts page by page while the save has room, and returns whether it got so far. */
   private boolean decideThrough(long last) {
-    while (!undecidedEnds.isEmpty() && undecidedEnds.firstLong() <= last) {
-      if (shard.batchFull()) {
+    while (decided() < Math.min(last, pushedVerdicts)) {
+      if (shard.batchFull()
+          || (recordedBytes >= RECORDED_BYTES
+              && (recordedBytes >= RECORDED_BYTES_WHEN_SLOW || !shard.lane().slow()))) {
         return false;
       }
-      early.takeThrough(undecidedEnds.dequeueLong()).forEach(decide);
+      VerdictPage page = early.take();
+      recordedBytes += page.weightBytes();
+      decide.accept(page);
     }
     return true;
   }

@@ -24,10 +24,13 @@ import dev.tern.core.link.ShardMessage.Marks;
 import dev.tern.core.link.ShardMessage.Moved;
 import dev.tern.core.link.ShardMessage.Pull;
 import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.link.ShardMessage.Received;
 import dev.tern.core.link.ShardMessage.Redirect;
 import dev.tern.core.link.ShardMessage.Relay;
 import dev.tern.core.link.ShardMessage.Relayed;
 import dev.tern.core.link.ShardMessage.Release;
+import dev.tern.core.link.ShardMessage.Results;
+import dev.tern.core.link.ShardMessage.ResultsStored;
 import dev.tern.core.link.ShardMessage.Returned;
 import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.link.ShardMessage.Submit;
@@ -131,7 +134,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
         it.sequencer().write(begin(12, it, out));
         out.writeVarLong(it.subscription()).writeVarLong(it.version()).writeInt(it.checksum());
         out.writeList(it.steps(), ShardEnvelope::writeStep).writeVarLong(it.position());
-        out.writeList(it.verdicts(), ShardEnvelope::writePage).writeVarLong(it.creditBytes());
+        out.writeList(it.verdicts(), ShardEnvelope::writePage);
         out.writeBoolean(it.heavy()).writeVarLong(it.storeLagMs());
       }
       case ShardMessage.Glance it ->
@@ -148,6 +151,16 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
         }
         out.writeVarLong(it.epoch()).writeLong(it.askedMs());
       }
+      case Received it -> {
+        begin(70, it, out).writeVarLong(it.position()).writeVarLong(it.creditBytes());
+        out.writeBoolean(it.dropped()).writeVarLong(it.storeLagMs());
+      }
+      case Results it ->
+          begin(71, it, out)
+              .writeVarLong(it.sender())
+              .writeVarLong(it.ticket())
+              .writeBytes(it.page());
+      case ResultsStored it -> begin(72, it, out).writeVarLong(it.ticket());
       case Ahead it -> begin(14, it, out).writeList(it.verdicts(), ShardEnvelope::writePage);
     }
   }
@@ -209,7 +222,6 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readList(ShardEnvelope::readStep),
               in.readVarLong(),
               in.readList(Input::readBytes),
-              in.readVarInt(),
               in.readBoolean(),
               in.readVarLong());
       case 13 -> new Unborn(ActorId.read(in));
@@ -244,6 +256,15 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readBoolean() ? in.readBytes() : null,
               in.readVarLong(),
               in.readLong());
+      case 70 ->
+          new Received(
+              ActorId.read(in),
+              in.readVarLong(),
+              in.readVarInt(),
+              in.readBoolean(),
+              in.readVarLong());
+      case 71 -> new Results(ActorId.read(in), in.readVarInt(), in.readVarLong(), in.readBytes());
+      case 72 -> new ResultsStored(ActorId.read(in), in.readVarLong());
       case 90 -> new ShardMessage.Offences(in.readBytes());
       default -> throw new Malformed("unknown kind of shard message");
     };

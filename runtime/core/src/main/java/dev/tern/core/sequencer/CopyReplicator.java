@@ -3,7 +3,6 @@ package dev.tern.core.sequencer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
-import dev.tern.core.Check;
 import dev.tern.core.activation.SavePacer;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.SendPacer;
@@ -16,6 +15,7 @@ import dev.tern.core.link.ShardMessage.ToCopy;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,11 +27,6 @@ import org.jspecify.annotations.Nullable;
  * them.
  */
 public final class CopyReplicator {
-  /**
-   * Shared evenly among the regions, so that one that is catching up cannot crowd out the rest. A
-   * far region gets its share through about once a second.
-   */
-  private static final int CREDIT_BYTES = 150 << 20;
 
   /** A push is heavy if it has more verdicts than this, or more bytes than the next. */
   private static final int LIGHT_VERDICTS = 64;
@@ -257,51 +252,6 @@ public final class CopyReplicator {
     }
   }
 
-  /** Makes a page the one that is being filled for a region. It follows on from the last. */
-  void fill(CopyProgress follower, VerdictPage.Builder page) {
-    closePage(follower);
-    follower.filling = page;
-    if (page.weightBytes() >= shard.site().thresholds().verdictPageBytes()) {
-      closePage(follower);
-    }
-  }
-
-  /**
-   * Writes a page ahead of the state that it belongs to, so that no one commit is large. It counts
-   * only once a saved header's position covers it.
-   */
-  private void closePage(CopyProgress follower) {
-    if (follower.filling != null) {
-      VerdictPage page = follower.filling.build();
-      follower.unsavedRuns += follower.filling.runs();
-      follower.filling = null;
-      follower.unsaved.add(page);
-      follower.unsavedBytes += page.weightBytes();
-      shard.put(key(page), page.bytes());
-    }
-  }
-
-  /** Takes back the verdicts given since the last save. */
-  void revertVerdicts() {
-    for (CopyProgress follower : followers) {
-      follower.unsaved.forEach(page -> shard.delete(key(page)));
-      follower.clearUnsaved();
-      follower.filling = null;
-    }
-  }
-
-  /** Makes the verdicts given since the last save count, along with the open batch. */
-  void saveVerdicts() {
-    for (CopyProgress follower : followers) {
-      closePage(follower);
-      if (!follower.unsaved.isEmpty()) {
-        follower.unpushed = List.copyOf(follower.unsaved);
-        follower.unsaved.forEach(follower::saved);
-        follower.clearUnsaved();
-      }
-    }
-  }
-
   /** Says that the header and state are in the open batch. */
   void saved(long versionBefore, byte @Nullable [] change) {
     if (seat.savedVersion() != versionBefore) {
@@ -313,7 +263,11 @@ public final class CopyReplicator {
   /** Holds at the gate a push for each copy that lacks something. */
   void push() {
     int checksum = Push.checksum(seat.savedState());
-    followers.forEach(follower -> push(follower, checksum));
+    for (CopyProgress follower : followers) {
+      push(follower, checksum);
+      follower.unwritten.forEach(page -> shard.put(key(page), page.bytes()));
+      follower.unwritten.clear();
+    }
     if (!marked && anyBehind()) {
       mark();
     }
@@ -328,8 +282,8 @@ public final class CopyReplicator {
   /** Tells each copy that has updates waiting for their turn that the sequencer is at work. */
   void signalWork() {
     for (CopyProgress follower : followers) {
-      if (follower.inbox.peek() instanceof UpdateBatch next
-          && next.first() < follower.awaitsBuildAt
+      if (follower.received > follower.position
+          && follower.position + 1 < follower.awaitsBuildAt
           && shard.reaches(follower.region)) {
         send(follower, new Ahead(id, List.of()), 0);
       }
@@ -342,9 +296,7 @@ public final class CopyReplicator {
   }
 
   private void push(CopyProgress follower, int checksum) {
-    Check.that(
-        follower.unsaved.isEmpty() && follower.filling == null,
-        "a push left out verdicts that were given");
+
     long version = seat.savedVersion();
     List<VerdictPage> fresh = follower.unpushed;
     follower.unpushed = List.of();
@@ -387,11 +339,31 @@ public final class CopyReplicator {
             steps,
             follower.position,
             lastPages,
-            CREDIT_BYTES / Math.max(5, followers.size()),
             heavy,
             shard.lane().lagMs());
+    boolean taken =
+        !heavy
+            && verdicts <= shard.site().thresholds().updatesAtOnce()
+            && isInStepHere(follower)
+            && shard.offer(push);
     follower.pushing(version, heavy);
-    send(follower, push, lastBytes + stepBytes);
+    if (taken) {
+      shard.site().stats().add(HostStats.Event.PUSH_TAKEN_AT_ONCE);
+      follower.cachedVersion = version;
+      follower.unwritten.forEach(_ -> follower.takeFirst());
+      follower.unwritten.clear();
+    } else {
+      send(follower, push, lastBytes + stepBytes);
+    }
+  }
+
+  /** Whether it is this region's copy, and has taken all but the save that has just been made. */
+  private boolean isInStepHere(CopyProgress follower) {
+    return follower.region == shard.site().cluster().region()
+        && !follower.catchingUp
+        && follower.cachedVersion == follower.baseVersion
+        && follower.untaken.size() == follower.unwritten.size()
+        && !LiveState.isDeleted(seat.savedState());
   }
 
   private void send(CopyProgress follower, ToCopy message, int bytes) {
@@ -416,9 +388,7 @@ public final class CopyReplicator {
 
   private void take(CopyProgress follower, long position) {
     while (!follower.untaken.isEmpty() && follower.untaken.element().last() <= position) {
-      VerdictPage page = follower.untaken.remove();
-      follower.untakenBytes -= page.weightBytes();
-      shard.delete(key(page));
+      shard.delete(key(follower.takeFirst()));
     }
   }
 
@@ -444,6 +414,6 @@ public final class CopyReplicator {
   }
 
   private byte[] key(VerdictPage page) {
-    return StoreKeys.outbox(StoreKeys.Role.HOME, id, page.region(), page.first());
+    return page.key(id);
   }
 }

@@ -1,48 +1,71 @@
 package dev.tern.core.sequencer;
 
-import dev.tern.core.activation.Activation;
-import dev.tern.core.shard.Shard;
-
 /**
- * Bounds the verdicts that one sequencer has on their way to the store. Every other call of the
- * loop waits behind them, and so does the reading back of the region's own journal.
+ * Bounds the verdicts that one sequencer has on their way to one store. Every other call there
+ * waits behind them, and so does the reading back of a journal. So the window widens only for as
+ * long as that makes writes no slower.
  */
 final class WriteWindow {
-  private static final int MOST_BYTES = 1 << 20;
+  private static final int LEAST_BYTES = 1 << 20;
+  private static final int MOST_BYTES = 16 << 20;
 
-  /** Less is not worth a commit of its own. */
-  private static final int COUNTED_BYTES = 64 << 10;
+  /** What was learned of the store counts for so long after the window was last needed. */
+  private static final int REMEMBERED_MS = 5000;
 
-  private final Shard shard;
-  private final Activation activation;
-  private final Runnable whenOpen;
-  private long uncountedBytes;
-  private long unconfirmedBytes;
+  private static final long NOT_MEASURING = Long.MAX_VALUE;
 
-  WriteWindow(Shard shard, Activation activation, Runnable whenOpen) {
-    this.shard = shard;
-    this.activation = activation;
-    this.whenOpen = whenOpen;
-  }
+  private long writtenBytes;
+  private long confirmedBytes;
+  private int limitBytes = LEAST_BYTES;
+  private long neededAtMs;
+
+  /** Where the write ends that filled the window, and when it was made. */
+  private long filledAtBytes = NOT_MEASURING;
+
+  private long filledAtMs;
+
+  /** The least that such a write has taken since the window was narrowest. */
+  private long quickestMs;
 
   boolean full() {
-    return unconfirmedBytes > MOST_BYTES;
+    return writtenBytes - confirmedBytes > limitBytes;
   }
 
-  void add(int verdictBytes) {
-    uncountedBytes += verdictBytes;
-    if (uncountedBytes >= COUNTED_BYTES) {
-      long bytes = uncountedBytes;
-      uncountedBytes = 0;
-      unconfirmedBytes += bytes;
-      shard.afterCommit(activation.pinned(() -> confirmed(bytes)));
+  void written(int bytes, long nowMs) {
+    writtenBytes += bytes;
+    if (writtenBytes - confirmedBytes > limitBytes / 4) {
+      limitBytes = nowMs - neededAtMs > REMEMBERED_MS ? LEAST_BYTES : limitBytes;
+      neededAtMs = nowMs;
+    }
+    if (full() && filledAtBytes == NOT_MEASURING) {
+      filledAtBytes = writtenBytes;
+      filledAtMs = nowMs;
     }
   }
 
-  private void confirmed(long bytes) {
-    if (full()) {
-      whenOpen.run();
+  /** Returns whether that opened the window. */
+  boolean confirmed(int bytes, long nowMs) {
+    boolean wasFull = full();
+    confirmedBytes += bytes;
+    if (confirmedBytes >= filledAtBytes) {
+      filledAtBytes = NOT_MEASURING;
+      resize(nowMs - filledAtMs);
     }
-    unconfirmedBytes -= bytes;
+    return wasFull && !full();
+  }
+
+  /** Forgets a write that will not be confirmed, and learns nothing from it. */
+  void givenUp(int bytes) {
+    confirmedBytes += bytes;
+    filledAtBytes = NOT_MEASURING;
+  }
+
+  private void resize(long tookMs) {
+    quickestMs = limitBytes == LEAST_BYTES ? tookMs : Math.min(quickestMs, tookMs);
+    if (4 * tookMs <= 5 * quickestMs) {
+      limitBytes = Math.min(2 * limitBytes, MOST_BYTES);
+    } else if (2 * tookMs > 3 * quickestMs) {
+      limitBytes /= 2;
+    }
   }
 }
