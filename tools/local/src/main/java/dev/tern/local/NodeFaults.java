@@ -2,6 +2,7 @@ package dev.tern.local;
 
 import dev.tern.local.ClusterState.Seat;
 import dev.tern.local.shim.Shim;
+import dev.tern.store.raft.node.SharedMemoryFolder;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -48,8 +49,9 @@ public final class NodeFaults {
   }
 
   /**
-   * Drops every write that the nodes had not synced. A machine without power closes no connection,
-   * so their processes are frozen, and only killed when the nodes are started again.
+   * Drops every write that the nodes had not synced, and what they kept in the machine's memory. A
+   * machine without power closes no connection, so their processes are frozen, and only killed when
+   * the nodes are started again.
    */
   public void powerLoss(Collection<String> nodes) {
     folder.change(
@@ -60,6 +62,7 @@ public final class NodeFaults {
           for (Seat seat : seats) {
             seat.intended = NodeState.POWERED_OFF;
             launcher.shim(seat).dropUnsyncedWrites();
+            SharedMemoryFolder.forget(folder.data(seat));
           }
         });
   }

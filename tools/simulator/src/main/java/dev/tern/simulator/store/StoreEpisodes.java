@@ -32,6 +32,8 @@ final class StoreEpisodes {
     TWO_EMPTY_DISKS_AND_A_LAGGARD,
     EMPTY_DISK_AND_A_MEMBER_GIVEN_UP,
     RESTART_AND_A_MEMBER_GIVEN_UP,
+    RESTARTS_WITHOUT_A_ZONE,
+    OLD_DISK_AND_A_STALE_WITNESS,
     ADD_NODE,
     DRAIN_NODE,
     LOSE_NODE,
@@ -53,6 +55,7 @@ final class StoreEpisodes {
   private final World world;
   final StoreNemesis nemesis;
   final StoreOperator operator;
+  final AbsenceEpisodes absences;
   private final DiskFaults disks;
 
   StoreEpisodes(StoreCluster cluster) {
@@ -61,6 +64,7 @@ final class StoreEpisodes {
     nemesis = new StoreNemesis(cluster);
     operator = new StoreOperator(cluster, nemesis);
     disks = new DiskFaults(cluster);
+    absences = new AbsenceEpisodes(cluster, nemesis, operator, disks);
   }
 
   /** Founds the region, and grows it if one node founded it. */
@@ -118,6 +122,13 @@ final class StoreEpisodes {
       case TWO_EMPTY_DISKS_AND_A_LAGGARD -> loseTheNewestWrites();
       case EMPTY_DISK_AND_A_MEMBER_GIVEN_UP -> giveUpALivingMember();
       case RESTART_AND_A_MEMBER_GIVEN_UP -> restartWithoutALivingMember();
+      case RESTARTS_WITHOUT_A_ZONE -> {
+        StoreIdentity present = operator.presentStore();
+        absences.restartWithoutAZone();
+        operator.heal(() -> operator.replaceRefusedDisksOutside(present));
+        return;
+      }
+      case OLD_DISK_AND_A_STALE_WITNESS -> absences.meetAStaleWitness();
       case ADD_NODE -> addNode();
       case DRAIN_NODE -> drainNode();
       case LOSE_NODE -> loseNode();

@@ -28,6 +28,7 @@ final class StoreLog implements AutoCloseable {
               Map.entry("it was seen to hold", "store: a disk was shown to be old"),
               Map.entry(
                   "is a copy, which may be old", "store: a copy of a disk's files was noticed"),
+              Map.entry("the record of its last run", "store: a restart did without a member"),
               Map.entry("Taking a replica", "store: a node took a replica"),
               Map.entry("Retiring the replica", "store: a replica was retired"),
               Map.entry(

@@ -9,6 +9,7 @@ import dev.tern.simulator.raft.SimThreads;
 import dev.tern.store.raft.StoreAdapters;
 import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.group.MachineMemory;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.identity.IdentityMismatch;
 import dev.tern.store.raft.identity.StoreIdentity;
@@ -18,6 +19,7 @@ import dev.tern.store.raft.node.StorePlatform;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoreMachine {
   private static final int RESTART_MS = 1_000;
+  private static final int STOP_MS = 15_000;
   private static final long SYNC_NANOS = 3 * World.MS;
 
   private record Running(SimProcess process, Loop loop, StoreNode node, StoreAdapters adapters) {}
@@ -47,8 +50,32 @@ final class StoreMachine {
     public void close() {}
   }
 
+  static final class Pages implements MachineMemory {
+    private final Map<String, ByteBuffer> pages = new TreeMap<>();
+
+    @Override
+    public ByteBuffer open(String name) {
+      return pages.computeIfAbsent(name, NONE::open);
+    }
+
+    @Override
+    public void delete(String name) {
+      pages.remove(name);
+    }
+
+    /**
+     * A process that crashes in a write runs on to the end of its turn, and must leave no trace.
+     */
+    Pages copy() {
+      Pages copy = new Pages();
+      pages.forEach((name, page) -> copy.open(name).put(0, page, 0, PAGE_BYTES));
+      return copy;
+    }
+  }
+
   final StoreSettings.Node self;
   SimDisk disk = new SimDisk();
+  Pages memory = new Pages();
   int groups;
 
   /** Whether its configuration names the nodes that came after the founders. */
@@ -117,7 +144,8 @@ final class StoreMachine {
                 logEnds),
             threads,
             new DiskWorkers(threads.memoryThread(), threads.diskThread()),
-            new FileStorage());
+            new FileStorage(),
+            memory);
     Network network = cluster.internet.bind(started, self.address());
     StoreNode node = StoreNode.start(root.resolve("store"), loop, network, settings, platform);
     storeAtStart = node.identity().store();
@@ -173,6 +201,7 @@ final class StoreMachine {
 
   private void end(boolean powerLost) {
     disk.unmount();
+    memory = powerLost ? new Pages() : memory.copy();
     if (process != null) {
       world.trace(() -> this + (powerLost ? " loses power" : " ends"));
       process.kill();
@@ -215,6 +244,14 @@ final class StoreMachine {
     if (running instanceof Running now) {
       now.node().stop().whenComplete((_, _) -> exit(now.process()));
     }
+  }
+
+  /** Stops the node as a signal does, and switches the machine off until it is started. */
+  void shutDown() {
+    held = true;
+    restartGracefully();
+    world.runUntil(() -> process == null, STOP_MS);
+    halt(true);
   }
 
   void pause(long ms) {

@@ -214,6 +214,7 @@ final class AdmittedReplica {
         spareCheck.take(envelope);
       }
       case QUESTION, SALVAGE, SALVAGED, NEEDED, REPLACED, OUTGROWN, PROBE -> {} // Not for JRaft.
+      case RECORD_OFFER, RECORD_TAKEN -> {}
     }
   }
 

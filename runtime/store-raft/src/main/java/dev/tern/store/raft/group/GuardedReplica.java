@@ -41,6 +41,7 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private CompletableFuture<Void> lastRunClosed = CompletableFuture.completedFuture(null);
   private @Nullable ReplicaRun run;
+  private @Nullable RunHandover handover;
 
   /** What it tells the others between a failure and the next run that opens. */
   private @Nullable ReplicaStatus lastStanding;
@@ -72,10 +73,10 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
       stopByMs = Math.min(stopByMs, wire.nowMs() + 1);
     }
     if (stopping && wire.nowMs() >= stopByMs) {
+      GroupMembers roster = run == null ? GroupMembers.UNKNOWN : run.roster();
       closeRun(true);
       health = new ReplicaHealth(Phase.STOPPED, 0, 0, 0, 0, "stopped");
-      var _ =
-          lastRunClosed.whenComplete((_, _) -> wire.loop().execute(() -> stopped.complete(null)));
+      var _ = lastRunClosed.whenComplete((_, _) -> wire.loop().execute(() -> handOver(roster)));
       return;
     }
     wire.loop().scheduleMs(wire.tickMs(), this::tick);
@@ -101,6 +102,20 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
     publish(run != null && (run.hasOpened() || !policy.failing()) ? run.health() : health);
   }
 
+  /** Leaves the record with members, since the next run may be on another machine. */
+  private void handOver(GroupMembers roster) {
+    RunRecord record = wire.recorder().hasBegun() ? wire.recorder().read() : null;
+    wire.recorder().erase();
+    if (record == null
+        || !roster.everyone().contains(wire.self())
+        || !roster.hasMajority(it -> !it.equals(wire.self()))) {
+      stopped.complete(null);
+      return;
+    }
+    handover = new RunHandover(wire, roster, record, () -> stopped.complete(null));
+    handover.tick();
+  }
+
   private void publish(ReplicaHealth now) {
     String problem = run == null || run.problem().isEmpty() ? policy.problem() : run.problem();
     health = now.with(wire.counters().health(policy.failing(), problem), view.members());
@@ -121,6 +136,14 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
       wire.send(envelope.replyTo(), RaftEnvelope.Kind.REPLACED, 0, _ -> {});
       return;
     }
+    if (envelope.kind() == RaftEnvelope.Kind.RECORD_OFFER) {
+      RunHandover.answer(wire, envelope, !stopping && member() != null);
+      return;
+    }
+    if (envelope.kind() == RaftEnvelope.Kind.RECORD_TAKEN && handover != null) {
+      handover.take(envelope);
+      return;
+    }
     boolean open = run != null && run.hasOpened();
     // A log of another history is about to be kept aside, and no guard may take it for the best.
     boolean tells = !open && policy.doubt().compareTo(ReplicaStorage.Doubt.DIVERGED) < 0;
@@ -132,6 +155,9 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   }
 
   void disconnected(Address peer) {
+    if (handover != null) {
+      handover.disconnected(peer);
+    }
     if (run instanceof ReplicaRun current) {
       loop.run(() -> current.disconnected(peer));
     }

@@ -53,7 +53,10 @@ record RaftEnvelope(
      */
     OUTGROWN,
     /** Asks for that answer, if it is due, and for no other. */
-    PROBE
+    PROBE,
+    /** From a replica that has closed; see {@link RunHandover}. */
+    RECORD_OFFER,
+    RECORD_TAKEN
   }
 
   private static final Kind[] KINDS = Kind.values();

@@ -2,11 +2,14 @@ package dev.tern.store.raft.group;
 
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.ReplicaIncarnations.Occupant;
+import dev.tern.store.raft.group.RunWitnesses.Testimony;
 import dev.tern.store.raft.group.guard.GroupMembers;
+import dev.tern.store.raft.group.guard.LastRun;
 import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.group.guard.RejoinDecision;
 import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.group.guard.ReplicaStatus;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -18,9 +21,12 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Puts the {@link RejoinGuard}'s questions, and remembers what its verdict allows. */
 final class RejoinProtocol {
+  private static final Logger LOG = LoggerFactory.getLogger(RejoinProtocol.class);
   private static final int MAX_CONTACTS = 64;
   private static final int FULL_GROUP = 3;
   private static final int NEEDED_GAP_MS = 500;
@@ -38,6 +44,7 @@ final class RejoinProtocol {
   private final Consumer<LogDiverged> onDiverged;
   private final StatusPoll poll;
   private final MemberHistories histories;
+  private final RunWitnesses witnesses;
   private final Set<Address> contacts = new LinkedHashSet<>();
 
   /** Where each contact's log ended when it last answered, in whichever round. */
@@ -47,6 +54,10 @@ final class RejoinProtocol {
   private final Map<Address, Occupant> heardBefore = new HashMap<>();
 
   private final long votesExpireMs;
+
+  /** Until then it waits for every member, since one that answers may show a disk to be bad. */
+  private final long resumeFromMs;
+
   private long listenUntilMs;
   private long neededAtMs;
   private boolean foundLeaderless;
@@ -78,11 +89,13 @@ final class RejoinProtocol {
             wire.self(), mayFound ? GroupMembers.of(settings.contacts()) : GroupMembers.UNKNOWN);
     poll = new StatusPoll(wire);
     histories = new MemberHistories(wire.self(), disk, poll);
+    witnesses = new RunWitnesses(wire.recorder(), poll);
     mending = new LogRepair(wire, disk, poll);
     contacts.addAll(settings.contacts());
     contacts.addAll(disk.roster().everyone());
     votesExpireMs = wire.nowMs() + RaftRpcClient.VOTE_LIFETIME_MS;
     listenUntilMs = wire.nowMs() + wire.timeoutMs();
+    resumeFromMs = wire.nowMs() + 2L * wire.tickMs();
     neededAtMs = wire.nowMs();
   }
 
@@ -94,6 +107,7 @@ final class RejoinProtocol {
             : own;
     ReplicaHistory history = ReplicaHistory.of(disk);
     boolean salvaging = isSalvaging();
+    Testimony testimony = wire.occupants().testimonyFor(question.sender());
     wire.send(
         question.replyTo(),
         RaftEnvelope.Kind.ANSWER,
@@ -101,6 +115,7 @@ final class RejoinProtocol {
         out -> {
           told.write(out);
           history.write(out.writeBoolean(salvaging));
+          testimony.write(out);
         });
   }
 
@@ -170,6 +185,7 @@ final class RejoinProtocol {
           open
               ? ReplicaHistory.read(answer.body())
               : new ReplicaHistory(told.log(), told.committed(), TermHistory.UNKNOWN));
+      witnesses.note(answer.sender(), open ? Testimony.read(answer.body()) : Testimony.NONE);
       poll.answers().forEach((node, standing) -> logsHeard.put(node, standing.log()));
       for (ReplicaStatus standing : poll.answers().values()) {
         if (contacts.size() < MAX_CONTACTS) {
@@ -191,6 +207,14 @@ final class RejoinProtocol {
   }
 
   private void weigh() {
+    if (wire.nowMs() >= resumeFromMs
+        && witnesses.lastRun() instanceof LastRun last
+        && guard.resume(own.get(), poll.answers(), last) instanceof RejoinDecision.Admit resumed
+        && !histories.isOutvoted(resumed)
+        && histories.conflict(resumed) == null) {
+      consider(resumed, witnesses.record());
+      return;
+    }
     switch (guard.weigh(own.get(), poll.answers(), poll.openedMs() >= votesExpireMs)) {
       case RejoinDecision.Wait wait -> waitingFor = wait.reason();
       case RejoinDecision.Mend mend -> {
@@ -204,7 +228,7 @@ final class RejoinProtocol {
         } else if (histories.conflict(verdict) instanceof String reason) {
           waitingFor = reason;
         } else if (!givesUpDamagedEntries(verdict) || !salvages(verdict.roster())) {
-          consider(verdict);
+          consider(verdict, null);
         }
       }
     }
@@ -247,10 +271,13 @@ final class RejoinProtocol {
     return admitted == null && !mending.isFinished();
   }
 
-  private void consider(RejoinDecision.Admit verdict) {
+  /**
+   * @param predecessor its record, if the verdict rests on that
+   */
+  private void consider(RejoinDecision.Admit verdict, @Nullable RunRecord predecessor) {
     boolean onOwnWord =
         verdict.mark().equals(LogPosition.NONE) || verdict.roster().isOnly(wire.self());
-    List<Address> unheard = unheardOutsiders(verdict);
+    List<Address> unheard = predecessor == null ? unheardOutsiders(verdict) : List.of();
     List<Occupant> members = poll.occupants(verdict.roster().everyone());
     if (!unheard.isEmpty()) {
       poll.ask(unheard.stream().filter(contacts::add).toList());
@@ -275,8 +302,16 @@ final class RejoinProtocol {
           !verdict.leaderless()
               && poll.answers().values().stream()
                   .noneMatch(answer -> answer.roster().everyone().contains(wire.self()));
-      wire.occupants().admitted(members, MultiRegionGuard.isHomebound(wire, verdict.roster()));
-      RejoinDecision.Admit terms = noteColdStart(verdict);
+      List<Occupant> by = new ArrayList<>(members);
+      if (predecessor != null) {
+        LOG.info(
+            "Group {} goes by the record of its last run here, and waits for no silent member",
+            wire.settings().name());
+        by.add(new Occupant(wire.self(), predecessor.number()));
+      }
+      wire.occupants().admitted(by, MultiRegionGuard.isHomebound(wire, verdict.roster()));
+      RejoinDecision.Admit terms =
+          noteColdStart(verdict, predecessor != null && !predecessor.cold());
       poll.close();
       admit(terms);
     }
@@ -287,8 +322,9 @@ final class RejoinProtocol {
    * of any member that is warm. That one may lead, and not know that the others deposed it before
    * they went back.
    */
-  private RejoinDecision.Admit noteColdStart(RejoinDecision.Admit verdict) {
-    if (verdict.roster().meetsEveryMajority(poll::isWarm)) {
+  private RejoinDecision.Admit noteColdStart(RejoinDecision.Admit verdict, boolean wasWarm) {
+    Predicate<Address> warm = it -> it.equals(wire.self()) ? wasWarm : poll.isWarm(it);
+    if (verdict.roster().meetsEveryMajority(warm)) {
       if (admitted == null) {
         wire.coldStart().settle();
       }
@@ -364,6 +400,7 @@ final class RejoinProtocol {
     mayElect = verdict.leaderless();
     waitingFor = "catching up to " + verdict.mark();
     if (first) {
+      wire.recorder().begin(verdict, disk);
       onAdmit.accept(verdict);
     }
   }

@@ -27,7 +27,8 @@ record ReplicaContext(
     ReplicaOwner owner,
     DiskCounters counters,
     ReplicaIncarnations occupants,
-    ColdStart coldStart) {
+    ColdStart coldStart,
+    RunRecorder recorder) {
   record Letter(
       String group,
       Address sender,
@@ -60,7 +61,17 @@ record ReplicaContext(
 
   ReplicaContext on(Loop other) {
     return new ReplicaContext(
-        settings, self, other, network, background, raft, owner, counters, occupants, coldStart);
+        settings,
+        self,
+        other,
+        network,
+        background,
+        raft,
+        owner,
+        counters,
+        occupants,
+        coldStart,
+        recorder);
   }
 
   boolean send(Address to, Kind kind, long id, Consumer<Output> body) {
@@ -68,6 +79,7 @@ record ReplicaContext(
   }
 
   boolean send(Peer to, Kind kind, long id, Consumer<Output> body) {
+    recorder.update();
     ReplicaIncarnations.Stamp stamp = occupants.stamp(kind, coldStart.isPending());
     return to.send(new Letter(settings.name(), self, kind, id, body, stamp));
   }

@@ -38,8 +38,8 @@ final class ReplicaIncarnations {
    *
    * @param sender the sender's own number
    * @param known others that it has heard of, so that a member which restarts learns of them again
-   * @param admittedBy the numbers of those on whose answers it passed the guard, its own included;
-   *     none until it has
+   * @param admittedBy the numbers of those on whose answers it passed the guard, its own included,
+   *     and its predecessor's if it went by that one's {@link RunRecord}; none until it has
    * @param homebound whether the members that it knows are all in its own region
    * @param cold see {@link ColdStart}
    */
@@ -75,6 +75,13 @@ final class ReplicaIncarnations {
   /** At each address, the replica that this one has dealt with under its own present number. */
   private final Map<Address, Long> met = new HashMap<>();
 
+  /** At each address, the number that this replica, as a member, saw the highest succeed. */
+  private final Map<Address, Long> predecessors = new HashMap<>();
+
+  /** What replicas handed to this one as they stopped. */
+  private final Map<Address, RunRecord> records = new HashMap<>();
+
+  private long changes;
   private List<Long> admittedBy = List.of();
   private boolean homebound;
   private long own;
@@ -97,6 +104,30 @@ final class ReplicaIncarnations {
   void admitted(Collection<Occupant> by, boolean atHome) {
     admittedBy = Stream.concat(Stream.of(own), by.stream().map(Occupant::number)).toList();
     homebound = atHome;
+  }
+
+  /** The newest replica heard of at each other address. */
+  List<Occupant> known() {
+    return highest.entrySet().stream().map(it -> new Occupant(it.getKey(), it.getValue())).toList();
+  }
+
+  /** Rises whenever {@link #known} changes. */
+  long changes() {
+    return changes;
+  }
+
+  void hold(Address of, RunRecord record) {
+    if (highest.getOrDefault(of, 0L) == record.number()) {
+      records.put(of, record);
+    }
+  }
+
+  /** For the newest replica at an address. */
+  RunWitnesses.Testimony testimonyFor(Address asker) {
+    long predecessor = predecessors.getOrDefault(asker, 0L);
+    RunRecord held = records.get(asker);
+    return new RunWitnesses.Testimony(
+        predecessor, held != null && held.number() == predecessor ? held : null);
   }
 
   boolean isHomebound() {
@@ -123,13 +154,7 @@ final class ReplicaIncarnations {
         kind == RaftEnvelope.Kind.ANSWER
             || kind == RaftEnvelope.Kind.REPLACED
             || (kind == RaftEnvelope.Kind.QUESTION && admittedBy.isEmpty());
-    List<Occupant> known =
-        tells
-            ? highest.entrySet().stream()
-                .map(it -> new Occupant(it.getKey(), it.getValue()))
-                .toList()
-            : List.of();
-    return new Stamp(own, known, admittedBy, homebound, cold);
+    return new Stamp(own, tells ? known() : List.of(), admittedBy, homebound, cold);
   }
 
   /**
@@ -162,7 +187,7 @@ final class ReplicaIncarnations {
       if (stamp.admittedBy().isEmpty()) {
         return;
       }
-      if (!stamp.admittedBy().contains(own)) {
+      if (!stamp.admittedBy().contains(own) && !stamp.admittedBy().contains(met.get(address))) {
         renumber(own);
       }
     }
@@ -182,10 +207,15 @@ final class ReplicaIncarnations {
         renumber(number);
       }
     } else if (number > highest.getOrDefault(address, 0L)) {
-      highest.put(address, number);
+      Long before = highest.put(address, number);
+      changes++;
+      // Until it is admitted, this replica may not have heard of those that came between the two.
+      predecessors.put(address, before == null || admittedBy.isEmpty() ? 0 : before);
       if (highest.size() > MAX_ADDRESSES) {
         highest.values().remove(Collections.min(highest.values()));
         met.keySet().retainAll(highest.keySet());
+        predecessors.keySet().retainAll(highest.keySet());
+        records.keySet().retainAll(highest.keySet());
       }
     }
   }

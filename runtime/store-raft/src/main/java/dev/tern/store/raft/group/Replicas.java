@@ -24,6 +24,7 @@ public final class Replicas {
   private final Map<String, GuardedReplica> groups = new HashMap<>();
   private final RaftLibrary raft;
   private final BackgroundJobs background;
+  private final MachineMemory memory;
   private final ReplicaOwner owner;
 
   /**
@@ -39,8 +40,9 @@ public final class Replicas {
       Address self,
       RaftLibrary raft,
       BackgroundJobs background,
+      MachineMemory memory,
       ReplicaOwner owner) {
-    this(loop, network, self, raft, background, owner, true);
+    this(loop, network, self, raft, background, memory, owner, true);
   }
 
   Replicas(Loop loop, Network network, Address self, boolean guarded) {
@@ -50,6 +52,7 @@ public final class Replicas {
         self,
         RaftLibrary.JRAFT,
         BackgroundJobs.threads(),
+        MachineMemory.NONE,
         ReplicaOwner.NONE,
         guarded);
   }
@@ -60,8 +63,10 @@ public final class Replicas {
       Address self,
       RaftLibrary raft,
       BackgroundJobs background,
+      MachineMemory memory,
       ReplicaOwner owner,
       boolean guarded) {
+    this.memory = memory;
     this.owner = owner;
     this.raft = raft;
     this.background = background;
@@ -83,6 +88,8 @@ public final class Replicas {
     if (former != null && !former.stopped().isDone()) {
       throw new IllegalStateException("the group " + settings.name() + " is open; stop it first");
     }
+    ReplicaIncarnations occupants = new ReplicaIncarnations(self, loop);
+    ColdStart coldStart = new ColdStart();
     GuardedReplica replica =
         new GuardedReplica(
             new ReplicaContext(
@@ -94,8 +101,9 @@ public final class Replicas {
                 raft,
                 owner,
                 new DiskCounters(),
-                new ReplicaIncarnations(self, loop),
-                new ColdStart()),
+                occupants,
+                coldStart,
+                new RunRecorder(memory, settings.name(), occupants, coldStart)),
             opener,
             guarded);
     groups.put(settings.name(), replica);

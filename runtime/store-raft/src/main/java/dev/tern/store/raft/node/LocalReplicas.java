@@ -114,7 +114,9 @@ public final class LocalReplicas implements ReplicaOwner {
     keptClaims = new ForkedDirectoryClaims(folder.of(DIRECTORY), self, loop, platform);
     monitor = new DiskMonitor(root, loop, workers, settings.replaceAfterMs());
     memory = platform.tables();
-    replicas = new Replicas(loop, network, self, platform.raft(), platform.background(), this);
+    replicas =
+        new Replicas(
+            loop, network, self, platform.raft(), platform.background(), platform.memory(), this);
 
     Map<Integer, List<Address>> founders = new TreeMap<>();
     InitialMembers.members(settings.founders(), settings.groups())

@@ -1,6 +1,7 @@
 package dev.tern.store.raft.node;
 
 import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.group.MachineMemory;
 import dev.tern.store.raft.group.jraft.RaftLibrary;
 import dev.tern.store.raft.group.log.BackgroundJobs;
 import dev.tern.store.raft.group.log.DurableFolders;
@@ -19,11 +20,16 @@ public record StorePlatform(
     BackgroundJobs background,
     DiskWorkers workers,
     TableStorage tables,
+    MachineMemory memory,
     ShardDatabase database) {
   /** For a region that keeps its shards in its own replicas. */
   public StorePlatform(
-      RaftLibrary raft, BackgroundJobs background, DiskWorkers workers, TableStorage tables) {
-    this(raft, background, workers, tables, ShardDatabase.NONE);
+      RaftLibrary raft,
+      BackgroundJobs background,
+      DiskWorkers workers,
+      TableStorage tables,
+      MachineMemory memory) {
+    this(raft, background, workers, tables, memory, ShardDatabase.NONE);
   }
 
   /** Where each group keeps its tables. */
@@ -43,6 +49,7 @@ public record StorePlatform(
         BackgroundJobs.threads(onSync),
         new DiskWorkers(),
         new MemoryBudget(settings, DurableFolders.create(folder)),
+        new SharedMemoryFolder(folder),
         database);
   }
 }

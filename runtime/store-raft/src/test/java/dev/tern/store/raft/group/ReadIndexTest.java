@@ -73,6 +73,8 @@ class ReadIndexTest {
     World world = new World(1);
     SimProcess process = new SimProcess(world, A.region(), "a", SimProcess.Role.NODE);
     Loop loop = process.newLoop();
+    ReplicaIncarnations occupants = new ReplicaIncarnations(A, loop);
+    ColdStart coldStart = new ColdStart();
     return new ReplicaContext(
         GroupSettings.joining("test", Path.of("unused"), List.of(A)),
         A,
@@ -82,8 +84,9 @@ class ReadIndexTest {
         RaftLibrary.JRAFT,
         ReplicaOwner.NONE,
         new DiskCounters(),
-        new ReplicaIncarnations(A, loop),
-        new ColdStart());
+        occupants,
+        coldStart,
+        new RunRecorder(MachineMemory.NONE, "test", occupants, coldStart));
   }
 
   private static Address at(int port) {

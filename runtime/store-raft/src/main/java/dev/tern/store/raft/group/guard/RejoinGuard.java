@@ -135,6 +135,32 @@ public record RejoinGuard(Address self, GroupMembers founders) {
         "waiting for " + silent + " to answer: start it, or declare it gone if it never will");
   }
 
+  /**
+   * Does without the silent members, if the replica knows how far it had gone, and so needs nobody
+   * to tell it. journal/last-run.md has the argument.
+   *
+   * @return null if only {@link #weigh} can decide
+   */
+  public RejoinDecision.@Nullable Admit resume(
+      ReplicaStatus own, Map<Address, ReplicaStatus> others, LastRun last) {
+    Map<Address, ReplicaStatus> answers = new HashMap<>(others);
+    answers.put(self, own);
+    GroupMembers roster = newestRoster(answers);
+    LogPosition mark =
+        answers.values().stream().map(ReplicaStatus::log).reduce(last.log(), LogPosition::max);
+    answers.keySet().retainAll(roster.everyone());
+    if (!answers.containsKey(self)
+        || answers.keySet().containsAll(roster.everyone())
+        || !roster.hasMajority(it -> it.equals(self) || last.witnesses().contains(it))
+        || answers.values().stream().noneMatch(it -> it.log().reaches(mark))
+        || missingCommit(roster, answers, mark) != null) {
+      return null;
+    }
+    long term =
+        answers.values().stream().mapToLong(ReplicaStatus::term).reduce(last.term(), Math::max);
+    return new RejoinDecision.Admit(term, mark, roster, !isLed(answers, term));
+  }
+
   /** The disk and the configuration may both be out of date; the best log is not. */
   private GroupMembers newestRoster(Map<Address, ReplicaStatus> answers) {
     return answers.values().stream()

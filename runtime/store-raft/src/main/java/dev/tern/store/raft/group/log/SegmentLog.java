@@ -70,6 +70,7 @@ public final class SegmentLog implements LogStorage, Closeable {
   private volatile long nextIndex;
   private volatile LogPosition last = LogPosition.NONE;
   private volatile LogPosition applied = LogPosition.NONE;
+  private volatile Consumer<LogPosition> onSynced = _ -> {};
   private volatile long writtenBytes;
   private volatile long lastSyncNanos;
   private volatile long syncStartNanos;
@@ -119,6 +120,11 @@ public final class SegmentLog implements LogStorage, Closeable {
   /** The last fsynced entry, or {@code NONE}. */
   public LogPosition last() {
     return last;
+  }
+
+  /** The listener hears of each fsynced batch on the writer's thread, before anything counts it. */
+  public void onSynced(Consumer<LogPosition> listener) {
+    onSynced = listener;
   }
 
   /** Whether the log has this very entry, and so all that went before it in any other log. */
@@ -322,6 +328,7 @@ public final class SegmentLog implements LogStorage, Closeable {
     writtenBytes = writtenBytes() + tail.usedBytes() - usedBefore;
     nextIndex = tail.nextIndex();
     last = tail.last();
+    onSynced.accept(last);
   }
 
   private Segment startSegment() throws IOException {

@@ -1,0 +1,28 @@
+package dev.tern.store.raft.group;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Memory that outlives a process. It may be lost at any time, but unlike a disk it never goes back
+ * to what it held earlier.
+ */
+public interface MachineMemory {
+  int PAGE_BYTES = 8 << 10;
+
+  /** For a machine that has none: every page is lost with its process. */
+  MachineMemory NONE =
+      new MachineMemory() {
+        @Override
+        public ByteBuffer open(String name) {
+          return ByteBuffer.allocate(PAGE_BYTES);
+        }
+
+        @Override
+        public void delete(String name) {}
+      };
+
+  /** A page as the last process left it, or zeros. No other process has it until this one ends. */
+  ByteBuffer open(String name);
+
+  void delete(String name);
+}
