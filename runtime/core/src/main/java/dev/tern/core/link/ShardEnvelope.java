@@ -103,6 +103,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
       case Taken it -> begin(6, it, out).writeVarLong(it.generation());
       case Watching it -> it.message().write(begin(20, it, out));
       case Unborn it -> begin(13, it, out);
+      case ShardMessage.Locate it -> begin(35, it, out);
       case Bequest it -> {
         out.writeByte(7).writeLong(it.ticket());
         out.writeList(it.memories(), ShardEnvelope::writeEntry)
@@ -225,6 +226,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readBoolean(),
               in.readVarLong());
       case 13 -> new Unborn(ActorId.read(in));
+      case 35 -> new ShardMessage.Locate(ActorId.read(in));
       case 14 -> new Ahead(ActorId.read(in), in.readList(Input::readBytes));
       case 15 -> new FetchEstate(in.readLong(), in.readVarInt(), in.readBytes());
       case 16 ->

@@ -62,6 +62,12 @@ public sealed interface ShardMessage {
   /** Stops of letters, from one region's keeper of bans to another's. Not acknowledged. */
   record Offences(byte[] packed) implements ShardMessage {}
 
+  /**
+   * Asks where an actor is, while the directory cannot say. A region with a record of it answers
+   * {@link Moved}, and any other does nothing.
+   */
+  record Locate(ActorId actor) implements AboutActor {}
+
   /** A hint of where an actor is. */
   record Moved(ActorId actor, Location location) implements AboutActor {}
 

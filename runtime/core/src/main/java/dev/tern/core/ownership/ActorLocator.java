@@ -2,6 +2,7 @@ package dev.tern.core.ownership;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
+import dev.tern.core.call.CallMessage;
 import dev.tern.core.directory.Claim;
 import dev.tern.core.directory.DirectoryCheck;
 import dev.tern.core.directory.Location;
@@ -17,6 +18,12 @@ import dev.tern.core.shard.Shard;
 final class ActorLocator {
   private static final int PULL_AGAIN_MS = 600;
 
+  /** Longer than a claim takes from the farthest region, and it leaves a call time to get there. */
+  private static final int DIRECTORY_OVERDUE_MS = 800;
+
+  /** How long the other regions have to say that they know the actor. */
+  private static final int REGIONS_ANSWER_MS = 600;
+
   private final OwnershipRecord home;
   private final Shard shard;
   private final ShardClaims claims;
@@ -25,7 +32,13 @@ final class ActorLocator {
   private boolean asking;
   private boolean lookedUp;
   private boolean journalWaits;
+  private boolean lookUpFailed;
   private long nextPullMs = Long.MIN_VALUE;
+  private long directoryOverdueAtMs = Long.MAX_VALUE;
+  private long nextLocateMs = Long.MIN_VALUE;
+
+  /** The first time. Later ones hold no call, or a caller's last attempt would end in doubt. */
+  private long regionsAskedAtMs = Long.MIN_VALUE / 2;
 
   ActorLocator(OwnershipRecord home, Shard shard, ShardClaims claims, ActorId id) {
     this.claims = claims;
@@ -48,13 +61,34 @@ final class ActorLocator {
   }
 
   private void refuseIfSilent(CircuitBreaker directory, CallAttempt attempt) {
-    if (directory.isLong()) {
+    if (directory.isLong() && !askRegions()) {
       attempt.refuse(
           Answer.Cause.REGION_UNREACHABLE,
           shard.site().cluster().directoryCheck().latest().unfinished()
               ? DirectoryCheck.UNFINISHED
               : "the directory, which a name's first use needs, cannot be reached; try again later");
     }
+  }
+
+  /**
+   * Asks the regions within reach in the directory's stead, unless that was done lately.
+   *
+   * @return whether their answers are still worth waiting for
+   */
+  private boolean askRegions() {
+    long nowMs = shard.site().loop().millis();
+    if (nowMs >= nextLocateMs) {
+      for (Topology.Region region : shard.site().cluster().topology().regions()) {
+        if (region.id() != shard.site().cluster().region()
+            && !region.standing().gone()
+            && shard.reaches(region.id())
+            && shard.send(region.id(), new ShardMessage.Locate(id))) {
+          nextLocateMs = nowMs + CallMessage.REPLY_WITHIN_MS;
+          regionsAskedAtMs = claims.soughtSinceMs(id, nowMs);
+        }
+      }
+    }
+    return nowMs - regionsAskedAtMs < REGIONS_ANSWER_MS;
   }
 
   /** Holds something until more is known, and sets about finding out. */
@@ -158,7 +192,9 @@ final class ActorLocator {
 
   /** The hint may be old, and the actor somewhere within reach, so the directory is asked once. */
   void lookElsewhere(CallAttempt attempt) {
-    if (lookedUp || id.birthRegion() != 0) {
+    if (lookUpFailed && askRegions()) {
+      await(() -> home.call(attempt));
+    } else if (lookedUp || id.birthRegion() != 0) {
       attempt.refuse(
           Answer.Cause.REGION_UNREACHABLE,
           "the actor's region cannot be reached from this one; try again later");
@@ -190,7 +226,12 @@ final class ActorLocator {
 
   /** The topology may have changed, a pull been lost, or the directory come back. */
   void pursue(long nowMs) {
-    if (!asking && waiting.due(nowMs)) {
+    if (awaited() && nowMs >= directoryOverdueAtMs && (home.region() == 0 || !lookedUp)) {
+      askRegions();
+    }
+    // Calls that are held only for the regions' answers are refused once those are overdue.
+    boolean askedRegions = nowMs - regionsAskedAtMs < 2 * REGIONS_ANSWER_MS;
+    if ((!asking || askedRegions) && waiting.due(nowMs)) {
       waiting.wake();
     }
   }
@@ -200,6 +241,7 @@ final class ActorLocator {
       return;
     }
     asking = true;
+    directoryOverdueAtMs = shard.site().loop().millis() + DIRECTORY_OVERDUE_MS;
     shard
         .site()
         .directory()
@@ -209,6 +251,7 @@ final class ActorLocator {
   private void lookedUp(Result<Location> result) {
     asking = false;
     lookedUp = true;
+    lookUpFailed = result instanceof Result.Failed;
     if (result instanceof Result.Ok<Location> ok) {
       home.learn(ok.value());
     }

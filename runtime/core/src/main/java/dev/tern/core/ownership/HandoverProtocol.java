@@ -85,6 +85,13 @@ final class HandoverProtocol {
     }
   }
 
+  /** Answers in the directory's stead, but only from a record, and claims nothing. */
+  void locate(OwnershipRecord home, int asker) {
+    if (home.recorded()) {
+      tellLocation(home, asker);
+    }
+  }
+
   /** Takes a leaving region's word that it never created the actor. */
   void unborn(OwnershipRecord home, int leaver) {
     if (takesActors()) {

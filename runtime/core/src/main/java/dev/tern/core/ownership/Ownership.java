@@ -105,6 +105,8 @@ public final class Ownership {
       case ShardMessage.Returned it -> forwarding.returned(it);
       case ShardMessage.Redirect it -> forwarding.redirected(it);
       case ShardMessage.Pull it when lacks(it.actor()) -> {}
+      case ShardMessage.Locate it ->
+          visitFor(from, it.actor(), home -> transfers.locate(home, from));
       case ShardMessage.Unborn it when lacks(it.actor()) -> {}
       case ShardMessage.ToSequencer it when lacks(it.actor()) -> {}
       case Moved it when homes.active(it.actor()) == null -> {}

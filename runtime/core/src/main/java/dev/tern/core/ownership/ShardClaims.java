@@ -11,7 +11,9 @@ import dev.tern.core.port.Result;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
+import java.util.LinkedHashMap;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
@@ -19,7 +21,15 @@ import java.util.function.Consumer;
  * tell the {@link DirectoryCheck} whether the log has them all.
  */
 public final class ShardClaims {
+  /** Longer than a caller goes on retrying. */
+  private static final int SOUGHT_FOR_MS = 5_000;
+
+  private static final int MOST_SOUGHT = 256;
+
   private final Shard shard;
+
+  /** When the other regions were first asked for a name, the oldest first. */
+  private final SequencedMap<ActorId, Long> sought = new LinkedHashMap<>(0);
 
   /** The latest that this epoch has stored. */
   private ClaimPosition stored = ClaimPosition.NONE;
@@ -52,6 +62,17 @@ public final class ShardClaims {
                 done.accept(new Result.Failed<>(DirectoryCheck.UNFINISHED));
               }
             });
+  }
+
+  /**
+   * Notes that the other regions are being asked for a name, and says since when they have been.
+   */
+  long soughtSinceMs(ActorId actor, long nowMs) {
+    while (sought.size() >= MOST_SOUGHT
+        || (!sought.isEmpty() && nowMs - sought.firstEntry().getValue() > SOUGHT_FOR_MS)) {
+      sought.pollFirstEntry();
+    }
+    return sought.computeIfAbsent(actor, _ -> nowMs);
   }
 
   /** Call this in the turn that writes what rests on the position. */
