@@ -17,7 +17,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.security.Security;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.rocksdb.NativeLibraryLoader;
@@ -34,6 +36,16 @@ public final class NodeMain {
   private static final Duration INIT_LIMIT = Duration.ofMinutes(10);
   private static final Duration NOTE_LIMIT = Duration.ofSeconds(2);
   private static final Duration SEEDS_CHECK = Duration.ofSeconds(1);
+
+  /**
+   * A node may return under a new IP address, as a pod does, and the JVM would go on dialling the
+   * old one for 30 s. The last answer still serves while the name server gives none.
+   */
+  private static final Map<String, String> NAME_CACHE_S =
+      Map.of(
+          "networkaddress.cache.ttl", "1",
+          "networkaddress.cache.negative.ttl", "1",
+          "networkaddress.cache.stale.ttl", "600");
 
   private NodeMain() {}
 
@@ -55,6 +67,7 @@ public final class NodeMain {
    */
   public static int run(Path configFile, boolean init) {
     System.getProperties().putIfAbsent("logback.configurationFile", "dev/tern/server/logback.xml");
+    NAME_CACHE_S.forEach(Security::setProperty);
     // These three take about as long as each other, and a restart is an outage until they are done.
     var rocks = CompletableFuture.runAsync(NodeMain::loadRocksDb, Thread.ofPlatform()::start);
     var logs =
