@@ -113,7 +113,7 @@ export const SCENARIOS = {
     play: inTurn(
       (c) => cut(c, 'sydney', () => seconds(12)),
       (c) => cut(c, '--one-way virginia', () => seconds(12)),
-      (c) => cut(c, 'oregon frankfurt', () => seconds(12)),
+      (c) => cut(c, '--no-detour oregon frankfurt', () => seconds(12)),
       (c) => cut(c, '--flap 1.5 singapore', () => seconds(15)),
       (c) => between(c, 'degrade --loss-pct 15 virginia oregon', 'restore virginia oregon', { links: true }, () => seconds(12)),
     ),
@@ -128,7 +128,7 @@ export const SCENARIOS = {
         await c.tern('vouch', 'oregon-1', '--not-lost');
         await seconds(15);
       }),
-      (c) => cut(c, '--flap 2 virginia frankfurt', () =>
+      (c) => cut(c, '--no-detour --flap 2 virginia frankfurt', () =>
         Promise.all([pause(c, ['virginia-2'], 6), powerLoss(c, ['frankfurt-3'], 6), crash(c, 'oregon-2', 6, disk.flipBits)])),
       (c) => cut(c, '--one-way frankfurt', () => seconds(5).then(() => powerLoss(c, c.names(), 1, 'everything'))),
     ),
@@ -201,7 +201,7 @@ export const SCENARIOS = {
         await c.during('join sydney', silent('sydney-1', 'sydney-2', 'sydney-3'), () => changeRegions(c, 'join', 'sydney'));
         await seconds(20);
       }),
-      (c) => cut(c, 'virginia singapore', () => seconds(20)),
+      (c) => cut(c, '--no-detour virginia singapore', () => seconds(20)),
       () => seconds(45),
     ),
   },

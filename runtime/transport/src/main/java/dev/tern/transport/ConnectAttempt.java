@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to reach an address: the TCP connection, a proxy's tunnel, TLS, and the handshake.
+ * With a relay, all of those are with that node, which answers for the one that is wanted.
  */
 final class ConnectAttempt extends ByteToMessageDecoder {
   static final long TIMEOUT_MS = 3000;
@@ -42,9 +43,10 @@ final class ConnectAttempt extends ByteToMessageDecoder {
      *
      * @param refusal what an operator must mend; null if the peer is merely down
      */
-    void declined(@Nullable String refusal);
+    void declined(ConnectAttempt dial, @Nullable String refusal);
 
-    void timedOut(ConnectAttempt dial);
+    /** Nothing came from the other side in time, or the relay failed. */
+    void unanswered(ConnectAttempt dial);
   }
 
   private final Endpoint endpoint;
@@ -52,29 +54,68 @@ final class ConnectAttempt extends ByteToMessageDecoder {
   private final Address address;
   private final Listener listener;
   private final Loop.Timer deadline;
-  private final String token;
+  private final Hello hello;
+  private final long startedMs;
+
+  /** The node that is dialled: the relay if there is one, or else the one at the address. */
+  private final Address hop;
+
   private @Nullable Channel channel;
   private boolean awaitingTunnel;
   private boolean over;
 
-  private ConnectAttempt(Endpoint endpoint, Address address, Listener listener) {
+  private ConnectAttempt(
+      Endpoint endpoint, Address address, Address hop, Hello hello, Listener listener) {
     this.endpoint = endpoint;
     this.settings = endpoint.transport().settings();
     this.address = address;
     this.listener = listener;
-    this.token = endpoint.transport().token();
-    this.deadline = endpoint.scheduleMs(TIMEOUT_MS, this::timeOut);
+    this.hop = hop;
+    this.hello = hello;
+    this.startedMs = endpoint.millis();
+    this.deadline = endpoint.scheduleMs(TIMEOUT_MS, this::giveUp);
   }
 
-  static ConnectAttempt start(Endpoint endpoint, Address address, Listener listener) {
-    ConnectAttempt dial = new ConnectAttempt(endpoint, address, listener);
+  static ConnectAttempt start(
+      Endpoint endpoint, Address address, @Nullable Address relay, Listener listener) {
+    TransportSettings settings = endpoint.transport().settings();
+    NodeIds ids = settings.ids().get();
+    Hello hello =
+        new Hello(
+            settings.cluster(),
+            settings.region(),
+            address.endpoint(),
+            settings.node(),
+            endpoint.transport().token(),
+            ids.cluster(),
+            ids.store(),
+            relay == null ? null : address);
+    Address hop = relay == null ? address : relay;
+    ConnectAttempt dial = new ConnectAttempt(endpoint, address, hop, hello, listener);
     dial.lookUp();
     return dial;
   }
 
+  /** A relay's own dial, for the node that sent it this hello. */
+  static ConnectAttempt onBehalfOf(
+      Hello caller, Endpoint endpoint, Address address, Listener listener) {
+    ConnectAttempt dial =
+        new ConnectAttempt(endpoint, address, address, caller.forTarget(), listener);
+    dial.lookUp();
+    return dial;
+  }
+
+  @Nullable Address relay() {
+    return hello.onward() == null ? null : hop;
+  }
+
+  long ageMs() {
+    return endpoint.millis() - startedMs;
+  }
+
   /** The token in this dial's hello. */
   String token() {
-    return token;
+    return hello.token();
   }
 
   void cancel() {
@@ -86,10 +127,10 @@ final class ConnectAttempt extends ByteToMessageDecoder {
   }
 
   private void lookUp() {
-    InetSocketAddress proxy = address.region().equals(settings.region()) ? null : settings.proxy();
+    InetSocketAddress proxy = hop.region().equals(settings.region()) ? null : settings.proxy();
     awaitingTunnel = proxy != null;
-    String host = proxy != null ? proxy.getHostString() : address.host();
-    int port = proxy != null ? proxy.getPort() : address.port();
+    String host = proxy != null ? proxy.getHostString() : hop.host();
+    int port = proxy != null ? proxy.getPort() : hop.port();
     var _ =
         endpoint
             .transport()
@@ -128,14 +169,15 @@ final class ConnectAttempt extends ByteToMessageDecoder {
   }
 
   private String tunnelRequest() {
-    String host = address.host().contains(":") ? "[" + address.host() + "]" : address.host();
-    String target = host + ":" + address.port();
+    String host = hop.host().contains(":") ? "[" + hop.host() + "]" : hop.host();
+    String target = host + ":" + hop.port();
     return String.join(
         "\r\n",
         "CONNECT " + target + " HTTP/1.1",
         "Host: " + target,
         "Tern-From: " + settings.region(),
-        "Tern-To: " + address.region(),
+        "Tern-To: " + hop.region(),
+        "Tern-For: " + hello.region(),
         "",
         "");
   }
@@ -143,10 +185,10 @@ final class ConnectAttempt extends ByteToMessageDecoder {
   private void sayHello(ChannelHandlerContext context) {
     endpoint.transport().sockets().prepare(context.channel());
     if (settings.tls() == null) {
-      context.writeAndFlush(hello());
+      context.writeAndFlush(hello.encode());
       return;
     }
-    SslHandler tls = settings.tls().get().dial(context.alloc(), address.host(), address.port());
+    SslHandler tls = settings.tls().get().dial(context.alloc(), hop.host(), hop.port());
     context.pipeline().addFirst(tls);
     tls.handshakeFuture()
         .addListener(
@@ -154,24 +196,11 @@ final class ConnectAttempt extends ByteToMessageDecoder {
               if (!shaken.isSuccess()) {
                 exceptionCaught(context, shaken.cause());
               } else if (Tls.reachesNodeOf(settings.cluster(), context.channel())) {
-                context.writeAndFlush(hello());
+                context.writeAndFlush(hello.encode());
               } else {
                 decline("its certificate is not one of cluster \"" + settings.cluster() + "\"");
               }
             });
-  }
-
-  private ByteBuf hello() {
-    NodeIds ids = settings.ids().get();
-    return new Hello(
-            settings.cluster(),
-            settings.region(),
-            address.endpoint(),
-            settings.node(),
-            token,
-            ids.cluster(),
-            ids.store())
-        .encode();
   }
 
   @Override
@@ -215,8 +244,9 @@ final class ConnectAttempt extends ByteToMessageDecoder {
     }
     Reply reply = Reply.read(body);
     switch (reply.verdict()) {
-      case ABSENT -> decline(null);
-      case REFUSED -> decline(reply.text());
+      case ABSENT -> declinedByTarget(null);
+      case REFUSED -> declinedByTarget(reply.text());
+      case NO_ROUTE -> giveUp();
       case WELCOME -> {
         requireRegion(reply.text());
         over = true;
@@ -262,15 +292,26 @@ final class ConnectAttempt extends ByteToMessageDecoder {
         });
   }
 
+  /** The node that was dialled has failed us. If that is a relay, the target may well be up. */
   private void decline(@Nullable String refusal) {
-    if (!over) {
-      cancel();
-      listener.declined(refusal);
+    if (relay() == null) {
+      declinedByTarget(refusal);
+    } else {
+      giveUp();
     }
   }
 
-  private void timeOut() {
-    cancel();
-    listener.timedOut(this);
+  private void declinedByTarget(@Nullable String refusal) {
+    if (!over) {
+      cancel();
+      listener.declined(this, refusal);
+    }
+  }
+
+  private void giveUp() {
+    if (!over) {
+      cancel();
+      listener.unanswered(this);
+    }
   }
 }

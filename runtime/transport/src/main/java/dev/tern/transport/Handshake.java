@@ -4,6 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Formats;
+import dev.tern.core.port.Address;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class Handshake {
    * @param token a client's, or empty
    * @param clusterId a node's {@link NodeIds#cluster}, or 0
    * @param storeId a node's {@link NodeIds#store}, or 0
+   * @param onward whom the dialler really wants, if it asks this node to relay
    */
   record Hello(
       String cluster,
@@ -35,13 +37,23 @@ final class Handshake {
       boolean node,
       String token,
       long clusterId,
-      long storeId) {
+      long storeId,
+      @Nullable Address onward) {
+    /** As a relay passes it on. */
+    Hello forTarget() {
+      return new Hello(cluster, region, endpoint, node, token, clusterId, storeId, null);
+    }
+
     ByteBuf encode() {
       Output body =
           new Output().writeVarLong(Formats.WIRE.newest()).writeVarLong(Formats.WIRE.oldest());
       body.writeString(cluster).writeString(region).writeVarLong(endpoint);
       body.writeBoolean(node).writeString(token);
-      return wrap(body.writeLong(clusterId).writeLong(storeId));
+      body.writeLong(clusterId).writeLong(storeId);
+      if (onward != null) {
+        onward.write(body);
+      }
+      return wrap(body);
     }
 
     @Override
@@ -64,7 +76,8 @@ final class Handshake {
           in.readBoolean(),
           in.readString(),
           in.readLong(),
-          in.readLong());
+          in.readLong(),
+          in.remaining() == 0 ? null : Address.read(in));
     }
   }
 
@@ -74,7 +87,9 @@ final class Handshake {
     /** The endpoint is not there, which is usual while a node starts or stops. */
     ABSENT,
     /** A mistake that an operator must mend. */
-    REFUSED
+    REFUSED,
+    /** A relay could not get through, which says nothing of the node that is wanted. */
+    NO_ROUTE
   }
 
   /**

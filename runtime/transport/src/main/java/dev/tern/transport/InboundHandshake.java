@@ -2,6 +2,7 @@ package dev.tern.transport;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
+import dev.tern.core.port.Address;
 import dev.tern.transport.Handshake.Hello;
 import dev.tern.transport.Handshake.Reply;
 import dev.tern.transport.Handshake.Verdict;
@@ -27,6 +28,7 @@ final class InboundHandshake extends ByteToMessageDecoder {
   private final PeerAuthenticator admission;
   private @Nullable Future<?> deadline;
   private boolean turnedAway;
+  private boolean relaying;
 
   InboundHandshake(Transport transport, PeerAuthenticator admission) {
     this.admission = admission;
@@ -55,7 +57,8 @@ final class InboundHandshake extends ByteToMessageDecoder {
       }
     } catch (Malformed e) {
       admission.report(context.channel(), String.valueOf(e.getMessage()));
-      turnAway(context.channel(), new Reply(Verdict.REFUSED, String.valueOf(e.getMessage())));
+      Verdict verdict = relaying ? Verdict.NO_ROUTE : Verdict.REFUSED;
+      turnAway(context.channel(), new Reply(verdict, String.valueOf(e.getMessage())));
     }
     if (turnedAway) {
       stream.skipBytes(stream.readableBytes());
@@ -63,6 +66,7 @@ final class InboundHandshake extends ByteToMessageDecoder {
   }
 
   private void admit(Channel channel, Hello hello, ByteBuf rest) {
+    relaying = hello.onward() != null;
     String cluster = transport.settings().cluster();
     if (!hello.cluster().equals(cluster)) {
       throw new Malformed(
@@ -76,6 +80,10 @@ final class InboundHandshake extends ByteToMessageDecoder {
       throw new Malformed("the caller did not wait to be welcomed");
     }
     Consumer<Endpoint> welcome = admission.admit(channel, hello);
+    if (hello.onward() instanceof Address target) {
+      relay(channel, hello, target);
+      return;
+    }
     Endpoint endpoint = transport.find(hello.endpoint());
     if (endpoint == null) {
       turnAway(channel, new Reply(Verdict.ABSENT, "no endpoint " + hello.endpoint()));
@@ -92,6 +100,16 @@ final class InboundHandshake extends ByteToMessageDecoder {
           Reply reply = new Reply(Verdict.WELCOME, region);
           channel.writeAndFlush(reply.encode(), channel.voidPromise());
         });
+  }
+
+  private void relay(Channel channel, Hello hello, Address target) {
+    TransportSettings settings = transport.settings();
+    if (!hello.node() || !settings.isFar(hello.region()) || !settings.isFar(target.region())) {
+      throw new Malformed("this node relays only between nodes of other regions");
+    }
+    Endpoint endpoint = transport.relayEndpoint();
+    channel.pipeline().remove(this);
+    endpoint.adopt(channel, () -> RelayedConnection.open(endpoint, channel, hello, target));
   }
 
   private boolean isForeign(Hello hello) {

@@ -15,6 +15,9 @@ import org.slf4j.LoggerFactory;
  * <p>Silence cannot tell a cut link from a busy peer, so it never closes a connection by itself. It
  * starts fresh dials beside the old connection, and the first that gets through takes over. A busy
  * peer loses nothing that way, and a healed link does not wait out TCP's backoff.
+ *
+ * <p>A node also dials a silent peer in another region through a node of a third. It goes back to
+ * the direct way once {@link RegionRoutes} finds that sound.
  */
 final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectAttempt.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(RemotePeer.class);
@@ -31,12 +34,22 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
   /** How long a replaced connection is still read, in case its peer was only slow. */
   private static final long RETIRE_AFTER_MS = 2000;
 
+  /** A relayed connection that is given up still works, so its last answers get longer. */
+  private static final long RETIRE_RELAYED_AFTER_MS = 20_000;
+
   private static final long LEAST_BACKOFF_MS = 20;
   private static final long MOST_BACKOFF_MS = 320;
 
   private final Address address;
   private final List<ConnectAttempt> dials = new ArrayList<>();
+  private final RegionRoutes routes;
+  private final boolean mayDetour;
   private @Nullable Connection connection;
+
+  /** The node that carries the connection, unless that is direct. */
+  private @Nullable Address relayedBy;
+
+  private boolean triedRelay;
   private Loop.@Nullable Timer redial;
   private boolean backingOff;
   private long backoffMs = LEAST_BACKOFF_MS;
@@ -48,6 +61,9 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
   RemotePeer(Endpoint endpoint, Address address) {
     super(endpoint, endpoint.transport().settings().isFar(address.region()));
     this.address = address;
+    TransportSettings settings = endpoint.transport().settings();
+    routes = endpoint.transport().routes;
+    mayDetour = settings.node() && settings.isFar(address.region());
   }
 
   @Override
@@ -83,7 +99,17 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
         connection = null;
         swept.abort();
       }
+    } else if (relayedBy != null) {
+      routes.worksThrough(relayedBy, address, endpoint.millis());
+      if (wantsDirectDial()) {
+        dials.add(ConnectAttempt.start(endpoint, address, null, this));
+      }
     }
+  }
+
+  private boolean wantsDirectDial() {
+    long nowMs = endpoint.millis();
+    return routes.takeProbe(address, nowMs) || (dials.isEmpty() && routes.isSound(address, nowMs));
   }
 
   private static boolean isSuspect(Connection connection) {
@@ -95,7 +121,25 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
       return;
     }
     redial = endpoint.scheduleMs(REDIAL_EVERY_MS, this::redial);
-    dials.add(ConnectAttempt.start(endpoint, address, this));
+    dials.add(ConnectAttempt.start(endpoint, address, null, this));
+    if (mayDetour && chooseRelay() instanceof Address relay) {
+      triedRelay = true;
+      dials.add(ConnectAttempt.start(endpoint, address, relay, this));
+    }
+  }
+
+  /** Every peer tries one relay at once. After that they take turns, until one finds a way. */
+  private @Nullable Address chooseRelay() {
+    Address proven = routes.relayTo(address, endpoint.millis());
+    if (proven != null && dials.stream().noneMatch(it -> proven.equals(it.relay()))) {
+      return proven;
+    }
+    if (connection == null && dials.getFirst().ageMs() < SUSPECT_AFTER_MS) {
+      return null;
+    }
+    return triedRelay
+        ? routes.nextRelayTo(address, endpoint.millis())
+        : routes.nearestRelayTo(address, endpoint.millis());
   }
 
   private void redial() {
@@ -109,15 +153,30 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
   @Override
   public void welcomed(ConnectAttempt dial, Channel channel) {
     dials.remove(dial);
-    cancelDials();
+    triedRelay = false;
+    if (dial.relay() == null && mayDetour) {
+      routes.reachedDirectly(address, dial.ageMs(), endpoint.millis());
+    }
     Connection old = connection;
-    if (old != null && !isSuspect(old)) {
+    boolean goesBack =
+        relayedBy != null && dial.relay() == null && routes.isSound(address, endpoint.millis());
+    if (old != null && !isSuspect(old) && !goesBack) {
       channel.close();
+      if (relayedBy == null) {
+        cancelDials(); // Probes overlap on a long link, and each must be heard.
+      }
       return;
     }
-    if (old != null) {
+    cancelDials();
+    if (old != null && goesBack) {
+      endpoint.scheduleMs(RETIRE_RELAYED_AFTER_MS, old::abort);
+    } else if (old != null) {
       LOG.info("Replacing the silent connection to {}", address);
       endpoint.scheduleMs(RETIRE_AFTER_MS, old::abort);
+    }
+    relayedBy = dial.relay();
+    if (relayedBy != null) {
+      routes.reachedThrough(relayedBy, address, endpoint.millis());
     }
     Connection fresh = Connection.open(endpoint, channel, this, address.region());
     connection = fresh;
@@ -141,7 +200,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
   }
 
   @Override
-  public void declined(@Nullable String refusal) {
+  public void declined(ConnectAttempt dial, @Nullable String refusal) {
     if (refusal != null && !refusal.equals(lastRefusal)) {
       lastRefusal = refusal;
       LOG.warn("{} declined the connection: {}", address, refusal);
@@ -163,9 +222,11 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
   }
 
   @Override
-  public void timedOut(ConnectAttempt dial) {
+  public void unanswered(ConnectAttempt dial) {
     dials.remove(dial);
-    if (connection == null) {
+    if (dial.relay() instanceof Address relay) {
+      routes.failedThrough(relay);
+    } else if (connection == null) {
       // What has waited this long has been sent again or given up on, and would only be in the way.
       frames.clear();
     }

@@ -26,7 +26,14 @@ public final class Transport implements AutoCloseable {
   private static final String PLAIN_TEXT =
       "this cluster speaks only TLS; give the caller the cluster's authority (ca.pem)";
 
+  /**
+   * Relayed bytes have a thread of their own, so that they and this node's calls never queue behind
+   * each other.
+   */
+  private static final int RELAY_ENDPOINT = 9000;
+
   final NameLookups names = new NameLookups();
+  final RegionRoutes routes = new RegionRoutes();
 
   private final TransportSettings settings;
   private final Sockets sockets;
@@ -123,6 +130,11 @@ public final class Transport implements AutoCloseable {
     return limiter == null ? null : new ClientThrottle(limiter, channel);
   }
 
+  /** For each region whose link is being gone round, the region that relays. */
+  public Map<String, String> detours() {
+    return routes.detours(System.nanoTime() / 1_000_000);
+  }
+
   public TrafficCounters traffic() {
     return traffic;
   }
@@ -205,6 +217,10 @@ public final class Transport implements AutoCloseable {
 
   Sockets sockets() {
     return sockets;
+  }
+
+  synchronized Endpoint relayEndpoint() {
+    return find(RELAY_ENDPOINT) instanceof Endpoint running ? running : endpoint(RELAY_ENDPOINT);
   }
 
   @Nullable Endpoint find(int id) {

@@ -67,7 +67,9 @@ class ClientLimitsTest {
     socket.setSoTimeout(30_000);
     socket
         .getOutputStream()
-        .write(ByteBufUtil.getBytes(new Handshake.Hello("test", "", 0, false, "", 0, 0).encode()));
+        .write(
+            ByteBufUtil.getBytes(
+                new Handshake.Hello("test", "", 0, false, "", 0, 0, null).encode()));
     assertThat(socket.getInputStream().readNBytes(8))
         .endsWith(Handshake.Verdict.WELCOME.ordinal(), 0);
     return socket;

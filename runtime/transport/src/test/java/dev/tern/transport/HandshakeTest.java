@@ -16,7 +16,8 @@ class HandshakeTest {
   private static Input helloSpeaking(int oldest, int newest) {
     Input own =
         requireNonNull(
-            Handshake.unwrap(new Handshake.Hello("tern", "west", 0, true, "", 0, 0).encode()));
+            Handshake.unwrap(
+                new Handshake.Hello("tern", "west", 0, true, "", 0, 0, null).encode()));
     own.readVarInt();
     own.readVarInt();
     Output other = new Output().writeVarLong(newest).writeVarLong(oldest);

@@ -10,6 +10,8 @@ import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** An HTTP CONNECT proxy. A tunnel that exists at any time during a cut stays silent for ever. */
 final class TunnelProxy implements AutoCloseable {
@@ -21,11 +23,19 @@ final class TunnelProxy implements AutoCloseable {
   /** Odd during a cut. */
   private final AtomicInteger era = new AtomicInteger();
 
+  private final Predicate<String> cuttable;
+
   private interface Job {
     void run() throws IOException;
   }
 
   TunnelProxy() throws IOException {
+    this(_ -> true);
+  }
+
+  /** A cut silences only the tunnels whose requests are chosen. */
+  TunnelProxy(Predicate<String> cuttable) throws IOException {
+    this.cuttable = cuttable;
     spawn(
         () -> {
           while (!port.isClosed()) {
@@ -58,20 +68,25 @@ final class TunnelProxy implements AutoCloseable {
       request.append((char) next);
     }
     requests.add(request.toString());
-    if (born % 2 == 0) {
+    boolean spared = !cuttable.test(request.toString());
+    BooleanSupplier whole = () -> spared || (born % 2 == 0 && era.get() == born);
+    if (whole.getAsBoolean()) {
       String[] target = request.toString().split("[ :]", -1);
       Socket far = new Socket(InetAddress.getLoopbackAddress(), Integer.parseInt(target[2]));
       sockets.add(far);
       near.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(US_ASCII));
-      spawn(() -> pump(far, near, born));
-      pump(near, far, born);
+      spawn(() -> pump(far, near, whole));
+      pump(near, far, whole);
     }
   }
 
-  private void pump(Socket from, Socket to, int born) throws IOException {
+  private void pump(Socket from, Socket to, BooleanSupplier whole) throws IOException {
     byte[] buffer = new byte[8192];
-    for (int n; (n = from.getInputStream().read(buffer)) > 0 && era.get() == born; ) {
+    for (int n; (n = from.getInputStream().read(buffer)) > 0 && whole.getAsBoolean(); ) {
       to.getOutputStream().write(buffer, 0, n);
+    }
+    if (whole.getAsBoolean()) {
+      to.close();
     }
   }
 

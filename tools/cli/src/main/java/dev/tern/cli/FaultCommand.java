@@ -97,7 +97,9 @@ final class FaultCommand extends ClusterCommand {
     say("The disk of " + node + (end ? " has room again." : " is full."));
   }
 
-  @Command(description = "Silently drop all traffic between regions A and B, or A and all others.")
+  @Command(
+      description =
+          "Silently drop all traffic on the link between regions A and B, or on all of A's links.")
   void cut(
       @Parameters(paramLabel = "A") String from,
       @Parameters(paramLabel = "B", arity = "0..1") @Nullable String to,
@@ -106,14 +108,19 @@ final class FaultCommand extends ClusterCommand {
               names = "--flap",
               paramLabel = "SECONDS",
               description = "Cut and heal in turn, for this long each.")
-          double flapS) {
+          double flapS,
+      @Option(
+              names = "--no-detour",
+              description = "Let no third region relay between A and B either.")
+          boolean noDetour) {
     LocalCluster cluster = cluster();
     List<String> others =
         to != null
             ? List.of(to)
             : cluster.regions().stream().filter(region -> !region.equals(from)).toList();
     others.forEach(
-        other -> cluster.links().cut(new Cut(from, other, oneWay, Math.round(flapS * 1000))));
+        other ->
+            cluster.links().cut(new Cut(from, other, oneWay, Math.round(flapS * 1000), noDetour)));
     say("Cut " + from + (oneWay ? "'s traffic to " : " from ") + String.join(", ", others) + ".");
   }
 

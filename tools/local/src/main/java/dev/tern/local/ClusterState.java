@@ -54,7 +54,7 @@ final class ClusterState {
    */
   record Founding(List<Seat> founders, List<Seat> directory, boolean joined) {}
 
-  record Severed(Route route, long sinceEpochMs, long flapMs) {}
+  record Severed(Route route, long sinceEpochMs, long flapMs, boolean noDetour) {}
 
   record Degraded(Route route, Degradation degradation) {}
 

@@ -19,7 +19,7 @@ public final class LocalLinks {
     this.folder = folder;
   }
 
-  /** Stops all traffic between two regions, silently, both ways. */
+  /** Stops all traffic on the direct link between two regions, silently, both ways. */
   public void cut(String a, String b) {
     cut(new Cut(a, b, false, 0));
   }
@@ -33,7 +33,8 @@ public final class LocalLinks {
         List.of(cut.from(), cut.to()),
         ledger -> {
           ledger.cuts.removeIf(severed -> routes.contains(severed.route()));
-          routes.forEach(route -> ledger.cuts.add(new Severed(route, nowMs, cut.flapMs())));
+          routes.forEach(
+              route -> ledger.cuts.add(new Severed(route, nowMs, cut.flapMs(), cut.noDetour())));
         });
   }
 
@@ -46,7 +47,7 @@ public final class LocalLinks {
           ledger.cuts.removeIf(severed -> severed.route().touches(region));
           routes(ledger).stream()
               .filter(route -> route.touches(region))
-              .forEach(route -> ledger.cuts.add(new Severed(route, nowMs, 0)));
+              .forEach(route -> ledger.cuts.add(new Severed(route, nowMs, 0, false)));
         });
   }
 
@@ -83,7 +84,12 @@ public final class LocalLinks {
     return folder.read().cuts.stream()
         .map(
             severed ->
-                new Cut(severed.route().from(), severed.route().to(), true, severed.flapMs()))
+                new Cut(
+                    severed.route().from(),
+                    severed.route().to(),
+                    true,
+                    severed.flapMs(),
+                    severed.noDetour()))
         .toList();
   }
 
@@ -134,7 +140,10 @@ public final class LocalLinks {
     LinkPlan.Outage outage =
         ledger.cuts.stream()
             .filter(severed -> severed.route().equals(route))
-            .map(severed -> new LinkPlan.Outage(severed.sinceEpochMs(), severed.flapMs()))
+            .map(
+                severed ->
+                    new LinkPlan.Outage(
+                        severed.sinceEpochMs(), severed.flapMs(), severed.noDetour()))
             .findFirst()
             .orElse(null);
     return new LinkPlan(

@@ -102,7 +102,7 @@ class EffectsIT {
     sleepMs(2000);
     cluster.run("fault kill virginia-2");
     sleepMs(2000);
-    cluster.run("fault cut virginia oregon");
+    cluster.run("fault cut virginia oregon --no-detour");
     List<CompletableFuture<?>> closures = together(closing, EffectsIT::closeUnlessCaughtInTheCut);
     sleepMs(2000);
     cluster.run("fault heal");
@@ -197,7 +197,7 @@ class EffectsIT {
   void lettersAndRemindersLeaveWithTheirRegion() {
     update("virginia", "friend", PlayerRef::login);
     update("oregon", "emigrant", PlayerRef::login);
-    cluster.run("fault cut virginia oregon");
+    cluster.run("fault cut virginia oregon --no-detour");
     update("oregon", "emigrant", it -> it.give("friend", 30));
     update("oregon", "emigrant", PlayerRef::craftLantern);
 

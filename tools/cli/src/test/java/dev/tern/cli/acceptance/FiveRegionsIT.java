@@ -216,7 +216,7 @@ class FiveRegionsIT {
         load.callers(List.of(new JavaEntrance(cluster.client(region), region, true)), 1000);
         load.callers(cluster.http(region), 200);
       }
-      for (String cut : List.of("sydney --one-way", "virginia frankfurt --flap 0.7")) {
+      for (String cut : List.of("sydney --one-way", "virginia frankfurt --flap 0.7 --no-detour")) {
         load.awaitAllServedSince(System.nanoTime());
         cluster.run("fault cut " + cut);
         sleepMs(4000);

@@ -22,6 +22,10 @@ final class Link {
     plan = next;
   }
 
+  boolean barsDetour() {
+    return plan.outage() instanceof LinkPlan.Outage it && it.noDetour();
+  }
+
   boolean isCut() {
     LinkPlan current = plan;
     LinkPlan.Outage outage = current.outage();

@@ -23,8 +23,9 @@ public record LinkPlan(
    * A cut.
    *
    * @param flapMs if above 0, the link is cut for this long, then whole for this long, and so on
+   * @param noDetour whether no third region can relay between the two either
    */
-  public record Outage(long sinceEpochMs, long flapMs) {
+  public record Outage(long sinceEpochMs, long flapMs, boolean noDetour) {
     boolean cutsAt(long epochMs) {
       return flapMs == 0 || (epochMs - sinceEpochMs) / flapMs % 2 == 0;
     }

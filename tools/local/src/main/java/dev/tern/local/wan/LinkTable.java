@@ -23,6 +23,11 @@ final class LinkTable {
     return links.get(new Ends(from, to));
   }
 
+  boolean barsDetour(String one, String other) {
+    return (find(one, other) instanceof Link there && there.barsDetour())
+        || (find(other, one) instanceof Link back && back.barsDetour());
+  }
+
   List<EmulatorControl.Traffic> traffic() {
     return links.values().stream().map(Link::traffic).toList();
   }

@@ -32,6 +32,8 @@ final class ProxyConnect extends ByteToMessageDecoder {
   private static final Pattern FROM = Pattern.compile("(?im)^Tern-From: *(\\S+)");
   private static final Pattern TO = Pattern.compile("(?im)^Tern-To: *(\\S+)");
 
+  private static final Pattern FOR = Pattern.compile("(?im)^Tern-For: *(\\S+)");
+
   private final LinkTable links;
   private final Bootstrap dialer;
   private boolean asked;
@@ -78,6 +80,12 @@ final class ProxyConnect extends ByteToMessageDecoder {
     if (there == null || back == null) {
       refuse(caller, "404 No link joins those regions");
       return;
+    }
+    Matcher origin = FOR.matcher(head);
+    if (origin.find()
+        && !origin.group(1).equals(from.group(1))
+        && links.barsDetour(origin.group(1), to.group(1))) {
+      return; // The dial hangs until the relay gives up.
     }
     dialAfterFlight(
         caller,

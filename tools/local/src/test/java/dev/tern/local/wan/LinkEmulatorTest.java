@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class LinkEmulatorTest {
   private static final int PATIENCE_MS = 30_000;
   private static final int SILENCE_MS = 400;
-  private static final LinkPlan.Outage CUT = new LinkPlan.Outage(0, 0);
+  private static final LinkPlan.Outage CUT = new LinkPlan.Outage(0, 0, false);
 
   private final LinkEmulator emulator = new LinkEmulator(0, 0, "127.0.0.1");
   private final EmulatorControl control =

@@ -45,7 +45,7 @@ class LinkTest {
 
   @Test
   void aFlappingLinkStartsCutAndAlternates() {
-    var outage = new LinkPlan.Outage(1000, 500);
+    var outage = new LinkPlan.Outage(1000, 500, false);
     assertThat(LongStream.of(1000, 1499, 1500, 1999, 2000).mapToObj(outage::cutsAt))
         .containsExactly(true, true, false, false, true);
   }
