@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Copies regions to a folder while they serve. Each shard is copied as of one instant, and no
@@ -31,7 +32,9 @@ public final class Backup {
 
   private final RecoveryClient envoy;
   private final BackupFolder folder;
-  private final List<Topology.Region> regions;
+
+  /** Those that are to be read. A backup of all does without those that are away. */
+  private List<Topology.Region> regions;
 
   /** Those that were asked for, or none for all. */
   private final List<String> names;
@@ -84,27 +87,65 @@ public final class Backup {
     if (regions.isEmpty()) {
       throw new RecoveryFailed("The cluster has no region yet. Wait until its nodes are ready.");
     }
+    return RetryPolicy.retry(envoy.loop(), "begin the backup", () -> callRoll(progress))
+        .thenCompose(_ -> read(triesLeft, progress));
+  }
+
+  /** Leaves out the regions that are away, unless they were asked for by name. */
+  private CompletableFuture<Void> callRoll(Consumer<String> progress) {
+    List<Topology.Region> asked = regions;
+    progress.accept("Reaching " + namesOf(asked));
+    return ShardSweep.together(asked, region -> RollCall.answers(envoy, region))
+        .thenAccept(
+            answered -> {
+              List<Topology.Region> away =
+                  asked.stream().filter(it -> !answered.get(asked.indexOf(it))).toList();
+              if (away.isEmpty()) {
+                return;
+              }
+              if (!names.isEmpty() || away.equals(asked)) {
+                progress.accept(
+                    "No answer from " + namesOf(away) + "; no letter is held meanwhile");
+                throw new TransientFailure("no answer from " + namesOf(away));
+              }
+              progress.accept("No answer from " + namesOf(away) + ", which this backup will lack");
+              regions = asked.stream().filter(it -> !away.contains(it)).toList();
+            });
+  }
+
+  private static String namesOf(List<Topology.Region> regions) {
+    return regions.stream().map(Topology.Region::name).collect(Collectors.joining(", "));
+  }
+
+  private CompletableFuture<Backup> read(int triesLeft, Consumer<String> progress) {
+    progress.accept("Holding the letters of " + namesOf(regions) + ", and reading their shards");
     LetterPause pause = new LetterPause(envoy, regions);
-    CompletableFuture<Boolean> read =
+    CompletableFuture<String> read =
         pause
             .begin()
+            .thenRun(pause::requireInForce)
             .thenRun(folder::create)
-            .thenCompose(_ -> ShardSweep.run(envoy.loop(), "back up", this::copy, progress))
-            .thenCompose(_ -> pause.lasted());
+            .thenCompose(
+                _ -> ShardSweep.run(envoy.loop(), "back up", shard -> copy(shard, pause), progress))
+            .thenCompose(_ -> pause.lasted())
+            .thenApply(
+                lasted ->
+                    lasted ? "" : "a shard was out of reach for so long that it let its letters go")
+            .applyToEither(
+                pause.silent().thenApply(it -> it.name() + " fell silent"), flaw -> flaw);
     return read.handle((_, _) -> pause)
         .thenCompose(LetterPause::end)
         .thenCompose(_ -> read)
         .thenCompose(_ -> lookAgain())
         .thenCompose(
             _ -> {
-              String flaw =
-                  read.join()
-                      ? newcomers()
-                      : "a shard was out of reach for so long that it let its letters go";
+              String flaw = read.join().isEmpty() ? newcomers() : read.join();
               if (flaw.isEmpty()) {
                 return completedFuture(this);
               }
-              folder.clear();
+              IntStream.range(0, Limits.SHARDS)
+                  .filter(it -> digests[it] != null)
+                  .forEach(folder::delete);
               if (triesLeft == 1) {
                 throw new RecoveryFailed(
                     "The backup was begun %d times, and during the last %s. Take another."
@@ -115,22 +156,27 @@ public final class Backup {
             });
   }
 
-  private CompletableFuture<Void> copy(int shard) {
+  private CompletableFuture<Void> copy(int shard, LetterPause pause) {
+    pause.requireInForce();
     return snapshots(shard)
-        .thenCompose(first -> chase(shard, new ArrayList<>(first), inTransit(first), CHASES));
+        .thenCompose(first -> chase(shard, new ArrayList<>(first), inTransit(first), CHASES))
+        .thenAccept(
+            all -> {
+              pause.requireInForce();
+              digests[shard] = folder.write(shard, all);
+              actors += held(all).size();
+            });
   }
 
   /**
    * The regions are not read at the same instant, so an actor that moved may have been read in its
    * new region before it came, and in its old one after it went. Then they are read again.
    */
-  private CompletableFuture<Void> chase(
+  private CompletableFuture<List<ShardBackup>> chase(
       int shard, List<ShardBackup> all, Set<ActorId> missing, int chasesLeft) {
     if (missing.isEmpty() || chasesLeft == 0) {
-      digests[shard] = folder.write(shard, all);
-      actors += held(all).size();
       inTransit += missing.size();
-      return completedFuture(null);
+      return completedFuture(all);
     }
     return snapshots(shard)
         .thenCompose(

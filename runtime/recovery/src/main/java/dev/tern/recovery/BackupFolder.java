@@ -80,12 +80,10 @@ public record BackupFolder(Path path, BackupFiles files) {
     }
   }
 
-  /** Takes back the files of all the shards, so that they can be written again. */
-  void clear() {
+  /** Takes back a shard's file, so that it can be written again. */
+  void delete(int shard) {
     try {
-      for (int shard = 0; shard < Limits.SHARDS; shard++) {
-        files.delete(nameOf(shard));
-      }
+      files.delete(nameOf(shard));
     } catch (IOException e) {
       throw unwritable(e);
     }

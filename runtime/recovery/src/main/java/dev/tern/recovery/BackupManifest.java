@@ -53,6 +53,12 @@ public record BackupManifest(
         .toList();
   }
 
+  /** Whether a region that had neither left nor been lost was not read. */
+  public boolean lacksLivingRegion() {
+    return topology.regions().stream()
+        .anyMatch(it -> !it.standing().gone() && !regions.contains(it.id()));
+  }
+
   /** Whether it has every region, as of a time at which no letter passed. */
   boolean isWhole() {
     return !stopped && omitted().isEmpty();

@@ -5,7 +5,9 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryRequest.Hold.Step;
 import dev.tern.core.recovery.RecoveryResponse;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
@@ -22,6 +24,11 @@ final class LetterPause {
   private final RecoveryClient envoy;
   private final List<Topology.Region> regions;
   private final long id;
+
+  /** Counted in ticks, which writing the files delays as much as it does the answers. */
+  private final Map<Topology.Region, Integer> silentTicks = new LinkedHashMap<>();
+
+  private final CompletableFuture<Topology.Region> silent = new CompletableFuture<>();
   private boolean lapsed;
   private boolean ended;
 
@@ -50,7 +57,35 @@ final class LetterPause {
   /** This never fails. A shard that does not hear of it lets its letters go by itself. */
   CompletableFuture<Void> end() {
     ended = true;
-    return sweep("release the letters of", shard -> ask(shard, Step.END).handle((_, _) -> null));
+    return ShardSweep.together(regions, this::release).thenRun(() -> {});
+  }
+
+  /** Each region by itself, so that one which is silent keeps no other's letters waiting. */
+  private CompletableFuture<Void> release(Topology.Region region) {
+    CompletableFuture<Void> released =
+        sweep(
+            "release the letters of", shard -> ask(region, shard, Step.END).handle((_, _) -> null));
+    return region.equals(silent.getNow(null)) ? CompletableFuture.completedFuture(null) : released;
+  }
+
+  /** Completes with a region, once that has answered nothing for so long that it is away. */
+  CompletableFuture<Topology.Region> silent() {
+    return silent;
+  }
+
+  /** Ends a sweep that is still retrying after the pause has been given up. */
+  void requireInForce() {
+    if (ended) {
+      throw new RecoveryFailed("This try of the backup has been given up.");
+    }
+  }
+
+  private void countSilence() {
+    for (Topology.Region region : regions) {
+      if (silentTicks.merge(region, 1, Integer::sum) * TICK_MS > RollCall.AWAY_AFTER_MS) {
+        silent.complete(region);
+      }
+    }
   }
 
   /** Writing the files delays the ticks, so how many to renew goes by the time that has passed. */
@@ -68,6 +103,7 @@ final class LetterPause {
                   var _ = ask((first + i) % Limits.SHARDS, Step.RENEW);
                 }
                 renewLater((first + due) % Limits.SHARDS);
+                countSilence();
               }
             });
   }
@@ -77,7 +113,17 @@ final class LetterPause {
   }
 
   private CompletableFuture<List<RecoveryResponse>> ask(int shard, Step step) {
-    return ShardSweep.together(
-        regions, region -> envoy.ask(region, shard, new RecoveryRequest.Hold(id, step)));
+    requireInForce();
+    return ShardSweep.together(regions, region -> ask(region, shard, step));
+  }
+
+  private CompletableFuture<RecoveryResponse> ask(Topology.Region region, int shard, Step step) {
+    return envoy
+        .ask(region, shard, new RecoveryRequest.Hold(id, step))
+        .thenApply(
+            answer -> {
+              silentTicks.remove(region);
+              return answer;
+            });
   }
 }

@@ -22,6 +22,10 @@ import java.util.function.Function;
 /** Takes errands to the owners of shards, in any region. Use it only on its loop. */
 public final class RecoveryClient {
   private static final int ANSWER_WITHIN_MS = 10_000;
+
+  /** The end of a hold is sent again, or lapses by itself, so a silent host is soon passed over. */
+  private static final int END_ANSWERED_WITHIN_MS = 2_500;
+
   private static final int MAX_HOPS = 3;
 
   private record Pending(Address host, CompletableFuture<RecoveryResponse> finding) {}
@@ -184,9 +188,12 @@ public final class RecoveryClient {
         network
             .peer(host)
             .send(new RecoveryMessage.Request(ticket, place.region(), place.shard(), errand));
+    boolean ending =
+        errand instanceof RecoveryRequest.Hold it && it.step() == RecoveryRequest.Hold.Step.END;
+    int withinMs = ending ? END_ANSWERED_WITHIN_MS : ANSWER_WITHIN_MS;
     Loop.Timer patience =
         loop.scheduleMs(
-            sent ? ANSWER_WITHIN_MS : 0,
+            sent ? withinMs : 0,
             () -> end(ticket, new RecoveryResponse.Trouble("it does not answer", false)));
     return finding.whenComplete((_, _) -> patience.cancel());
   }

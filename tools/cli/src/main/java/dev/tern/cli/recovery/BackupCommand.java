@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -31,7 +32,10 @@ import picocli.CommandLine.Spec;
     name = "backup",
     description =
         "Copy the actors of a running cluster, or of a stopped region, to a folder, or check such a copy.")
-public final class BackupCommand implements Runnable {
+public final class BackupCommand implements Callable<Integer> {
+  /** The exit code when a backup of all was written, but a region was away. */
+  private static final int PARTIAL = 3;
+
   /** Either a new backup or a check. */
   static final class Task {
     @ArgGroup(exclusive = false)
@@ -80,7 +84,7 @@ public final class BackupCommand implements Runnable {
   @Spec CommandSpec command;
 
   @Override
-  public void run() {
+  public Integer call() {
     PrintWriter out = command.commandLine().getOut();
     BackupManifest manifest =
         task.taking instanceof Taking it
@@ -96,7 +100,7 @@ public final class BackupCommand implements Runnable {
           "The backup is sound. It holds the %d actors that were left of %s in cluster %s, and may lack confirmed updates. Restore it together with the last backup of the running cluster.%n",
           manifest.actors(), manifest.regionNames(), manifest.cluster());
       adviseNewCluster(manifest, out);
-      return;
+      return 0;
     }
     List<String> omitted = manifest.omitted();
     out.printf(
@@ -108,9 +112,14 @@ public final class BackupCommand implements Runnable {
         manifest.startedAt());
     adviseNewCluster(manifest, out);
     if (task.taking instanceof Taking it && it.regions.isEmpty() && !omitted.isEmpty()) {
-      throw new RecoveryFailed(
-          "A lost region awaits its restore, and only earlier backups hold its actors. Keep them.");
+      if (!manifest.lacksLivingRegion()) {
+        throw new RecoveryFailed(
+            "A lost region awaits its restore, and only earlier backups hold its actors. Keep them.");
+      }
+      out.println("Keep the last whole backup, and take another once every region is back.");
+      return PARTIAL;
     }
+    return 0;
   }
 
   private static void adviseNewCluster(BackupManifest manifest, PrintWriter out) {

@@ -145,7 +145,8 @@ final class DisasterScript {
     SimDeployment deployment = current();
     List<SimRegion> read = world.chance(0.4) ? List.of() : List.of(pick(members()));
     List<TrackedActor> actors = List.copyOf(workload.actors());
-    List<Optional<Location>> before = residences(actors, read);
+    List<SimRegion> asked = read.isEmpty() ? members() : read;
+    List<Optional<Location>> before = residences(actors, asked);
     long beganMs = world.millis();
     BackupFolder folder = new BackupFolder(Path.of("backup-" + commands), new MemoryBackupFiles());
     List<String> names = read.stream().map(SimRegion::name).toList();
@@ -164,11 +165,13 @@ final class DisasterScript {
     deployment.keepLeavers(false);
     if (backup.result().orElse(null) instanceof BackupManifest manifest) {
       world.count("recovery: backup of " + (read.isEmpty() ? "all regions" : "one region"));
-      List<Optional<Location>> after = residences(actors, read);
+      List<Optional<Location>> after = residences(actors, asked);
       Set<TrackedActor> holds = new HashSet<>();
       for (int i = 0; i < actors.size(); i++) {
         boolean stayed = before.get(i).isPresent() && before.get(i).equals(after.get(i));
-        if (stayed || (read.isEmpty() && manifest.inTransit() == 0)) {
+        boolean ofAll = read.isEmpty() && !manifest.lacksLivingRegion();
+        if ((stayed && manifest.regions().contains(before.get(i).orElseThrow().region()))
+            || (ofAll && manifest.inTransit() == 0)) {
           holds.add(actors.get(i));
         }
       }
