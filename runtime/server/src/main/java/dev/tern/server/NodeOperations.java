@@ -22,6 +22,7 @@ import dev.tern.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -35,6 +36,8 @@ final class NodeOperations implements OperatorApi {
   private static final String CUT_OFF =
       "this node is out of touch with its region; check the other nodes and the network";
 
+  private static final long DECLARATION_KEPT_MS = 15_000;
+
   private final NodeConfig config;
   private final NodeComponents parts;
   private final Catalog catalog;
@@ -42,6 +45,7 @@ final class NodeOperations implements OperatorApi {
   private final ObservedNode subject;
   private final ClusterStatusService lookout;
   private final Map<Integer, LongAdder> responses = new ConcurrentHashMap<>();
+  private final Map<Address, CompletableFuture<Integer>> declarations = new ConcurrentHashMap<>();
   private final WarmUp warmUp;
   private @Nullable CompletableFuture<Void> hostsDrained;
   private @Nullable CompletableFuture<Void> replicasDrained;
@@ -67,11 +71,14 @@ final class NodeOperations implements OperatorApi {
             first.routes(),
             parts::replicas,
             parts::disk,
+            transport::detours,
             this::waitingFor,
             responses);
     this.warmUp =
         new WarmUp(first.endpoint(), () -> first.routes().region() != 0, this::waitingFor);
-    this.lookout = ClusterStatusService.start(transport, subject);
+    this.lookout =
+        ClusterStatusService.start(
+            transport, subject, node -> Objects.requireNonNull(parts.store()).declareGone(node));
     first.endpoint().execute(warmUp::begin);
   }
 
@@ -231,6 +238,7 @@ final class NodeOperations implements OperatorApi {
     if (replicasDrained == null || replicasDrained.isCompletedExceptionally()) {
       StoreNode store = parts.store();
       replicasDrained = store == null ? hosts : hosts.thenCompose(_ -> store.drain());
+      var _ = replicasDrained.thenRun(lookout::announceDrained);
     }
     if (replicasDrained.isDone()) {
       return replicasDrained.thenApply(_ -> new Progress(true, "the node may be stopped for good"));
@@ -289,6 +297,28 @@ final class NodeOperations implements OperatorApi {
     parts.store().declareGone(node);
     return CompletableFuture.completedFuture(
         new Progress(true, "this node no longer waits for it; tell each other store node too"));
+  }
+
+  @Override
+  public CompletableFuture<Progress> declareGoneEverywhere(Address node) {
+    CompletableFuture<Integer> told = declarations.computeIfAbsent(node, this::spreadGone);
+    if (!told.isDone()) {
+      return CompletableFuture.completedFuture(new Progress(false, "telling every region"));
+    }
+    declarations.remove(node);
+    return told.thenCompose(
+        count ->
+            count == 0
+                ? wrong("no node within reach waits for " + node.node() + "; see 'tern status'")
+                : CompletableFuture.completedFuture(
+                    new Progress(true, "nodes that no longer wait for it: " + count)));
+  }
+
+  /** An outcome that nobody fetches is dropped, lest it answer for a later word. */
+  private CompletableFuture<Integer> spreadGone(Address node) {
+    CompletableFuture<Integer> told = lookout.declareGone(node);
+    parts.storeLoop().scheduleMs(DECLARATION_KEPT_MS, () -> declarations.remove(node, told));
+    return told;
   }
 
   @Override

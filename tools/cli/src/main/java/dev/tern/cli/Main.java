@@ -45,6 +45,7 @@ import picocli.CommandLine.ScopeType;
       InitCommand.class,
       AcceptLossCommand.class,
       VouchCommand.class,
+      GoneCommand.class,
       QuarantineCommand.class,
       CertsCommand.class,
       TokenCommand.class,

@@ -53,7 +53,9 @@ final class StatusCommand implements Callable<Integer> {
       return UNWELL;
     }
     ClusterOverview overview = StatusJson.read(report.get(), ClusterOverview.class);
-    (json ? List.of(new String(report.get(), StandardCharsets.UTF_8)) : StatusText.of(overview))
+    (json
+            ? List.of(new String(report.get(), StandardCharsets.UTF_8))
+            : StatusText.of(overview).stream().map(this::withPlace).toList())
         .forEach(this::say);
     return overview.problems().isEmpty() ? 0 : UNWELL;
   }
@@ -63,18 +65,27 @@ final class StatusCommand implements Callable<Integer> {
       describe(cluster).forEach(this::say);
       say("");
     }
+    Optional<URI> node = nodeToAsk(cluster);
+    return node.isEmpty()
+        ? Optional.empty()
+        : Optional.of(fetch(NodeHttp.in(cluster, node.get(), Role.OBSERVER), OVERVIEW));
+  }
+
+  /** One that is ready, or else one that runs. */
+  static Optional<URI> nodeToAsk(LocalCluster cluster) {
     List<LocalNode> running =
         cluster.nodes().stream().filter(it -> it.state() == NodeState.RUNNING).toList();
-    if (running.isEmpty()) {
-      return Optional.empty();
-    }
-    URI node =
-        running.stream()
-            .filter(it -> cluster.isReady(it.name()))
-            .findFirst()
-            .orElse(running.getFirst())
-            .http();
-    return Optional.of(fetch(NodeHttp.in(cluster, node, Role.OBSERVER), OVERVIEW));
+    return running.stream()
+        .filter(it -> cluster.isReady(it.name()))
+        .findFirst()
+        .or(() -> running.stream().findFirst())
+        .map(LocalNode::http);
+  }
+
+  /** Completes the commands that a problem names, so that they can be pasted. */
+  private String withPlace(String line) {
+    String place = where.dir == null ? " --url " + where.url : " --dir " + where.dir;
+    return line.replace("tern gone ", "tern gone" + place + " ");
   }
 
   static byte[] fetch(NodeHttp http, String path) throws InterruptedException {

@@ -206,7 +206,13 @@ public final class ClusterResizer {
         node + " does not answer; start it if it is down",
         () -> new NodeAdmin(cluster.node(node)).drain());
     cluster.stop(node);
-    folder.change(ledger -> remove(ledger, List.of(ledger.seat(node))));
+    folder.change(
+        ledger -> {
+          Seat seat = ledger.seat(node);
+          remove(ledger, List.of(seat));
+          // After a power cut, a group would wait for a node that store.seeds still lists.
+          ledger.seatsOf(seat.region).forEach(it -> NodeConfigFile.write(folder, ledger, it));
+        });
   }
 
   private void follow(Consumer<String> progress, String silence, Supplier<Optional<Progress>> ask) {

@@ -21,8 +21,13 @@ public record Address(String region, String host, int port, int endpoint) {
     out.writeString(region).writeString(host).writeVarLong(port).writeVarLong(endpoint);
   }
 
+  /** The node that has this endpoint, as an operator writes it. */
+  public String node() {
+    return region + "/" + host + ":" + port;
+  }
+
   @Override
   public String toString() {
-    return region + "/" + host + ":" + port + "#" + endpoint;
+    return node() + "#" + endpoint;
   }
 }

@@ -61,6 +61,9 @@ public interface OperatorApi {
 
   CompletableFuture<Progress> declareGone(Address node);
 
+  /** Takes that word to every node that waits for it, unless it answers. Ask until it is done. */
+  CompletableFuture<Progress> declareGoneEverywhere(Address node);
+
   /** Founds the region's store, unless it has one. */
   CompletableFuture<Progress> init();
 

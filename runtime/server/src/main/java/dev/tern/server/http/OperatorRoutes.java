@@ -161,10 +161,13 @@ final class OperatorRoutes {
   }
 
   CompletableFuture<Response> declareGone(RequestTarget target) {
-    target.allowOnly(List.of("node"));
+    target.allowOnly(List.of("node", "everywhere"));
+    boolean everywhere = "true".equals(target.parameters().get("everywhere"));
     try {
       var node = ValueParsers.address(target.parameters().getOrDefault("node", ""), region);
-      return respond(operations.declareGone(node), OperatorRoutes::tell);
+      return respond(
+          everywhere ? operations.declareGoneEverywhere(node) : operations.declareGone(node),
+          OperatorRoutes::tell);
     } catch (IllegalArgumentException e) {
       throw BadRequest.malformed("the parameter node: " + e.getMessage());
     }

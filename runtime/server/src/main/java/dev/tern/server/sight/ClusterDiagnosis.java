@@ -88,11 +88,21 @@ final class ClusterDiagnosis {
 
   /** The longer silence that either region reports of the other, or 0 if their link is whole. */
   private long silenceMs(String one, String other) {
+    List<Report> both =
+        reports(live.stream().filter(it -> List.of(one, other).contains(it.name()))).toList();
+    if (both.size() == 2 && both.stream().anyMatch(ClusterDiagnosis::servesNothing)) {
+      return 0; // Its hosts are silent, but its nodes have just answered.
+    }
     return Stream.concat(linkOf(one, other), linkOf(other, one))
         .filter(Link::cut)
         .mapToLong(Link::silenceMs)
         .max()
         .orElse(0);
+  }
+
+  private static boolean servesNothing(Report report) {
+    return !report.nodes().isEmpty()
+        && report.nodes().stream().noneMatch(it -> it.state() == Node.State.READY);
   }
 
   private Stream<Link> linkOf(String from, String to) {
@@ -139,6 +149,16 @@ final class ClusterDiagnosis {
         }
       }
     }
+    findAwaitedNodes(region, report);
+    report.links().stream()
+        .filter(it -> it.through() != null && !it.cut())
+        .forEach(
+            it ->
+                add(
+                    WARNING,
+                    "%s reaches %s through %s, since their own link is not sound"
+                        .formatted(region, it.to(), it.through()),
+                    "TernRegionUnreachable"));
     examineDisks(report);
     examineActors(region, report);
     if (!report.bans().isEmpty()) {
@@ -191,6 +211,32 @@ final class ClusterDiagnosis {
             "TernCallsRefused");
       }
     }
+  }
+
+  /** A group that has a leader needs no operator: it replaces the node, or takes it back. */
+  private void findAwaitedNodes(String region, Report report) {
+    Map<String, Set<String>> groupsByNode = new TreeMap<>();
+    for (Replica replica : replicas(report).toList()) {
+      Stream<Replica> fellows =
+          replica.group().equals(DIRECTORY)
+              ? reports(live.stream()).flatMap(ClusterDiagnosis::replicas)
+              : replicas(report);
+      if (!replica.awaited().isEmpty()
+          && fellows.noneMatch(it -> it.group().equals(replica.group()) && it.leads())) {
+        replica
+            .awaited()
+            .forEach(
+                node ->
+                    groupsByNode.computeIfAbsent(node, _ -> new TreeSet<>()).add(replica.group()));
+      }
+    }
+    groupsByNode.forEach(
+        (node, groups) ->
+            add(
+                CRITICAL,
+                "After a restart, %s in %s waits for %s, which may have updates that the others lack. Start it or, if it is dead, run: tern gone %s"
+                    .formatted(listed(groups), region, node, node),
+                "TernStoreHasNoLeader"));
   }
 
   private void examineActors(String region, Report report) {

@@ -112,6 +112,7 @@ public record ClusterOverview(
    *
    * @param address its own, as {@code region/host:port}
    * @param members the addresses of all that the group should have, as far as this one knows
+   * @param awaited the addresses of the silent nodes without which it may not go on
    */
   public record Replica(
       String group,
@@ -119,7 +120,8 @@ public record ClusterOverview(
       long appliedIndex,
       String detail,
       String address,
-      List<String> members) {
+      List<String> members,
+      List<String> awaited) {
     /** Whether it has caught up, and hears a leader. */
     boolean serves() {
       return caughtUp() && !detail.equals(ReplicaHealth.NO_LEADER);
@@ -139,14 +141,20 @@ public record ClusterOverview(
    *
    * @param roundTripMs -1 until measured
    * @param silenceMs since any host there last answered any host here
+   * @param through the region that relays, while the direct link is not sound
    */
-  public record Link(String to, long roundTripMs, long silenceMs, boolean cut) {
+  public record Link(
+      String to, long roundTripMs, long silenceMs, boolean cut, @Nullable String through) {
     /** Healthy links are never silent for more than 700 ms. */
     private static final long CUT_AFTER_MS = 2000;
 
+    Link relayedBy(@Nullable String region) {
+      return new Link(to, roundTripMs, silenceMs, cut, region);
+    }
+
     static Link of(MembershipStatus.Link link) {
       return new Link(
-          link.name(), link.roundTripMs(), link.silenceMs(), link.silenceMs() > CUT_AFTER_MS);
+          link.name(), link.roundTripMs(), link.silenceMs(), link.silenceMs() > CUT_AFTER_MS, null);
     }
 
     /** Of the views of each region, the one that heard from it last. */

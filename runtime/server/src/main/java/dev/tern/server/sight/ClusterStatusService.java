@@ -38,21 +38,26 @@ public final class ClusterStatusService {
   private final RemoteRegionPoller envoys;
   private final DeadLetterScan letters;
   private final StuckTaskScan tasks;
+  private final RegionPoller neighbours;
+  private final GoneBroadcast gone;
   private final Semaphore seats = new Semaphore(MOST_LOOKING);
 
-  public static ClusterStatusService start(Transport transport, ObservedNode subject) {
+  public static ClusterStatusService start(
+      Transport transport, ObservedNode subject, Consumer<Address> declareGone) {
     Endpoint loop = transport.endpoint(StatusRpc.ENDPOINT);
-    return loop.submit(() -> new ClusterStatusService(loop, subject)).join();
+    return loop.submit(() -> new ClusterStatusService(loop, subject, declareGone)).join();
   }
 
-  private ClusterStatusService(Endpoint loop, ObservedNode subject) {
+  private ClusterStatusService(Endpoint loop, ObservedNode subject, Consumer<Address> declareGone) {
     this.loop = loop;
     this.subject = subject;
     this.intercom = new StatusRpc(loop);
     this.envoys = new RemoteRegionPoller(loop, intercom, subject);
     this.letters = new DeadLetterScan(loop, intercom, envoys, subject);
     this.tasks = new StuckTaskScan(loop, intercom, envoys, subject);
-    intercom.serve(REGION, new RegionPoller(loop, intercom, subject)::take);
+    this.neighbours = new RegionPoller(loop, intercom, subject);
+    this.gone = new GoneBroadcast(loop, intercom, neighbours, envoys, subject, declareGone);
+    intercom.serve(REGION, neighbours::take);
     intercom.serve(ACTOR, this::askHost);
     intercom.serve(ACTOR_HERE, this::inspectHere);
   }
@@ -60,7 +65,17 @@ public final class ClusterStatusService {
   /** An {@link ClusterOverview} as JSON, with so many seconds of history. Any thread may ask. */
   public CompletableFuture<byte[]> overview(int historyS) {
     int periods = Math.clamp(historyS * 1000L / MetricsInterval.MS, 2, MetricsInterval.KEPT);
-    return render(() -> envoys.askAll(REGION, periods).thenApply(this::overview));
+    return render(() -> envoys.askAllThatRun(REGION, periods).thenApply(this::overview));
+  }
+
+  /** See {@link GoneBroadcast#tell}. */
+  public CompletableFuture<Integer> declareGone(Address node) {
+    return gone.tell(node);
+  }
+
+  /** Tells the region's nodes not to miss this one. Any thread may. */
+  public void announceDrained() {
+    loop.execute(neighbours::announceDrained);
   }
 
   /** A {@link DeadLetterScan.Page} as JSON. Any thread may ask. */

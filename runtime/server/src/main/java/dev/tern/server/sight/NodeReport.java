@@ -10,6 +10,7 @@ import dev.tern.server.config.NodeConfig;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -73,9 +74,12 @@ record NodeReport(
             replicasOf(subject),
             subject.disk().get(),
             subject.recorders().stream().flatMap(MetricsHistory::recentFailures).toList());
+    Map<String, String> detours = subject.detours().get();
     return new NodeReport(
         node,
-        linksOf(loops.stream().map(MetricsHistory.Reading::view).toList()),
+        linksOf(loops.stream().map(MetricsHistory.Reading::view).toList()).stream()
+            .map(it -> it.relayedBy(detours.get(it.to())))
+            .toList(),
         ClusterOverview.HotActor.hottest(
             loops.stream().flatMap(it -> it.hottest().stream()).map(it -> describe(subject, it))),
         history,
@@ -101,13 +105,10 @@ record NodeReport(
                         it.phase(),
                         it.appliedIndex(),
                         it.detail(),
-                        textOf(subject.config().address()),
-                        it.members().stream().map(NodeReport::textOf).toList())));
+                        subject.config().address().node(),
+                        it.members().stream().map(Address::node).toList(),
+                        it.awaited().stream().map(Address::node).toList())));
     return replicas;
-  }
-
-  private static String textOf(Address node) {
-    return node.region() + "/" + node.host() + ":" + node.port();
   }
 
   /** A period that has only just ended is left out, as some nodes will not have closed it yet. */

@@ -19,6 +19,7 @@ import java.util.function.Supplier;
  *
  * @param recorders one for each host loop
  * @param routes what the node knows of its region, to be read only on {@code routesLoop}
+ * @param detours for each region that the node reaches through another, that other
  * @param waitingFor what keeps the node from being ready
  * @param responses of the HTTP port, counted by status code
  */
@@ -30,6 +31,7 @@ public record ObservedNode(
     Routes routes,
     Supplier<Map<String, ReplicaHealth>> replicas,
     Supplier<DiskStatus> disk,
+    Supplier<Map<String, String>> detours,
     Supplier<CompletableFuture<List<String>>> waitingFor,
     Map<Integer, LongAdder> responses) {
 

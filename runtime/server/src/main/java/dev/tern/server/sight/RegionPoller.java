@@ -19,6 +19,10 @@ final class RegionPoller {
   static final StatusRpc.Topic<Integer, NodeReport> NODE =
       new StatusRpc.Topic<>(1, Integer.class, NodeReport.class);
 
+  /** From a node that has been drained, and will not be missed. */
+  private static final StatusRpc.Topic<Address, Boolean> DRAINED =
+      new StatusRpc.Topic<>(38, Address.class, Boolean.class);
+
   /** A node that is asked for the first time has a connection to open and classes to load. */
   static final long PATIENCE_MS = 2500;
 
@@ -42,6 +46,7 @@ final class RegionPoller {
   private final ObservedNode subject;
   private final Map<Address, Acquaintance> known = new HashMap<>();
   private final Set<Address> silent = new HashSet<>();
+  private final Set<Address> drained = new HashSet<>();
   private @Nullable Taken last;
 
   RegionPoller(Endpoint loop, StatusRpc intercom, ObservedNode subject) {
@@ -50,20 +55,53 @@ final class RegionPoller {
     this.subject = subject;
     intercom.serve(NODE, this::reportOnSelf);
     NodeConfig config = subject.config();
-    config.store().founders().forEach(it -> know(it.address(), it.name()));
+    intercom.serve(DRAINED, node -> CompletableFuture.completedFuture(drained.add(node)));
+    List<String> listed = config.store().seeds().stream().map(Address::node).toList();
+    config.store().founders().stream()
+        .filter(it -> listed.isEmpty() || listed.contains(it.address().node()))
+        .forEach(it -> know(it.address(), it.name()));
     loop.scheduleMs(ROLL_CALL_MS, this::keepRoll);
   }
 
   CompletableFuture<ClusterOverview.Report> take(int periods) {
     if (last == null || last.periods < periods || loop.millis() - last.atMs > FRESH_MS) {
       CompletableFuture<ClusterOverview.Report> report =
-          callRoll()
-              .thenCompose(_ -> subject.ask(MetricsHistory::storeNodes))
-              .thenComposeAsync(
-                  stores -> askAll(stores.stream().flatMap(List::stream), periods), loop::execute);
+          nodes().thenCompose(nodes -> askAll(nodes, periods));
       last = new Taken(periods, loop.millis(), report);
     }
     return last.report;
+  }
+
+  /** Puts a question to every node of the region. */
+  <Q, A> CompletableFuture<List<Optional<A>>> askEach(StatusRpc.Topic<Q, A> topic, Q question) {
+    return nodes()
+        .thenCompose(
+            nodes ->
+                ObservedNode.all(
+                    nodes.stream()
+                        .map(it -> intercom.ask(it, topic, question, patienceWith(it)))
+                        .toList()));
+  }
+
+  private long patienceWith(Address node) {
+    return silent.contains(node) ? PATIENCE_WITH_SILENT_MS : PATIENCE_MS;
+  }
+
+  void announceDrained() {
+    var _ = askEach(DRAINED, subject.config().address().withEndpoint(0));
+  }
+
+  /** Nodes that only store are in no assignment, so those that the hosts know of are tried too. */
+  private CompletableFuture<List<Address>> nodes() {
+    return callRoll()
+        .thenCompose(_ -> subject.ask(MetricsHistory::storeNodes))
+        .thenApplyAsync(
+            stores ->
+                Stream.concat(known.keySet().stream(), stores.stream().flatMap(List::stream))
+                    .map(it -> it.withEndpoint(0))
+                    .distinct()
+                    .toList(),
+            loop::execute);
   }
 
   private CompletableFuture<NodeReport> reportOnSelf(int periods) {
@@ -75,15 +113,8 @@ final class RegionPoller {
             loop::execute);
   }
 
-  private CompletableFuture<ClusterOverview.Report> askAll(
-      Stream<Address> storeNodes, int periods) {
+  private CompletableFuture<ClusterOverview.Report> askAll(List<Address> nodes, int periods) {
     long askedAtWallMs = loop.wallMs();
-    // Nodes that only store are in no assignment, so those that the hosts know of are tried too.
-    List<Address> nodes =
-        Stream.concat(known.keySet().stream(), storeNodes)
-            .map(it -> it.withEndpoint(0))
-            .distinct()
-            .toList();
     List<CompletableFuture<Optional<NodeReport>>> answers =
         nodes.stream()
             .map(node -> ask(node, periods).thenApply(report -> report.or(() -> missed(node))))
@@ -108,6 +139,9 @@ final class RegionPoller {
     if (report.isPresent()) {
       silent.remove(node);
       know(node, report.get().node().name());
+      if (report.get().node().state() == ClusterOverview.Node.State.READY) {
+        drained.remove(node);
+      }
     } else {
       silent.add(node);
     }
@@ -115,6 +149,9 @@ final class RegionPoller {
   }
 
   private Optional<NodeReport> missed(Address node) {
+    if (drained.remove(node)) {
+      known.remove(node);
+    }
     return Optional.ofNullable(known.get(node)).map(it -> NodeReport.silent(it.name));
   }
 

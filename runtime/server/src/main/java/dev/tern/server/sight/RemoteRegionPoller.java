@@ -16,6 +16,12 @@ final class RemoteRegionPoller {
   private static final long PATIENCE_MS = RegionPoller.PATIENCE_MS + 1500;
   private static final long TRY_NEXT_AFTER_MS = 800;
 
+  /** A dial and a question, over the longest link. */
+  private static final long PING_PATIENCE_MS = 1200;
+
+  private static final StatusRpc.Topic<Boolean, Boolean> PING =
+      new StatusRpc.Topic<>(37, Boolean.class, Boolean.class);
+
   private final Endpoint loop;
   private final StatusRpc intercom;
   private final ObservedNode subject;
@@ -30,15 +36,34 @@ final class RemoteRegionPoller {
     this.loop = loop;
     this.intercom = intercom;
     this.subject = subject;
+    intercom.serve(PING, CompletableFuture::completedFuture);
+  }
+
+  CompletableFuture<Boolean> answers(Address node) {
+    return intercom.ask(node, PING, true, PING_PATIENCE_MS).thenApply(Optional::isPresent);
+  }
+
+  /**
+   * As {@link #askAll}, and also of regions whose hosts are silent while their nodes run, as they
+   * do while the store waits. That takes a second longer during a partition.
+   */
+  <Q, A> CompletableFuture<List<Word<A>>> askAllThatRun(StatusRpc.Topic<Q, A> topic, Q question) {
+    return askAll(topic, question, true);
   }
 
   /** One word for each region that has not left, or been restored into another. */
   <Q, A> CompletableFuture<List<Word<A>>> askAll(StatusRpc.Topic<Q, A> topic, Q question) {
+    return askAll(topic, question, false);
+  }
+
+  private <Q, A> CompletableFuture<List<Word<A>>> askAll(
+      StatusRpc.Topic<Q, A> topic, Q question, boolean pingSilent) {
     return subject
         .topology()
         .thenCombineAsync(
             subject.ask(MetricsHistory::view),
-            (topology, views) -> askAll(topology, NodeReport.linksOf(views), topic, question),
+            (topology, views) ->
+                askAll(topology, NodeReport.linksOf(views), topic, question, pingSilent),
             loop::execute)
         .thenCompose(ObservedNode::all);
   }
@@ -47,20 +72,35 @@ final class RemoteRegionPoller {
       Topology topology,
       List<ClusterOverview.Link> links,
       StatusRpc.Topic<Q, A> topic,
-      Q question) {
+      Q question,
+      boolean pingSilent) {
     List<CompletableFuture<Word<A>>> words = new ArrayList<>();
     for (Topology.Region region : shown(topology)) {
       CompletableFuture<Optional<A>> answer = new CompletableFuture<>();
       boolean cut = links.stream().anyMatch(it -> it.cut() && it.to().equals(region.name()));
-      if (cut || region.standing().gone()) {
+      if ((cut && !pingSilent) || region.standing().gone()) {
         answer.complete(Optional.empty());
       } else {
         loop.scheduleMs(PATIENCE_MS, () -> answer.complete(Optional.empty()));
         askInTurn(region.id(), doors(region), topic, question, answer);
+        if (cut) {
+          giveUpUnlessItRuns(region, () -> answer.complete(Optional.empty()));
+        }
       }
       words.add(answer.thenApply(it -> new Word<>(region.name(), region.standing(), it)));
     }
     return words;
+  }
+
+  private void giveUpUnlessItRuns(Topology.Region region, Runnable giveUp) {
+    var _ =
+        ObservedNode.all(region.seeds().stream().map(this::answers).toList())
+            .thenAccept(
+                heard -> {
+                  if (!heard.contains(true)) {
+                    giveUp.run();
+                  }
+                });
   }
 
   /** A region that has yet to join is in no topology, and must still see itself. */

@@ -211,6 +211,11 @@ final class ScriptedNode implements Routes, OperatorApi, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Progress> declareGoneEverywhere(Address node) {
+    return declareGone(node);
+  }
+
+  @Override
   public CompletableFuture<Progress> declareGone(Address node) {
     return CompletableFuture.completedFuture(new Progress(true, node.toString()));
   }

@@ -57,7 +57,7 @@ class ClusterDiagnosisTest {
   void aStoreWithNoLeaderComesBeforeTheNodesThatCausedIt() {
     var follower =
         new ClusterOverview.Replica(
-            "shards-0", ReplicaHealth.Phase.FOLLOWING, 7, "", "a/1", List.of());
+            "shards-0", ReplicaHealth.Phase.FOLLOWING, 7, "", "a/1", List.of(), List.of());
     var survivor =
         new Node(
             "a-1",
@@ -96,7 +96,8 @@ class ClusterDiagnosisTest {
 
   private static Region withDirectory(String name, ReplicaHealth.Phase phase, String detail) {
     var replica =
-        new ClusterOverview.Replica("directory", phase, 7, detail, name + "/1", List.of());
+        new ClusterOverview.Replica(
+            "directory", phase, 7, detail, name + "/1", List.of(), List.of());
     var node =
         new Node(
             name + "-1",
@@ -164,6 +165,38 @@ class ClusterDiagnosisTest {
         .containsExactly("The store of a has no leader for shards-0");
   }
 
+  @Test
+  void aRegionThatWaitsForADeadNodeIsNoPartition() {
+    var asking =
+        new ClusterOverview.Replica(
+            "shards-0", Phase.ASKING, 0, "", "b/h:1", List.of(), List.of("b/h:3"));
+    var waiting =
+        new Node(
+            "b-1",
+            "",
+            Node.State.NOT_READY,
+            List.of(),
+            0,
+            0,
+            0,
+            0,
+            null,
+            List.of(asking),
+            DiskStatus.WELL,
+            List.of());
+    var report = new Report(List.of(waiting), List.of(), List.of(), List.of());
+
+    assertThat(problems(seen("a", cut("b")), new Region("b", Topology.Standing.ACTIVE, report)))
+        .noneMatch(it -> it.startsWith("Partition"))
+        .anyMatch(it -> it.contains("shards-0 in b waits") && it.endsWith("tern gone b/h:3"));
+  }
+
+  @Test
+  void aDetourIsReported() {
+    assertThat(problems(seen("a", whole("b").relayedBy("c")), seen("b", whole("a"))))
+        .containsExactly("a reaches b through c, since their own link is not sound");
+  }
+
   private static Region regionOf(int storeGroups, Node... nodes) {
     return new Region(
         "a",
@@ -175,7 +208,9 @@ class ClusterDiagnosisTest {
     List<String> members = List.of("a/1", "a/2", "a/3");
     List<ClusterOverview.Replica> replicas =
         Stream.of(groups)
-            .map(it -> new ClusterOverview.Replica(it, phase, 7, detail, address, members))
+            .map(
+                it ->
+                    new ClusterOverview.Replica(it, phase, 7, detail, address, members, List.of()))
             .toList();
     return new Node(
         address,
@@ -210,10 +245,10 @@ class ClusterDiagnosisTest {
   }
 
   private static Link whole(String to) {
-    return new Link(to, 70, 100, false);
+    return new Link(to, 70, 100, false, null);
   }
 
   private static Link cut(String to) {
-    return new Link(to, 70, 9000, true);
+    return new Link(to, 70, 9000, true, null);
   }
 }

@@ -64,6 +64,7 @@ class RegionPollerTest {
             new RemoteRoutes(own, own, List.of(own.address())),
             Map::of,
             () -> DiskStatus.WELL,
+            Map::of,
             () -> CompletableFuture.completedFuture(List.of()),
             Map.of());
     RegionPoller census =

@@ -62,6 +62,7 @@ final class RejoinProtocol {
   private long neededAtMs;
   private boolean foundLeaderless;
   private RejoinDecision.@Nullable Admit admitted;
+  private List<Address> awaited = List.of();
   private boolean newcomer;
   private boolean mayElect;
   private boolean reachedMark;
@@ -207,6 +208,7 @@ final class RejoinProtocol {
   }
 
   private void weigh() {
+    awaited = List.of();
     if (wire.nowMs() >= resumeFromMs
         && witnesses.lastRun() instanceof LastRun last
         && guard.resume(own.get(), poll.answers(), last) instanceof RejoinDecision.Admit resumed
@@ -216,7 +218,10 @@ final class RejoinProtocol {
       return;
     }
     switch (guard.weigh(own.get(), poll.answers(), poll.openedMs() >= votesExpireMs)) {
-      case RejoinDecision.Wait wait -> waitingFor = wait.reason();
+      case RejoinDecision.Wait wait -> {
+        waitingFor = wait.reason();
+        awaited = wait.silent();
+      }
       case RejoinDecision.Mend mend -> {
         if (!salvages(mend.roster())) {
           waitingFor = mend.reason();
@@ -280,6 +285,7 @@ final class RejoinProtocol {
     List<Address> unheard = predecessor == null ? unheardOutsiders(verdict) : List.of();
     List<Occupant> members = poll.occupants(verdict.roster().everyone());
     if (!unheard.isEmpty()) {
+      awaited = unheard;
       poll.ask(unheard.stream().filter(contacts::add).toList());
       waitingFor =
           "waiting for "
@@ -441,6 +447,11 @@ final class RejoinProtocol {
   GroupMembers roster() {
     GroupMembers stored = disk.roster();
     return stored.isKnown() || admitted == null ? stored : admitted.roster();
+  }
+
+  /** The silent nodes that keep the replica from being admitted. */
+  List<Address> awaited() {
+    return poll.isOpen() ? awaited : List.of();
   }
 
   String waitingFor() {

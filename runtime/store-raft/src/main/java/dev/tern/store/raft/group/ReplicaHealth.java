@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param detail in words; when the replica is waiting, for what, and what an operator can do
  * @param members the group's, as far as this replica knows
+ * @param awaited the silent nodes without which it may not go on
  */
 public record ReplicaHealth(
     Phase phase,
@@ -17,7 +18,8 @@ public record ReplicaHealth(
     long logBytes,
     String detail,
     DiskHealth disk,
-    List<Address> members) {
+    List<Address> members,
+    List<Address> awaited) {
   /** The detail of a replica that has caught up, and knows of no leader. */
   public static final String NO_LEADER = "waiting for a majority to elect a leader";
 
@@ -28,11 +30,30 @@ public record ReplicaHealth(
 
   ReplicaHealth(
       Phase phase, long term, long lastLogIndex, long appliedIndex, long logBytes, String detail) {
-    this(phase, term, lastLogIndex, appliedIndex, logBytes, detail, DiskHealth.UNKNOWN, List.of());
+    this(
+        phase,
+        term,
+        lastLogIndex,
+        appliedIndex,
+        logBytes,
+        detail,
+        DiskHealth.UNKNOWN,
+        List.of(),
+        List.of());
+  }
+
+  public boolean awaits(Address node) {
+    return awaited.stream().anyMatch(it -> it.node().equals(node.node()));
+  }
+
+  ReplicaHealth awaiting(List<Address> silent) {
+    return new ReplicaHealth(
+        phase, term, lastLogIndex, appliedIndex, logBytes, detail, disk, members, silent);
   }
 
   ReplicaHealth with(DiskHealth newer, List<Address> now) {
-    return new ReplicaHealth(phase, term, lastLogIndex, appliedIndex, logBytes, detail, newer, now);
+    return new ReplicaHealth(
+        phase, term, lastLogIndex, appliedIndex, logBytes, detail, newer, now, awaited);
   }
 
   public enum Phase {

@@ -343,7 +343,8 @@ final class ReplicaRun {
       }
     }
     return new ReplicaHealth(
-        phase, disk.term(), disk.end().index(), appliedIndex, disk.log.sizeBytes(), detail);
+            phase, disk.term(), disk.end().index(), appliedIndex, disk.log.sizeBytes(), detail)
+        .awaiting(admission.awaited());
   }
 
   /**

@@ -1,9 +1,20 @@
 package dev.tern.store.raft.group.guard;
 
+import dev.tern.core.port.Address;
+import java.util.List;
+
 /** What the guard makes of the answers so far. */
 public sealed interface RejoinDecision {
-  /** They do not suffice. */
-  record Wait(String reason) implements RejoinDecision {}
+  /**
+   * They do not suffice.
+   *
+   * @param silent the members that it waits for, unless an operator declares them gone
+   */
+  record Wait(String reason, List<Address> silent) implements RejoinDecision {
+    Wait(String reason) {
+      this(reason, List.of());
+    }
+  }
 
   /** Entries that may have been committed are in no member's log, unless they can be salvaged. */
   record Mend(String reason, GroupMembers roster) implements RejoinDecision {}

@@ -132,12 +132,14 @@ public record RejoinGuard(Address self, GroupMembers founders) {
       return admit;
     }
     return new RejoinDecision.Wait(
-        "waiting for " + silent + " to answer: start it, or declare it gone if it never will");
+        "waiting for " + silent + " to answer: start it, or declare it gone if it never will",
+        silent);
   }
 
   /**
    * Does without the silent members, if the replica knows how far it had gone, and so needs nobody
-   * to tell it. journal/last-run.md has the argument.
+   * to tell it. A disk that is known to be bad gets no such trust. journal/last-run.md has the
+   * argument.
    *
    * @return null if only {@link #weigh} can decide
    */
@@ -149,7 +151,8 @@ public record RejoinGuard(Address self, GroupMembers founders) {
     LogPosition mark =
         answers.values().stream().map(ReplicaStatus::log).reduce(last.log(), LogPosition::max);
     answers.keySet().retainAll(roster.everyone());
-    if (!answers.containsKey(self)
+    if (own.emptied()
+        || !answers.containsKey(self)
         || answers.keySet().containsAll(roster.everyone())
         || !roster.hasMajority(it -> it.equals(self) || last.witnesses().contains(it))
         || answers.values().stream().noneMatch(it -> it.log().reaches(mark))
