@@ -27,6 +27,8 @@ public final class ShardEvacuation {
   private static final int PAGE_BYTES = 128 << 10;
   private static final int LOOK_AGAIN_MS = 100;
   private static final int STUCK_AFTER_MS = 5000;
+  private static final String RECEIPTS_UNTAKEN =
+      "the heir has not taken the receipts; check that it is within reach";
 
   /** The memory, if any, that stands at the heir for one of the shard's entries. */
   private interface Legacy {
@@ -69,7 +71,7 @@ public final class ShardEvacuation {
 
   /** What the shard has long been waiting for and what to do about it, or nothing. */
   public String obstacle() {
-    return shard.site().loop().millis() - awaitedSinceMs < STUCK_AFTER_MS ? "" : awaited;
+    return emptied || shard.site().loop().millis() - awaitedSinceMs < STUCK_AFTER_MS ? "" : awaited;
   }
 
   private void await(String what) {
@@ -84,6 +86,13 @@ public final class ShardEvacuation {
         ownership.catalog().type(actor.type()) instanceof ActorType<?> type
             ? "%s '%s'".formatted(type.name(), actor.key())
             : "actor " + actor;
+    if (!shard.witnesses().trusted()) {
+      return name + " may not move until the other regions have answered for this one's store";
+    }
+    int heir = shard.site().cluster().topology().successor(shard.heir());
+    if (shard.reaches(heir) && !shard.witnesses().mayHandOver(heir)) {
+      return name + " may not move until a third region is within reach";
+    }
     return name + " has not been taken over; check that the heir is within reach";
   }
 
@@ -186,7 +195,7 @@ public final class ShardEvacuation {
           "some tentative updates have no verdict; check that their sequencers are within reach, and that this build has their type");
       return false;
     }
-    await(heirAway ? "the heir has not taken the receipts; check that it is within reach" : "");
+    await(heirAway || due ? RECEIPTS_UNTAKEN : "");
     return due;
   }
 

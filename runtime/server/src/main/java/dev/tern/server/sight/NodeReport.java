@@ -4,6 +4,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.core.cluster.DatabaseWitnesses;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.cluster.RollbackState;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.sight.HotActors;
 import dev.tern.server.config.NodeConfig;
@@ -40,9 +41,13 @@ record NodeReport(
   private static List<String> problemsOf(List<MetricsHistory.Reading> loops) {
     Stream<String> ofStore =
         loops.stream()
-            .map(it -> it.view().problem())
+            .map(MetricsHistory.Reading::view)
             .filter(
-                it -> RollbackState.UNVOUCHED.equals(it) || DatabaseWitnesses.TOO_FEW.equals(it));
+                it ->
+                    RollbackState.UNVOUCHED.equals(it.problem())
+                        || DatabaseWitnesses.TOO_FEW.equals(it.problem())
+                        || it.topology().is(it.region(), Topology.Standing.LEAVING))
+            .flatMap(it -> Stream.ofNullable(it.problem()));
     Stream<String> ofDirectory =
         loops.stream().map(it -> it.view().directoryWait()).filter(it -> !it.isEmpty()).limit(1);
     return Stream.concat(ofStore, ofDirectory).distinct().toList();
