@@ -146,10 +146,13 @@ function dutiesRecord() {
     early: at(300, "east", append(ledger, 3, { date: 1, wrong: true, minutesAgo: -10, status: "invalid" })),
     failover: due(400, 4, "R90", 1, 2),
     restart: due(600, 5, "R91", 1, 2, 4),
+    R93: due(650, 7, "R93", 1, 2, 4, 5),
+    R94: due(700, 8, "R94", 1, 2, 4, 5, 7),
+    R95: due(750, 9, "R95", 1, 2, 4, 5, 7, 8),
     replaced: { event: "replaced", region: "west", at: 800 },
     inOldRegion: at(900, "west", append(old, 6, { tag: "hostile", status: "refused" })),
     status: { event: "status", node: "east-1", at: 1000, lacking: true, problems: [{ runbook: "TernNodeDown" }, { runbook: "TernReplicaMissing" }] },
-    lastLedger: last(ledger, [1, 2, 4, 5]),
+    lastLedger: last(ledger, [1, 2, 4, 5, 7, 8, 9]),
     lastBoard: last(board, [1]),
     lastFar: last(far, [1]),
     finished,
@@ -158,11 +161,12 @@ function dutiesRecord() {
 
 const DUTY_FLAWS = [
   ["R87", "a task stays half done", (r) => (r.progress.times[2] = 0)],
-  ["R88", "a dated call is applied twice", (r) => endsAs(r.lastLedger, [1, 2, 4, 5, 2])],
-  ["R88", "a call from the future is applied", (r) => endsAs(r.lastLedger, [1, 2, 4, 5, 3])],
+  ["R88", "a dated call is applied twice", (r) => endsAs(r.lastLedger, [1, 2, 4, 5, 7, 8, 9, 2])],
+  ["R88", "a call from the future is applied", (r) => endsAs(r.lastLedger, [1, 2, 4, 5, 7, 8, 9, 3])],
   ["R89", "a replaced region confirms", (r) => set(r.inOldRegion, confirmed(6))],
   ["R90", "a failover waits for the cut to heal", (r) => (r.failover.end += 150)],
   ["R91", "a restarted region confirms nothing", (r) => set(r.restart, failed("refused"))],
+  ...["R93", "R94", "R95"].map((line) => [line, "an update that was due is refused", (r) => set(r[line], failed("refused"))]),
   ["R92", "a group that lacks a replica is called well", (r) => r.status.problems.pop()],
 ];
 

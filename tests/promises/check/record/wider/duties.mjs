@@ -25,7 +25,7 @@ const MINUTE_MS = 60_000;
  * Makes an update of each ledger, and retries it. `line` is broken unless it is confirmed in so many seconds.
  * @type {(stage: Stage, line: string, seconds: number, region: Region, keys: string[]) => Promise<unknown>}
  */
-function demand({ recorder, ordeals, updates }, line, seconds, region, keys) {
+export function demand({ recorder, ordeals, updates }, line, seconds, region, keys) {
   const due = { line, by: recorder.now() + seconds * 1000 };
   return Promise.all(keys.map((key) => {
     const update = ordeals.update(region, "Ledger", key, "append", [], { keyed: true, due });
@@ -37,7 +37,7 @@ function demand({ recorder, ordeals, updates }, line, seconds, region, keys) {
  * New actors, which the region then owns.
  * @type {(stage: Stage, region: Region, type: string, stem: string, count: number) => Promise<string[]>}
  */
-async function settleIn({ ordeals }, region, type, stem, count) {
+export async function settleIn({ ordeals }, region, type, stem, count) {
   const keys = range(count).map((i) => `${stem}-${i}`);
   await inParallel(keys, 8, (/** @type {string} */ key) => ordeals.insist(region, type, key));
   return keys;

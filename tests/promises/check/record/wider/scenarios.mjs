@@ -7,6 +7,7 @@ import { backlogs, large } from "./backlogs.mjs";
 import { backup, lost } from "./backups.mjs";
 import { clients } from "./clients.mjs";
 import { abandoned, alone, five, replaced } from "./duties.mjs";
+import { away, detour, gone, zone } from "./pairs.mjs";
 import { players, runaway } from "./players.mjs";
 
-export const WIDER_SCENARIOS = { clients, backup, lost, players, runaway, backlogs, large, abandoned, alone, replaced, five };
+export const WIDER_SCENARIOS = { clients, backup, lost, players, runaway, backlogs, large, abandoned, alone, replaced, five, zone, away, detour, gone };
