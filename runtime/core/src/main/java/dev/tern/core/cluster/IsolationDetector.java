@@ -59,6 +59,11 @@ final class IsolationDetector {
     return leaseAgeMs() > MembershipTimeouts.UNLEASED_MS;
   }
 
+  /** Whether no coordinator has renewed the lease for longer than a failover explains. */
+  boolean longUnleased() {
+    return leaseAgeMs() > 2 * MembershipTimeouts.ISOLATED_MS;
+  }
+
   /** See {@link Cluster#doubtedAtMs}. */
   long doubtedAtMs() {
     if (mayBeReplaced()) {

@@ -135,7 +135,7 @@ public final class Membership extends ViewRoutes implements Cluster {
     servedAll = servedAll || running.holdings().servesAll();
     return servedAll
         && !running.attendance().draining()
-        && !isolated()
+        && !outOfTouch()
         && !storeTrust.stopped()
         && !topology().lost(region());
   }
@@ -152,7 +152,7 @@ public final class Membership extends ViewRoutes implements Cluster {
         abroad.others().map(this::link).toList(),
         ready(),
         running != null && running.attendance().draining(),
-        isolated(),
+        outOfTouch(),
         left ? Limits.SHARDS : office == null ? 0 : office.emptiedShards(),
         problem(office),
         directoryCheck().problem());
@@ -313,6 +313,12 @@ public final class Membership extends ViewRoutes implements Cluster {
   /** Whether this host has lost touch with its region for longer than any failover takes. */
   public boolean isolated() {
     return running != null && running.attendance().isolated();
+  }
+
+  /** A host that hears only restarted nodes is not isolated, but has no lease to serve under. */
+  private boolean outOfTouch() {
+    return isolated()
+        || (servedAll && running != null && running.attendance().touch().longUnleased());
   }
 
   private boolean mayBeForgotten() {
