@@ -22,6 +22,9 @@ A region's nodes lose their store together, and their copies in memory still ser
 away. So `/readyz?tentative=true` leaves the store out, and the Kubernetes probe uses it. Plain `/readyz` suits whatever chooses between regions, and the tools that
 wait for a cluster. Losing another region makes no node unready, as promise 5 requires.
 
+A host that heard any other node counted as in touch. With one node dead and another restarted, it had no lease and refused every tentative call, and still answered 200.
+So a host is also unready after 3 s with no lease.
+
 ## Not done
 
 - A node that hosts nothing makes no commit, and goes by whether its own replicas have a leader.

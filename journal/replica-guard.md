@@ -59,7 +59,7 @@ That was our first idea, and it would have let a replica rejoin while a third me
 leader may have been deposed with the very vote that the replica has forgotten. It must hear from
 someone in every majority that it may have been part of: with three members, **both** others. So a
 group of three with one member dead and another restarted stops until the first returns or is
-declared gone. We accept that.
+declared gone, unless the restarted one has [a record of its last run](last-run.md).
 
 With four or more members, a set that meets every majority will do, on two more conditions:
 
