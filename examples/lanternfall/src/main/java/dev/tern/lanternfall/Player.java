@@ -3,6 +3,7 @@ package dev.tern.lanternfall;
 import dev.tern.api.Actor;
 import dev.tern.api.Context;
 import dev.tern.api.Instances;
+import dev.tern.api.Internal;
 import dev.tern.api.OnDelete;
 import dev.tern.api.Query;
 import dev.tern.api.Rejected;
@@ -188,6 +189,32 @@ public class Player {
     return context
         .blocking(() -> store.verify(voucher))
         .thenCompose(worth -> PlayerRef.of(context, context.key()).collectVoucher(voucher, worth));
+  }
+
+  /** Buys one item from another player, in any region. Both change, or neither does. */
+  @Task
+  public static CompletableFuture<Void> trade(
+      TaskContext context, String seller, Item item, long price) {
+    return context.together(
+        PlayerRef.to(context.key()).takeBought(item, price),
+        PlayerRef.to(seller).handOverSold(item, price));
+  }
+
+  @Internal
+  @Update
+  public void takeBought(Item item, long price) {
+    spend(price);
+    items.merge(item, 1, Integer::sum);
+  }
+
+  @Internal
+  @Update
+  public void handOverSold(Item item, long price) {
+    if (!items.containsKey(item)) {
+      throw new Rejected("the seller has no " + item);
+    }
+    earn(price);
+    items.computeIfPresent(item, (_, count) -> count > 1 ? count - 1 : null);
   }
 
   @Query

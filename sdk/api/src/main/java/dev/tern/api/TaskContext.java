@@ -1,6 +1,8 @@
 package dev.tern.api;
 
+import dev.tern.api.spi.TradePart;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -33,4 +35,16 @@ public interface TaskContext extends Tern {
    * more than plain values is replaced by a {@link WorkFailed}.
    */
   <T> CompletableFuture<T> blocking(Callable<T> work);
+
+  /**
+   * Applies updates of up to 16 different single-instance actors, all or none. No call sees some of
+   * them without the others. The future fails with {@link Rejected} if any part is rejected, and
+   * with {@link Lost} if an actor was busy or out of reach for a second.
+   *
+   * <p>The first part's actor decides, and is never locked. The others are locked until they hear
+   * from it, so in a partition until that heals.
+   */
+  default CompletableFuture<Void> together(Letter... parts) {
+    return TradePart.callAll(this, List.of(parts));
+  }
 }

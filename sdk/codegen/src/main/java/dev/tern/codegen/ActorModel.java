@@ -32,6 +32,7 @@ record ActorModel(
       ActorMethod.Kind kind,
       boolean takesContext,
       boolean hasEffects,
+      boolean isInternal,
       List<Parameter> parameters,
       ValueType result,
       String javadoc) {

@@ -4,6 +4,7 @@ import com.sun.source.util.Trees;
 import dev.tern.api.Actor;
 import dev.tern.api.Context;
 import dev.tern.api.Instances;
+import dev.tern.api.Internal;
 import dev.tern.api.OnCreate;
 import dev.tern.api.OnDelete;
 import dev.tern.api.OnLoad;
@@ -113,6 +114,11 @@ final class ActorReader {
         ActorModel.Method method = method(element, kinds.getFirst());
         methods.forEach(earlier -> checkDistinct(earlier, method, element));
         methods.add(method);
+      } else if (element.getAnnotation(Internal.class) != null) {
+        mistakes.report(
+            element,
+            "Nothing can call " + element.getSimpleName(),
+            "Mark it @Update, @Query or @Task as well");
       }
     }
     if (!mistakes.any()) {
@@ -218,6 +224,7 @@ final class ActorReader {
         kind,
         takesContext,
         hasEffects,
+        method.getAnnotation(Internal.class) != null,
         parameters,
         result(method, kind),
         javadoc == null ? "" : javadoc);

@@ -22,6 +22,7 @@ import com.sun.source.util.TreeScanner;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -78,6 +79,7 @@ final class ReadingBody extends TreeScanner<Void, Void> {
               TreeMap.class,
               TreeSet.class,
               Map.Entry.class,
+              BitSet.class,
               Arrays.class,
               String.class,
               Stream.class,

@@ -75,6 +75,7 @@ final class TypeWriter {
                     .build())
             .addMethod(trueOf("onlyReads", it -> model.onlyReading().contains(it.name())))
             .addMethod(trueOf("hasEffects", this::mayHaveEffects))
+            .addMethod(trueOf("isInternal", Method::isInternal))
             .addMethod(invoke())
             .addMethod(checkArguments())
             .addMethod(start());

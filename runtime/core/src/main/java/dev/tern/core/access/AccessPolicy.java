@@ -18,6 +18,10 @@ import org.slf4j.LoggerFactory;
 
 /** Judges calls: by the caller's pass, then the rules, then the application's interceptors. */
 public record AccessPolicy(Catalog catalog, List<AccessRule> rules) {
+  public static final Answer.Invalid INTERNAL =
+      new Answer.Invalid(
+          Flaw.FORBIDDEN, "the method is @Internal, so only the application's actors may call it");
+
   public static final Answer.Invalid LAPSED =
       new Answer.Invalid(
           Flaw.UNAUTHENTICATED, "the token has expired, or its key was withdrawn; get a new one");
@@ -61,6 +65,9 @@ public record AccessPolicy(Catalog catalog, List<AccessRule> rules) {
     if (!pass.validAt(wallMs)) {
       return LAPSED;
     }
+    if (method.isInternal()) {
+      return INTERNAL;
+    }
     return allows(pass.identity(), method, key)
         ? null
         : new Answer.Invalid(
@@ -85,7 +92,10 @@ public record AccessPolicy(Catalog catalog, List<AccessRule> rules) {
     return type != null
         && type.methods().stream()
             .anyMatch(
-                it -> it.kind() == ActorMethod.Kind.UPDATE && allows(caller, it, actor.key()));
+                it ->
+                    it.kind() == ActorMethod.Kind.UPDATE
+                        && !it.isInternal()
+                        && allows(caller, it, actor.key()));
   }
 
   public boolean intercepts() {

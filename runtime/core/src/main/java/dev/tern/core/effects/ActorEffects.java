@@ -7,6 +7,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.activation.Activation;
+import dev.tern.core.call.CallMessage;
 import dev.tern.core.directory.Location;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.EffectTimeSlice;
@@ -19,8 +20,11 @@ import dev.tern.core.state.LetterBudgetCharges;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.StopCause;
+import dev.tern.core.trade.TradeMessage;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One actor's letters, reminders and timers, in the region that owns it. An actor that has never
@@ -47,6 +51,19 @@ public final class ActorEffects {
 
     /** Adds the running state and the header to the open batch, and tells any copies. */
     void saveAside(byte[] state);
+
+    byte[] savedState();
+
+    long savedVersion();
+
+    /** Makes these bytes the running state. */
+    void resetLive(byte[] state, long version);
+
+    /** Runs the calls that wait. */
+    void runQueued();
+
+    /** Keeps the outcome of a named call. The header must be saved in the same turn. */
+    void remember(CallMessage.Call call, Answer outcome);
   }
 
   /** From here on, callers' updates that would add more are refused. */
@@ -72,6 +89,11 @@ public final class ActorEffects {
   private final Reminders agenda;
   private final ActorExpiry expiry;
   private final ActorTimers timers;
+  private final Supplier<ActorTrades> newTrades;
+
+  /** Null until the actor takes part in a trade. */
+  private @Nullable ActorTrades trades;
+
   private long beganNanos;
   private boolean wanted;
   private boolean rung;
@@ -90,18 +112,46 @@ public final class ActorEffects {
     this.agenda = new Reminders(post, id);
     this.expiry = new ActorExpiry(shard, type, id, agenda);
     this.timers = new ActorTimers(shard, activation, this::want);
+    this.newTrades = () -> new ActorTrades(post, type, activation, seat, this);
   }
 
-  public void readHeader(Input in) {
+  public void readHeader(Input in, boolean hasTrades) {
     mailbag.read(in);
     letterbox.read(in);
     agenda.read(in);
+    if (hasTrades) {
+      trades().read(in);
+    }
+    mailbag.assumeMark(mustBeWoken());
   }
 
   public void writeHeader(Output out) {
     mailbag.write(out);
     letterbox.write(out);
     agenda.write(out);
+    if (storesTrades()) {
+      trades().write(out);
+    }
+  }
+
+  /** Whether the header has a part for trades. */
+  public boolean storesTrades() {
+    return trades != null && trades.isStored();
+  }
+
+  /** While a trade holds the actor, nothing may read or change its state. */
+  public boolean isHeld() {
+    return trades != null && trades.isHeld();
+  }
+
+  /** Null if a call should wait for the end of the hold. */
+  public @Nullable Answer refusalWhileHeld() {
+    return trades().refusal();
+  }
+
+  /** Takes a trade that the actor is to coordinate, and that has no stored outcome. */
+  public void trade(CallAttempt attempt) {
+    trades().begin(attempt);
   }
 
   /**
@@ -122,7 +172,12 @@ public final class ActorEffects {
 
   /** Takes up what some updates asked for. The header must be saved in the same turn. */
   public void updated(LiveState live) {
-    for (Effect effect : live.takeEffects()) {
+    take(live.takeEffects(), live);
+    dispatch();
+  }
+
+  void take(List<Effect> asked, LiveState live) {
+    for (Effect effect : asked) {
       switch (effect) {
         case Send letter -> mailbag.add(letter);
         case Reminder reminder -> {
@@ -151,11 +206,17 @@ public final class ActorEffects {
     }
     agenda.keepAlarm();
     dead.listHeld(agenda);
-    pursue();
   }
 
-  /** Takes another actor's {@link LetterBatch}, or an operator's {@link DeadLetterOrder}. */
+  /**
+   * Takes another actor's {@link LetterBatch} or {@link TradeMessage}, or an operator's {@link
+   * DeadLetterOrder}.
+   */
   public void receive(CallAttempt attempt) {
+    if (TradeMessage.isOne(attempt.call().arguments())) {
+      trades().receive(attempt);
+      return;
+    }
     if (DeadLetterOrder.isOne(attempt.call().arguments())) {
       dead.ask(attempt);
     } else {
@@ -179,18 +240,39 @@ public final class ActorEffects {
     return true;
   }
 
-  /** Whether letters are undelivered, so that {@link #pursue} should be called now and then. */
+  /**
+   * Whether letters or trades are under way, so that {@link #pursue} should be called now and then.
+   */
   public boolean unfinished() {
-    return !mailbag.isEmpty();
+    return !mailbag.isEmpty() || (trades != null && trades.unfinished());
   }
 
   public DeliveryProgress departures(long returnedAtMs) {
     return mailbag.departures(returnedAtMs, () -> retired);
   }
 
-  /** Sends the letters that are due to leave. */
+  /** Sends what is due to leave. */
   public void pursue() {
-    mailbag.dispatch(weightBytes());
+    dispatch();
+    if (trades != null) {
+      trades.pursue();
+    }
+  }
+
+  private void dispatch() {
+    mailbag.dispatch(weightBytes(), mustBeWoken());
+  }
+
+  /** Whether the shard's next owner must wake the actor at once, even if it has no letters. */
+  private boolean mustBeWoken() {
+    return storesTrades();
+  }
+
+  private ActorTrades trades() {
+    if (trades == null) {
+      trades = newTrades.get();
+    }
+    return trades;
   }
 
   /**
@@ -237,6 +319,9 @@ public final class ActorEffects {
     var moving = new Answer.Refused(Answer.Cause.TIMED_OUT, "the actor is moving; try again");
     letterbox.refuseAll(moving);
     dead.leave(moving);
+    if (trades != null) {
+      trades.retire(moving);
+    }
     timers.clear();
     agenda.clearAlarm();
     mailbag.retire();
@@ -254,7 +339,16 @@ public final class ActorEffects {
       return;
     }
     beganNanos = shard.site().loop().nanos();
-    runDue();
+    if (trades != null) {
+      trades.settle();
+    }
+    if (!isHeld()) {
+      runDue();
+    }
+    if (trades != null) {
+      trades.advance(() -> mayFire(false));
+      pursue();
+    }
     time.charge(beganNanos);
     shard.site().slowCalls().spend(beganNanos);
   }
@@ -313,7 +407,7 @@ public final class ActorEffects {
     return shard.stoppedRuns().pauseMs(id, false);
   }
 
-  private void want() {
+  void want() {
     if (!wanted && !retired) {
       wanted = true;
       seat.requestAttention();
@@ -408,7 +502,7 @@ public final class ActorEffects {
     return Math.clamp(mostBytes, LETTERS_ROOM_BYTES, UTMOST_ROOM_BYTES) - weightBytes();
   }
 
-  private void save() {
+  void save() {
     seat.saveAside(Objects.requireNonNull(seat.live().encode()));
   }
 

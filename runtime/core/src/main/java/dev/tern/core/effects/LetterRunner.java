@@ -46,6 +46,9 @@ final class LetterRunner {
   private final ActorId id;
   private final ActorEffects.Seat seat;
 
+  /** What the last {@link #DECLINED} stood for. */
+  private Answer declined = DECLINED;
+
   LetterRunner(Shard shard, ActorId id, ActorEffects.Seat seat) {
     this.id = id;
     this.shard = shard;
@@ -67,6 +70,12 @@ final class LetterRunner {
       quarantine().letterStopped(passes.convict(callerOf(turns.get(passes.culprit()))));
     }
     return answers;
+  }
+
+  /** The same for one update, whose caller is told why it was rejected. */
+  Answer runForCaller(Turn turn) {
+    Answer answer = run(List.of(turn)).getFirst();
+    return answer.equals(DECLINED) ? declined : answer;
   }
 
   /** Why a letter that had its turn failed. Null if it was applied, or deliberately rejected. */
@@ -91,7 +100,10 @@ final class LetterRunner {
       if (answer == null) {
         live.keepEffects(turn.roomBytes());
         answer = passes.apply(live, update(turn), originOf(turn));
-        answer = live.isDeliberate(answer) ? DECLINED : answer;
+        if (live.isDeliberate(answer)) {
+          declined = answer;
+          answer = DECLINED;
+        }
       }
       if (answer instanceof Answer.Refused) {
         stalled.put(turn.from(), answer);

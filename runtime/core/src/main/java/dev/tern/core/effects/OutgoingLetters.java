@@ -231,8 +231,8 @@ final class OutgoingLetters {
   }
 
   /** Holds at the gate a delivery for each channel that is due one. */
-  void dispatch(long backlogBytes) {
-    mark(!channels.isEmpty() || !dead.isEmpty());
+  void dispatch(long backlogBytes, boolean needsMarkAnyway) {
+    mark(needsMarkAnyway || needsMark());
     // A build that lacks the sender's own type could not save what comes of a letter.
     if (heldForBackup() || post.catalog().type(id.type()) == null) {
       return;
@@ -288,7 +288,15 @@ final class OutgoingLetters {
       changed(channel);
     }
     dead.read(in);
-    marked = !channels.isEmpty() || !dead.isEmpty();
+  }
+
+  /** Works out, of an actor that has just been read, whether its mark is in the outbox. */
+  void assumeMark(boolean needsMarkAnyway) {
+    marked = needsMarkAnyway || needsMark();
+  }
+
+  private boolean needsMark() {
+    return !channels.isEmpty() || !dead.isEmpty();
   }
 
   void write(Output out) {

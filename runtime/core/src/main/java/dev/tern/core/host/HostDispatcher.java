@@ -7,8 +7,10 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.api.spi.TradePart;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
+import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.access.AuthorizedConnection;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
@@ -321,9 +323,11 @@ final class HostDispatcher {
     if (type == null) {
       return null;
     }
-    return call.method() == LetterBatch.METHOD
-        ? new LetterBatch.Method(type)
-        : type.method(call.method());
+    return switch (call.method()) {
+      case LetterBatch.METHOD -> new LetterBatch.Method(type);
+      case TradePart.METHOD -> TradePart.methodOf(type);
+      default -> type.method(call.method());
+    };
   }
 
   private void start(CallAttempt attempt, BiConsumer<OpenShard, CallAttempt> turn) {
@@ -343,6 +347,9 @@ final class HostDispatcher {
       Peer from, CallMessage.Call call, @Nullable ActorMethod method, long nowMs) {
     if (method == null) {
       return catalog.lacking(call.actor());
+    }
+    if (method.isInternal() && from instanceof AuthorizedConnection) {
+      return AccessPolicy.INTERNAL;
     }
     if (call.lacksIdFor(method)) {
       return CallMessage.Call.TAKEN_FOR_A_QUERY;

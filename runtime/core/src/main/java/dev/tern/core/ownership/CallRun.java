@@ -11,7 +11,6 @@ import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.ReplayingRunner;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoredOutcome;
-import dev.tern.core.shard.StoredOutcome.Term;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import java.util.LinkedHashMap;
@@ -106,11 +105,7 @@ final class CallRun {
       }
       any = true;
       if (call.id().named()) {
-        shard
-            .memories()
-            .keep(resident.outcomeKey(call.id()), StoredOutcome.of(call, answers[index], nowS));
-        resident.hasMemoriesUntil(nowS + Term.of(call.id()).lengthS());
-        clientele.addNamed(call.bornMs());
+        resident.remember(call, answers[index]);
       } else {
         clientele.add(call, answers[index], nowS);
       }

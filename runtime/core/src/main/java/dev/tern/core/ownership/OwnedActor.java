@@ -5,6 +5,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.TradePart;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Check;
@@ -21,6 +22,7 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.SlowCalls;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.shard.StoredOutcome.Term;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StopCause;
 import dev.tern.core.state.StoredState;
@@ -35,6 +37,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   private static final int HAS_SEQUENCER = 1;
 
   static final int HAS_AFFAIRS = 2;
+  private static final int HAS_TRADES = 4;
 
   /**
    * Calls that would take longer together run as they arrive, where the host's intake sees what
@@ -93,14 +96,16 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       sequencer.feed().readHeader(in);
     }
     if ((parts & HAS_AFFAIRS) != 0) {
-      openAffairs().readHeader(in);
+      openAffairs().readHeader(in, (parts & HAS_TRADES) != 0);
     }
     clientele.readHeader(in, shiftS);
   }
 
   void writeHeader(Output out) {
     out.writeVarLong(version).writeVarLong(memoriesUntilS);
-    out.writeByte((sequencer == null ? 0 : HAS_SEQUENCER) | (affairs == null ? 0 : HAS_AFFAIRS));
+    out.writeByte(
+        (sequencer == null ? 0 : HAS_SEQUENCER)
+            | (affairs == null ? 0 : HAS_AFFAIRS | (affairs.storesTrades() ? HAS_TRADES : 0)));
     if (sequencer != null) {
       sequencer.feed().writeHeader(out);
     }
@@ -288,6 +293,19 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     return StoreKeys.outcome(id, home.location().era(), call);
   }
 
+  @Override
+  public void resetLive(byte[] state, long liveVersion) {
+    live = shard.site().instantiate(type, id, state, liveVersion);
+  }
+
+  @Override
+  public void remember(CallMessage.Call call, Answer outcome) {
+    long nowS = shard.clockS();
+    shard.memories().keep(outcomeKey(call.id()), StoredOutcome.of(call, outcome, nowS));
+    hasMemoriesUntil(nowS + Term.of(call.id()).lengthS());
+    clientele.addNamed(call.bornMs());
+  }
+
   ActorEffects openAffairs() {
     if (affairs == null) {
       affairs = new ActorEffects(home.post(), type, id, home, this);
@@ -300,6 +318,14 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
    * together just before the commit leaves, so that a hot actor is encoded once or twice a commit.
    */
   private void enqueue(CallAttempt attempt) {
+    if (attempt.call().method() == TradePart.METHOD && attempt.call().id().named()) {
+      openAffairs().trade(attempt);
+      return;
+    }
+    if (isHeld()) {
+      awaitEndOfHold(attempt);
+      return;
+    }
     if (shard.stoppedRuns().pauseMs(id, false) > 0 && sequencer == null) {
       attempt.answer(StopCause.REFUSAL);
       return;
@@ -331,6 +357,19 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       runQueued();
     } else {
       shard.beforeCommit(home.pinned(this::runQueued));
+    }
+  }
+
+  private boolean isHeld() {
+    return affairs != null && affairs.isHeld();
+  }
+
+  private void awaitEndOfHold(CallAttempt attempt) {
+    if (openAffairs().refusalWhileHeld() instanceof Answer refusal) {
+      queued.removeIf(CallAttempt::answered);
+      attempt.answer(refusal);
+    } else {
+      queued.add(attempt);
     }
   }
 
@@ -377,7 +416,8 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     return true;
   }
 
-  private void runQueued() {
+  @Override
+  public void runQueued() {
     if (delayed) {
       return;
     }
@@ -414,7 +454,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   }
 
   private void runTimed() {
-    List<CallAttempt> attempts = queued.isEmpty() ? List.of() : takeQueued();
+    List<CallAttempt> attempts = queued.isEmpty() || isHeld() ? List.of() : takeQueued();
     if (!attempts.isEmpty()) {
       long beganNanos = shard.site().loop().nanos();
       ReplayingRunner passes = new ReplayingRunner(shard, id, LONGEST_PASS_NANOS);

@@ -1,6 +1,7 @@
 package dev.tern.core.state;
 
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +17,30 @@ public sealed interface Effect {
   /** The same, with any letter in it marked as a player's doing. */
   default Effect causedBy(String player) {
     return this;
+  }
+
+  static void writeAny(Effect effect, Output out) {
+    switch (effect) {
+      case Send it -> it.write(out.writeByte(0));
+      case Reminder it -> it.write(out.writeByte(1));
+      case Timer(String name, long delayMs, Send letter) ->
+          letter.write(out.writeByte(2).writeString(name).writeLong(delayMs));
+      case Cancellation(String name) -> out.writeByte(3).writeString(name);
+      case LaterDeletion(long delayMs) -> out.writeByte(4).writeLong(delayMs);
+      case Deletion _ -> out.writeByte(5);
+    }
+  }
+
+  static Effect readAny(Input in) {
+    return switch (in.readByte()) {
+      case 0 -> Send.read(in);
+      case 1 -> Reminder.read(in);
+      case 2 -> new Timer(in.readString(), in.readLong(), Send.read(in));
+      case 3 -> new Cancellation(in.readString());
+      case 4 -> new LaterDeletion(in.readLong());
+      case 5 -> new Deletion();
+      default -> throw new Malformed("this is no effect");
+    };
   }
 
   /**

@@ -68,17 +68,7 @@ final class TurnContext implements UpdateContext {
       return result;
     }
     Output all = new Output().writeBytes(result);
-    for (Effect effect : effects) {
-      switch (effect.causedBy("")) {
-        case Effect.Send it -> it.write(all.writeByte(0));
-        case Effect.Reminder it -> it.write(all.writeByte(1));
-        case Effect.Timer(String name, long delayMs, Effect.Send letter) ->
-            letter.write(all.writeByte(2).writeString(name).writeLong(delayMs));
-        case Effect.Cancellation(String name) -> all.writeByte(3).writeString(name);
-        case Effect.LaterDeletion(long delayMs) -> all.writeByte(4).writeLong(delayMs);
-        case Effect.Deletion _ -> all.writeByte(5);
-      }
-    }
+    effects.forEach(it -> Effect.writeAny(it.causedBy(""), all));
     return all.toBytes();
   }
 

@@ -41,7 +41,7 @@ public final class StandingQueries {
   private static final Answer NOT_A_QUERY =
       new Answer.Invalid(
           Answer.Flaw.NOT_FOUND,
-          "this cluster hosts no such query; only a method marked @Query can be watched");
+          "this cluster hosts no such query; only a method marked @Query, and not @Internal, can be watched");
 
   /** What all the topics of one host share. */
   public static final class Desk {
@@ -91,7 +91,7 @@ public final class StandingQueries {
     }
     if (topic == null) {
       ActorMethod method = desk.catalog.method(question.actor(), question.method());
-      if (method == null || method.kind() != ActorMethod.Kind.QUERY) {
+      if (method == null || method.kind() != ActorMethod.Kind.QUERY || method.isInternal()) {
         Answer failure = method == null ? desk.catalog.lacking(question.actor()) : NOT_A_QUERY;
         watcher.accept(Change.ending(await.watch(), failure));
         return;

@@ -256,4 +256,9 @@ public final class GuardedType<A> implements ActorType<A> {
   public boolean onlyReads(int methodId) {
     return type.onlyReads(methodId);
   }
+
+  @Override
+  public boolean isInternal(int methodId) {
+    return type.isInternal(methodId);
+  }
 }

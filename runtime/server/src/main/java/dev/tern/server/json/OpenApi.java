@@ -25,7 +25,7 @@ public final class OpenApi {
   public static String of(Catalog catalog) {
     OpenApi writer = new OpenApi();
     for (ActorType<?> type : catalog.types()) {
-      type.methods().forEach(writer::describe);
+      type.methods().stream().filter(it -> !it.isInternal()).forEach(writer::describe);
     }
     writer.schemas.defineStructs(writer.description.withObject("/components/schemas"));
     return writer.description.toPrettyString() + "\n";

@@ -49,7 +49,7 @@ public final class TypeScriptTypes {
     StringBuilder names = new StringBuilder();
     for (Kind kind : List.of(Kind.UPDATE, Kind.QUERY, Kind.TASK)) {
       List<? extends ActorMethod> methods =
-          type.methods().stream().filter(it -> it.kind() == kind).toList();
+          type.methods().stream().filter(it -> it.kind() == kind && !it.isInternal()).toList();
       String body = methods.stream().map(this::signature).collect(joining("", "\n", "  "));
       signatures.append("  %s: {%s};\n".formatted(GROUPS.get(kind), methods.isEmpty() ? "" : body));
       String quoted = methods.stream().map(it -> quote(it.name())).collect(joining(", "));

@@ -40,4 +40,9 @@ public interface ActorMethod {
   default Shape result() {
     return Shape.Primitive.VOID;
   }
+
+  /** Whether no client may call it. */
+  default boolean isInternal() {
+    return id() == TradePart.METHOD || type().isInternal(id());
+  }
 }

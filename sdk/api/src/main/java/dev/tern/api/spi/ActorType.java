@@ -143,4 +143,9 @@ public interface ActorType<A> {
    * @throws Malformed if the arguments do not fit the method, which has then not run
    */
   CompletableFuture<byte[]> start(int methodId, Input arguments, TaskContext context);
+
+  /** Whether the method is marked {@link dev.tern.api.Internal}. */
+  default boolean isInternal(int methodId) {
+    return false;
+  }
 }

@@ -31,6 +31,8 @@ import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.Sight;
 import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.tasks.TaskWorkload;
+import dev.tern.testkit.trades.MerchantType;
+import dev.tern.testkit.trades.TradeWorkload;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +73,7 @@ public final class Simulation {
   private boolean evicted;
   private @Nullable Market market;
   private @Nullable TaskWorkload tasks;
+  private @Nullable TradeWorkload trades;
 
   public Simulation(long seed) {
     this(seed, Wiring.DIRECT);
@@ -121,6 +124,11 @@ public final class Simulation {
     return seed % 8 == 1 || seed % 8 == 2;
   }
 
+  /** Whether the seed's run also tests trades. */
+  static boolean hasTrades(long seed) {
+    return seed % 8 == 5 || seed % 8 == 6;
+  }
+
   /** Whether the seed's run also stops runs of the probes' code. */
   static boolean hasStops(long seed) {
     return seed % 5 == 4;
@@ -137,6 +145,10 @@ public final class Simulation {
     Catalog probes = hasStops(seed) ? stops.dealTo(PROBES) : PROBES;
     if (hasTasks(seed)) {
       return TaskWorkload.catalog(probes, world);
+    }
+    if (hasTrades(seed)) {
+      return new Catalog(
+          Stream.concat(probes.types().stream(), Stream.of(MerchantType.INSTANCE)).toList());
     }
     return hasMarket(seed)
         ? new Catalog(Stream.concat(probes.types().stream(), Market.TYPES.stream()).toList())
@@ -165,6 +177,7 @@ public final class Simulation {
       auditMarket();
       check(readBack());
       auditTasks();
+      auditTrades();
       auditMarket();
       if (holdsAttempts(seed)) {
         deliverHeldAttempts();
@@ -201,6 +214,10 @@ public final class Simulation {
     if (hasTasks(seed)) {
       tasks = new TaskWorkload(cluster, workload::clients);
       tasks.runUntilMs(world.millis() + 1000 + shape.stormMs());
+    }
+    if (hasTrades(seed)) {
+      trades = new TradeWorkload(world, workload::clients);
+      trades.runUntilMs(world.millis() + 1000 + shape.stormMs());
     }
     world.runForMs(1000);
     nemesis.onStarve(node -> workload.rush(node.region()));
@@ -366,6 +383,14 @@ public final class Simulation {
     if (tasks != null) {
       world.trace(() -> "PHASE audit the tasks");
       tasks.audit();
+      checkAlarms();
+    }
+  }
+
+  private void auditTrades() {
+    if (trades != null) {
+      world.trace(() -> "PHASE audit the trades");
+      trades.audit();
       checkAlarms();
     }
   }

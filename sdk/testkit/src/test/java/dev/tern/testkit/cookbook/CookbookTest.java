@@ -1,7 +1,9 @@
 package dev.tern.testkit.cookbook;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.api.Rejected;
 import dev.tern.testkit.junit.SimulatedTern;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -19,7 +21,10 @@ import org.junit.jupiter.api.Test;
 final class CookbookTest {
   private final SimulatedTern tern =
       new SimulatedTern(
-          List.of("virginia", "sydney"), 3, 1, List.of(BackpackType.INSTANCE, StashType.INSTANCE));
+          List.of("virginia", "sydney"),
+          3,
+          1,
+          List.of(BackpackType.INSTANCE, StashType.INSTANCE, CollectorType.INSTANCE));
 
   @AfterEach
   void close() {
@@ -66,6 +71,22 @@ final class CookbookTest {
 
     assertThat(ana.add(7, 1).join()).isEqualTo(4);
     assertThat(ana.payIn(Currency.getInstance("USD")).join()).hasToString("JPY");
+  }
+
+  @Test
+  void aCardIsSoldOnceAndOnlyAsOffered() {
+    CollectorRef ana = CollectorRef.of(tern.in("virginia"), "ana");
+    CollectorRef bo = CollectorRef.of(tern.in("sydney"), "bo");
+    bo.offer("pawn", 30).join();
+
+    assertThatThrownBy(() -> ana.buy("bo", "pawn", 1).join()).hasMessageContaining("not for sale");
+    assertThatThrownBy(() -> ana.pay("queen", 0).join()).hasMessageContaining("@Internal");
+    ana.buy("bo", "pawn", 30).join();
+    powerCut();
+    assertThatThrownBy(() -> ana.buy("bo", "pawn", 30).join()).hasCauseInstanceOf(Rejected.class);
+
+    assertThat(ana.show().join()).isEqualTo("70 [pawn, pawn]");
+    assertThat(bo.show().join()).isEqualTo("130 []");
   }
 
   private void powerCut() {

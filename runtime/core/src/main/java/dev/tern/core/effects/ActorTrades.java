@@ -1,0 +1,355 @@
+package dev.tern.core.effects;
+
+import dev.tern.api.Rejected;
+import dev.tern.api.Instances;
+import dev.tern.api.View;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Request;
+import dev.tern.api.spi.TradePart;
+import dev.tern.core.ActorId;
+import dev.tern.core.Check;
+import dev.tern.core.activation.Activation;
+import dev.tern.core.call.CallDates;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.state.Delta;
+import dev.tern.core.state.Effect;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.state.StopCause;
+import dev.tern.core.state.StoredState;
+import dev.tern.core.trade.TradeCoordinator;
+import dev.tern.core.trade.TradeMessage;
+import dev.tern.core.trade.TradeParticipant;
+import dev.tern.core.trade.TradingActor;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives the protocol of trades one actor's state, its header, and the way that its letters take.
+ */
+final class ActorTrades implements TradingActor {
+  private static final Logger LOG = LoggerFactory.getLogger(ActorTrades.class);
+
+  /** A hold is in the header, which must fit a batch beside the state. */
+  private static final int MOST_CHANGED_BYTES = 1 << 20;
+
+  private static final Answer CHANGES_TOO_MUCH =
+      new Answer.Rejected(
+          "a part of a trade may change " + MOST_CHANGED_BYTES + " bytes of its actor", false);
+  private static final Answer OTHER_BUILD =
+      new Answer.Refused(
+          Answer.Cause.STORE_UNAVAILABLE,
+          "this node's build cannot run a part of the trade; try again once every node has the same build");
+  private static final Answer NO_TRADE =
+      new Answer.Invalid(Answer.Flaw.MALFORMED, "this is no trade; make one with a task's context");
+
+  private final EffectsContext post;
+  private final Shard shard;
+  private final ActorType<?> type;
+  private final Activation activation;
+  private final ActorEffects.Seat seat;
+  private final ActorEffects effects;
+  private final TradeParticipant participant = new TradeParticipant(this);
+  private final TradeCoordinator coordinator = new TradeCoordinator(this, participant);
+  private boolean unsaved;
+
+  ActorTrades(
+      EffectsContext post,
+      ActorType<?> type,
+      Activation activation,
+      ActorEffects.Seat seat,
+      ActorEffects effects) {
+    this.post = post;
+    this.shard = post.shard();
+    this.type = type;
+    this.activation = activation;
+    this.seat = seat;
+    this.effects = effects;
+  }
+
+  boolean isHeld() {
+    return participant.isHeld();
+  }
+
+  @Nullable Answer refusal() {
+    return participant.refusal();
+  }
+
+  /** Whether the header has anything of it, which the shard's next owner must take up. */
+  boolean isStored() {
+    return participant.isHeld() || coordinator.hasUnapplied();
+  }
+
+  boolean unfinished() {
+    return isStored() || coordinator.hasUndecided() || unsaved;
+  }
+
+  void read(Input in) {
+    participant.read(in);
+    coordinator.read(in);
+  }
+
+  void write(Output out) {
+    participant.write(out);
+    coordinator.write(out);
+  }
+
+  /** Takes a call of {@link TradePart#METHOD} that has no stored outcome. */
+  void begin(CallAttempt attempt) {
+    CallMessage.Call call = attempt.call();
+    List<TradePart> parts = partsOf(call);
+    if (parts.isEmpty()) {
+      attempt.answer(NO_TRADE);
+    } else if (shard.forgotten().mayInclude(call.bornMs())) {
+      attempt.answerAfterCommit(CallDates.TOO_OLD);
+    } else {
+      attempt.expose();
+      coordinator.begin(
+          call.id(),
+          parts,
+          shard.site().regionClock().nowMs(),
+          attempt.player(),
+          new Attempt(attempt));
+    }
+  }
+
+  void receive(CallAttempt attempt) {
+    TradeMessage message;
+    try {
+      message = TradeMessage.of(attempt.call().arguments());
+    } catch (Malformed e) {
+      attempt.answer(NO_TRADE);
+      return;
+    }
+    switch (message) {
+      case TradeMessage.Prepare it -> participant.receive(it, new Attempt(attempt));
+      case TradeMessage.Apply it -> participant.receive(it, new Attempt(attempt));
+      case TradeMessage.Abort it -> participant.receive(it, new Attempt(attempt));
+      case TradeMessage.Inquiry it -> {
+        shard.site().stats().add(HostStats.Event.TRADE_INQUIRY);
+        coordinator.receive(it, new Attempt(attempt));
+      }
+    }
+  }
+
+  /** The first half of a turn. The calls that waited for a hold go before the next one. */
+  void settle() {
+    if (participant.settle()) {
+      seat.runQueued();
+    }
+  }
+
+  /** The second half. */
+  void advance(BooleanSupplier hasTime) {
+    coordinator.decide(hasTime);
+    if (!participant.isHeld()) {
+      participant.prepareNext();
+      if (participant.isHeld()) {
+        coordinator.decide(hasTime);
+      }
+    }
+    if (unsaved) {
+      save();
+    }
+  }
+
+  void pursue() {
+    // A build that lacks the actor's type could not save what comes of it.
+    if (post.catalog().type(id().type()) != null) {
+      participant.pursue();
+      coordinator.pursue();
+    }
+  }
+
+  void retire(Answer.Refused moving) {
+    participant.retire(moving);
+    coordinator.retire(moving);
+  }
+
+  @Override
+  public ActorId id() {
+    return activation.id();
+  }
+
+  @Override
+  public String describe(ActorId actor) {
+    return post.describe(actor);
+  }
+
+  @Override
+  public long nowMs() {
+    return shard.site().loop().millis();
+  }
+
+  @Override
+  public long randomName() {
+    return shard.site().loop().random().nextLong();
+  }
+
+  @Override
+  public Answer rehearse(TradeMessage.Prepare prepare) {
+    TradePart part = prepare.part();
+    if (objectionTo(part.method()) instanceof Answer objection) {
+      return objection;
+    }
+    var turn =
+        new LetterRunner.Turn(
+            prepare.coordinator(),
+            prepare.round() >>> 2,
+            part.method(),
+            part.arguments(),
+            prepare.player(),
+            ActorEffects.ROOM_BYTES - effects.weightBytes());
+    Answer answer = new LetterRunner(shard, id(), seat).runForCaller(turn);
+    if (!(answer instanceof Answer.Confirmed)) {
+      return answer;
+    }
+    LiveState live = seat.live();
+    byte[] delta =
+        Delta.between(seat.savedState(), Objects.requireNonNull(live.encode()), MOST_CHANGED_BYTES);
+    List<Effect> asked = live.takeEffects();
+    seat.revert();
+    return delta == null
+        ? CHANGES_TOO_MUCH
+        : new Answer.Confirmed(
+            0,
+            new Output()
+                .writeVarLong(live.version())
+                .writeRaw(delta)
+                .writeList(asked, Effect::writeAny)
+                .toBytes());
+  }
+
+  @Override
+  public void apply(byte[] change) {
+    Input in = new Input(change);
+    long version = in.readVarLong();
+    if (version == seat.savedVersion() + 1) {
+      seat.resetLive(Delta.apply(seat.savedState(), in), version);
+      effects.take(in.readList(Effect::readAny), seat.live());
+    } else {
+      Check.that(type.instances() == Instances.MULTI, "an actor changed while a trade held it");
+      LOG.error(
+          "{} became multi-instance while a trade held it, and lacks its part; mend it by hand",
+          describe(id()));
+    }
+    save();
+  }
+
+  @Override
+  public void save() {
+    unsaved = false;
+    effects.save();
+  }
+
+  @Override
+  public void saveSoon() {
+    unsaved = true;
+    requestTurn();
+  }
+
+  @Override
+  public void send(ActorId to, TradeMessage message, Consumer<Answer> then) {
+    Consumer<Answer> pinned = activation.pinned(then);
+    if (post.catalog().type(to.type()) instanceof ActorType<?> other) {
+      post.caller()
+          .call(
+              Request.of(new LetterBatch.Method(other), to.key(), message.toBytes())
+                  .withView(View.LATEST),
+              pinned);
+    } else {
+      shard.site().loop().execute(() -> pinned.accept(OTHER_BUILD));
+    }
+  }
+
+  @Override
+  public void afterCommit(Runnable output) {
+    shard.afterCommit(activation.pinned(output));
+  }
+
+  @Override
+  public void requestTurn() {
+    effects.want();
+  }
+
+  @Override
+  public boolean backupRuns() {
+    return shard.meta().letterHolds().any();
+  }
+
+  private @Nullable Answer objectionTo(int method) {
+    if (type.instances() != Instances.SINGLE
+        || (type.method(method) == null && !type.hasDropped(method))) {
+      return OTHER_BUILD;
+    }
+    if (shard.stoppedRuns().pauseMs(id(), false) > 0) {
+      return StopCause.REFUSAL;
+    }
+    Answer unwritable = seat.live().unwritable();
+    return seat.decodingStopped() ? StopCause.REFUSAL : unwritable;
+  }
+
+  /** Empty unless they are a trade that this actor coordinates. */
+  private List<TradePart> partsOf(CallMessage.Call call) {
+    try {
+      List<TradePart> parts = new Input(call.arguments()).readList(TradePart::read);
+      List<ActorId> actors =
+          parts.stream().map(it -> ActorId.of(it.type(), it.key())).distinct().toList();
+      return actors.indexOf(id()) == 0
+              && actors.size() == parts.size()
+              && parts.size() <= TradePart.MOST_PARTS
+          ? parts
+          : List.of();
+    } catch (Malformed e) {
+      return List.of();
+    }
+  }
+
+  private final class Attempt implements TradeCoordinator.Client {
+    private final CallAttempt attempt;
+
+    Attempt(CallAttempt attempt) {
+      this.attempt = attempt;
+    }
+
+    @Override
+    public boolean answered() {
+      return attempt.answered();
+    }
+
+    @Override
+    public void answer(Answer answer) {
+      attempt.answer(answer);
+    }
+
+    @Override
+    public void answerAfterCommit(Answer answer) {
+      attempt.answerAfterCommit(answer);
+    }
+
+    @Override
+    public Answer remember(Answer.@Nullable Rejected failure) {
+      shard
+          .site()
+          .stats()
+          .add(failure == null ? HostStats.Event.TRADE_MADE : HostStats.Event.TRADE_REJECTED);
+      Answer outcome =
+          failure != null
+              ? failure
+              : new Answer.Confirmed(seat.savedVersion(), StoredState.NO_BYTES);
+      seat.remember(attempt.call(), outcome);
+      return outcome;
+    }
+  }
+}
