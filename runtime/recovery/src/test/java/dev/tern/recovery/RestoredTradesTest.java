@@ -1,25 +1,25 @@
 package dev.tern.recovery;
 
-import dev.tern.testkit.world.SimLinks;
-import java.util.ArrayList;
-import dev.tern.core.ActorId;
-import org.junit.jupiter.api.Test;
-import dev.tern.core.shard.HostStats;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.trades.Merchant;
 import dev.tern.testkit.trades.Merchant.Leg;
 import dev.tern.testkit.trades.MerchantRef;
 import dev.tern.testkit.trades.MerchantType;
+import dev.tern.testkit.world.SimLinks;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,10 +57,20 @@ final class RestoredTradesTest {
   @Test
   void aHoldThatIsAppliedAfterItWasReadIsAppliedInTheRestoreToo(@TempDir Path folder) {
     Drill drill = withMerchants(new Drill(1, "tern", 0, "west", "east", "south"));
-    int voter = IntStream.iterate(1, i -> i + 1).filter(i -> idOf(i).shard() == 0).findFirst().orElseThrow();
+    int voter =
+        IntStream.iterate(1, i -> i + 1)
+            .filter(i -> idOf(i).shard() == 0)
+            .findFirst()
+            .orElseThrow();
     gold(drill, "south", 0);
     gold(drill, "east", voter);
-    drill.client("south").caller().call(MerchantRef.Requests.deal("m0", 0, List.of(new Leg("m0", -30, 0), new Leg("m" + voter, 30, 0))), _ -> {});
+    drill
+        .client("south")
+        .caller()
+        .call(
+            MerchantRef.Requests.deal(
+                "m0", 0, List.of(new Leg("m0", -30, 0), new Leg("m" + voter, 30, 0))),
+            _ -> {});
     drill.world.runUntil(() -> drill.cluster.count(HostStats.Event.TRADE_MADE) > 0, 2000);
     SimLinks.Cut cut = drill.silence("south", "east");
 
@@ -79,7 +89,8 @@ final class RestoredTradesTest {
 
     Drill next = withMerchants(new Drill(2, "tern-2", 3, "east"));
     next.restore("east", backup);
-    assertThat(List.of(gold(next, "east", 0), gold(next, "east", voter))).containsExactly(70L, 130L);
+    assertThat(List.of(gold(next, "east", 0), gold(next, "east", voter)))
+        .containsExactly(70L, 130L);
   }
 
   private static ActorId idOf(int merchant) {

@@ -1,6 +1,5 @@
 package dev.tern.core.effects;
 
-import dev.tern.api.Rejected;
 import dev.tern.api.Instances;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorType;

@@ -1,6 +1,5 @@
 package dev.tern.core.trade;
 
-import dev.tern.api.Rejected;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
