@@ -1,6 +1,6 @@
 # L63. The hot lobby refuses millions of updates that it used to take
 
-Mended in part: its hosts shed far fewer calls, but its sequencer is **still too slow**. The first part came with the fix of [U19](U19-a-query-changed-the-state.md), and we suspect that of [L4](L4-backlogs-grew-on-healthy-links.md) of the second.
+It had two parts: hosts shed calls, and the sequencer was too slow. The first part came with the fix of [U19](U19-a-query-changed-the-state.md), and we suspect that of [L4](L4-backlogs-grew-on-healthy-links.md) of the second.
 
 **Showed** `lobby.toml` at 0.5 missed rules 7 to 10 in three runs of three, with 376 to 534 windows of 690, where `054621e7` had missed 10 to 14. Hosts shed 5 to 10 million calls, and 18 to 21 million updates were refused.
 
@@ -13,10 +13,13 @@ Such a method could reach the state only through a static field, as any other ac
 **Test** `BenchMultiTest`, and `QueryProofTest` for what must stay unproved. The first was not run without the fix.
 In one run at 0.5, on 32 quiet cores, hosts shed 190,000 calls. No rule of safety broke, but **rules 7 to 10 still missed**, rule 7 in 316 windows. The machine's control missed in 131 of the 344 that missed any.
 
-**Left** That run still refused 21 million updates for outrunning the sequencer, after the slow storage and from the partition's end on. A third of the partition's updates were resolved late.
+**The second part** That run still refused 21 million updates for outrunning the sequencer, after the slow storage and from the partition's end on. A third of the partition's updates were resolved late.
 `WriteWindow` lets a sequencer have 1 MiB of verdicts on their way to the store. That is some 27,000 of the lobby's for each commit, so about 540,000 a second if one takes 50 ms, however much the store could take.
-We did not measure that run's commits, so this cause is a suspicion. `LongBacklogTest#aSequencerKeepsUpThoughEachCommitTakesAFifthOfASecond` shows the limit, and is expected to fail.
-With a window of 16 MiB it passes, but `#theHomeRegionsPlayersAreServedWhileABacklogDrains` then fails 205 players' calls, so that was undone. A window that grows while commits get no slower was not tried.
+We did not measure that run's commits, so this cause is a suspicion. `LongBacklogTest#aSequencerKeepsUpThoughEachCommitTakesAFifthOfASecond` shows the limit.
+With a window of 16 MiB it passes, but `#theHomeRegionsPlayersAreServedWhileABacklogDrains` then fails 205 players' calls, so that was undone.
+
+**Second fix** Busy regions [store their own results](../results-ahead.md), the window grows while commits get no slower, and [credit follows the room](../credit.md).
+That test now passes, with `StoredResultsTest` and `CreditTest`. In one run of three regions with 120,000 updates a second, a cut of 35 s and then commits of 200 ms, 724,424 updates were refused before, and none after.
 
 **Cost** A query that is still not proved costs as much as before, so a large actor that is often read [must keep to what is proved](../../docs/actors.md#three-kinds-of-method).
 If an actor shares part of its state with a static field, and a query's helper changes it there, later answers can show that change. An owner does not save it.

@@ -1,0 +1,31 @@
+# Results are stored where they are wanted
+
+A sequencer logged every result, 40 bytes an update, with at most 1 MiB on its way. So it ordered some 25,000 updates for each commit latency ([L63](bugs/L63-the-hot-lobby-refuses-millions.md)).
+A confirmed update's result must still be delivered after any crash.
+
+| option | outcome |
+| --- | --- |
+| Log only ranges, and keep results in memory | A crash loses results. |
+| Send them to the region's memory first | A power cut loses them. |
+| Run the updates again after a crash | Needs every region's journal, and the old code. |
+| A fixed window of 16 MiB | The home region's players wait behind it. |
+| **A window that widens while commits get no slower** | Kept, for the home region's results and for those of a region that does not answer. |
+| **The region stores them before they are confirmed** | Kept, for busy regions. It adds a round trip to a hot actor's confirmations, and the same bytes are written, in other logs. |
+
+A page that is sent ahead may be taken back, and another sent for the same positions, even by another host. So it is stored under its sender's ticket, and counts only once a confirmed page names that ticket and its checksum.
+
+Waiting a round trip for each save would idle the sequencer. So a save is now of a checkpoint, which the ordering thread encodes between two batches before it goes on.
+That also ended the waits for the loop after each 8 ms, and for the staging of a large state. A save with letters still needs the running state. Ordering then stands still, and the next save's results are logged at home.
+
+## Figures
+
+Three regions of one node each, on four shared cores with the generator, and data in memory. A lobby of 1 MiB took 120,000 updates a second, a fifth of them at home. Its home was cut off for 35 s, and then its commits took 200 ms. One run each.
+
+| | ordered a second | home log, MB/s | refused |
+| --- | --- | --- | --- |
+| before | 135,000 | 13.5 | 724,424 |
+| after | 600,000, which is six times the far regions' rate and all that they send | 9.0 | 0 |
+
+## What failed
+
+- At first only the home log had a window. `LongBacklogTest#theHomeRegionsPlayersAreServedWhileABacklogDrains` failed 35 calls. It passed once each region's store had a window too, and a window compared itself with its quickest round and not its first. We did not try these apart.
