@@ -9,7 +9,7 @@ task did the same (C3). Java no longer has `Thread.stop`, an interrupt ends neit
 ## What a node does
 
 1. **`GuardedType`** marks the start and end of every run: an update, query, hook, constructor, codec, interceptor, or one step of a task.
-2. The **`Watchdog`** looks every 5 ms. It charges a run for its thread's CPU time, and for each tick at which it sees the thread waiting.
+2. The **`Watchdog`** looks every 10 ms, and every 5 once it has seen a run. It charges a run for its thread's CPU time, and for each tick at which it sees the thread waiting.
    It never reads the time of day, so a paused process, a collection or a lack of cores is charged to nobody. Loading a class is free.
 3. At `host.run_limit_ms` (400), it logs the actor, the method and the stack, marks the run as stopped, and interrupts the thread. A loop may
    be silent for about 600 ms before it loses its shards, so one stop moves none.

@@ -126,7 +126,7 @@ record NodeComponents(
     }
     for (Gateway gateway : httpLoops) {
       Endpoint own = gateway.endpoint();
-      own.execute(() -> stalls.watchLoop("http " + own.id(), own::schedule));
+      own.execute(() -> stalls.watchLoop("http " + own.id(), own::schedule, own::hasChannels));
     }
     return new NodeComponents(hosts, identity, store, gateways, httpLoops, loop);
   }

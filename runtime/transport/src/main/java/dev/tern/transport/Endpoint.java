@@ -106,6 +106,11 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
     return loop.inEventLoop();
   }
 
+  /** Whether any socket is open on this endpoint. */
+  public boolean hasChannels() {
+    return loop.hasChannels();
+  }
+
   /** Computes something on this endpoint's thread, for another thread. */
   public <T> CompletableFuture<T> submit(Supplier<T> task) {
     try {

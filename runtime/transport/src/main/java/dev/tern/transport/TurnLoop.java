@@ -41,6 +41,10 @@ final class TurnLoop extends SingleThreadIoEventLoop {
     };
   }
 
+  boolean hasChannels() {
+    return getNumOfRegisteredChannels() > 0;
+  }
+
   /** Netty would only try to log what ends a loop, and leave the process running without it. */
   @Override
   protected void run() {

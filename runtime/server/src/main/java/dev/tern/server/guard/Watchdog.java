@@ -6,7 +6,6 @@ import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,7 +21,7 @@ public final class Watchdog {
   private static final List<Watchdog> ALL = new CopyOnWriteArrayList<>();
   private static final StackTraceElement[] NO_STACK = {};
   private static final long MS = 1_000_000;
-  private static final long TICK_NANOS = 5 * MS;
+  private static final long TICK_NANOS = TickThread.SHORT_NANOS;
 
   /** A virtual machine that is paused may find the pause in its threads' CPU time. */
   private static final long MOST_PER_TICK_NANOS = 100 * MS;
@@ -46,7 +45,7 @@ public final class Watchdog {
   private static volatile Runnable whenStuck = () -> {};
 
   static {
-    Thread.ofPlatform().name("tern-watchdog").daemon().start(Watchdog::tickForEver);
+    Thread.ofPlatform().daemon().start(Watchdog::begin);
   }
 
   private final ActorThread watched;
@@ -124,21 +123,27 @@ public final class Watchdog {
     return new Watchdog(thread);
   }
 
-  private static void tickForEver() {
+  private static void begin() {
     // Loads the management classes now, and not while a loop waits to be freed.
     var _ = ManagementFactory.getThreadMXBean();
-    Thread.ofPlatform().daemon().start(StopThrower::prepare);
-    while (true) {
-      LockSupport.parkNanos(TICK_NANOS);
-      long nowNanos = System.nanoTime();
-      for (Watchdog each : ALL) {
-        try {
-          each.tick(nowNanos);
-        } catch (RuntimeException | Error e) {
-          LOG.error("Could not watch {}", each.watched.thread.getName(), e);
-        }
+    TickThread.add((plannedNanos, _) -> tickAll(plannedNanos));
+    StopThrower.prepare();
+  }
+
+  /** Once a run has been seen, ticks are short. So every tick that a run is charged for is. */
+  private static boolean tickAll(long plannedNanos) {
+    long nowNanos = System.nanoTime();
+    boolean alert = false;
+    for (Watchdog each : ALL) {
+      try {
+        each.limits.advance((plannedNanos - TICK_NANOS) / MS);
+        each.tick(nowNanos);
+      } catch (RuntimeException | Error e) {
+        LOG.error("Could not watch {}", each.watched.thread.getName(), e);
       }
+      alert |= each.watched.run() != 0 || each.limits.inBurst();
     }
+    return alert;
   }
 
   void tick(long nowNanos) {

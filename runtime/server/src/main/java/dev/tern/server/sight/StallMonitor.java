@@ -1,6 +1,7 @@
 package dev.tern.server.sight;
 
 import dev.tern.core.shard.HostStats;
+import dev.tern.server.guard.TickThread;
 import dev.tern.server.sight.Stall.Cause;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -11,19 +12,21 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notices what holds calls up in one process. Its thread wakes a hundred times a second, sees
- * whether it overslept or a collection ran, and each loop has a timer that sees how late it is.
- * Nothing is done for a call. Any thread may use it.
+ * Notices what holds calls up in one process. At each tick it sees whether the {@link TickThread}
+ * overslept or a collection ran, and each loop has a timer that sees how late it is. Nothing is
+ * done for a call. Any thread may use it.
  */
 public final class StallMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StallMonitor.class);
   private static final long MS = 1_000_000;
   private static final long TICK_MS = 10;
+  private static final long UNUSED_LOOP_TICK_MS = 250;
   private static final long LEAST_STALL_MS = 5;
   private static final long LEAST_SYNC_MS = 10;
   private static final long WORTH_A_LINE_MS = 100;
@@ -41,6 +44,7 @@ public final class StallMonitor implements AutoCloseable {
   private final AtomicLongArray stalledMs = new AtomicLongArray(Cause.values().length);
   private final Thread thread =
       Thread.ofPlatform().name("tern-stalls").daemon().unstarted(this::run);
+  private final PauseProbe pauses = new PauseProbe();
   private volatile boolean closed;
   private long calls;
   private long coldReads;
@@ -55,9 +59,11 @@ public final class StallMonitor implements AutoCloseable {
   private final class LoopProbe implements Runnable {
     private final String name;
     private final Timers loop;
+    private final BooleanSupplier inUse;
     private long dueNanos = System.nanoTime();
 
-    LoopProbe(String name, Timers loop) {
+    LoopProbe(String name, Timers loop, BooleanSupplier inUse) {
+      this.inUse = inUse;
       this.name = name;
       this.loop = loop;
     }
@@ -66,11 +72,39 @@ public final class StallMonitor implements AutoCloseable {
     public void run() {
       long nowNanos = System.nanoTime();
       long lateMs = (nowNanos - dueNanos) / MS;
-      dueNanos = nowNanos + TICK_MS * MS;
+      long gapNanos = (inUse.getAsBoolean() ? TICK_MS : UNUSED_LOOP_TICK_MS) * MS;
+      dueNanos = nowNanos + gapNanos;
       if (!closed) {
-        loop.schedule(TICK_MS * MS, this);
+        loop.schedule(gapNanos, this);
       }
       note(Cause.LOOP, name, lateMs, LEAST_STALL_MS);
+    }
+  }
+
+  /** Sees what stopped the whole process. */
+  private final class PauseProbe implements TickThread.Listener {
+    /** The "cycles" of a concurrent collector stop nothing. */
+    private final GarbageCollectorMXBean[] collectors =
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .filter(it -> !it.getName().endsWith("Cycles"))
+            .toArray(GarbageCollectorMXBean[]::new);
+
+    private long collectedMs = collectedMs(collectors);
+
+    @Override
+    public boolean tick(long plannedNanos, long sleptNanos) {
+      long pausedMs = collectedMs(collectors) - collectedMs;
+      collectedMs += pausedMs;
+      long oversleptMs = (sleptNanos - plannedNanos) / MS;
+      try {
+        note(Cause.COLLECTION, "", pausedMs, LEAST_STALL_MS);
+        if (oversleptMs - pausedMs >= LEAST_STALL_MS) {
+          note(Cause.MACHINE, "", oversleptMs, LEAST_STALL_MS);
+        }
+      } catch (OutOfMemoryError _) {
+        // An actor's run may hold the heap for a moment, and this thread must live to stop it.
+      }
+      return false;
     }
   }
 
@@ -81,6 +115,7 @@ public final class StallMonitor implements AutoCloseable {
   /** The sink gets the stalls of each second that had any, on the watch's thread. */
   public static StallMonitor start(Consumer<List<Stall>> sink) {
     StallMonitor watch = new StallMonitor(sink);
+    TickThread.add(watch.pauses);
     watch.thread.start();
     return watch;
   }
@@ -99,7 +134,12 @@ public final class StallMonitor implements AutoCloseable {
 
   /** Call it on the loop. */
   public void watchLoop(String name, Timers loop) {
-    new LoopProbe(name, loop).run();
+    watchLoop(name, loop, () -> true);
+  }
+
+  /** The same for a loop that may have no use, and is then seldom woken. */
+  public void watchLoop(String name, Timers loop, BooleanSupplier inUse) {
+    new LoopProbe(name, loop, inUse).run();
   }
 
   public void watchHost(HostStats stats) {
@@ -119,6 +159,7 @@ public final class StallMonitor implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    TickThread.remove(pauses);
     LockSupport.unpark(thread);
   }
 
@@ -141,26 +182,11 @@ public final class StallMonitor implements AutoCloseable {
   }
 
   private void watch() {
-    // The "cycles" of a concurrent collector stop nothing.
-    List<GarbageCollectorMXBean> collectors =
-        ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .filter(it -> !it.getName().endsWith("Cycles"))
-            .toList();
     MachinePressure machine = new MachinePressure();
-    long collectedMs = collectedMs(collectors);
-    long wokeNanos = System.nanoTime();
-    long reportedNanos = wokeNanos;
+    long reportedNanos = System.nanoTime();
     while (!closed) {
-      LockSupport.parkNanos(TICK_MS * MS);
-      long pausedMs = collectedMs(collectors) - collectedMs;
-      collectedMs += pausedMs;
+      LockSupport.parkNanos(reportedNanos + REPORT_EVERY_MS * MS - System.nanoTime());
       long nowNanos = System.nanoTime();
-      long oversleptMs = (nowNanos - wokeNanos) / MS - TICK_MS;
-      wokeNanos = nowNanos;
-      note(Cause.COLLECTION, "", pausedMs, LEAST_STALL_MS);
-      if (oversleptMs - pausedMs >= LEAST_STALL_MS) {
-        note(Cause.MACHINE, "", oversleptMs, LEAST_STALL_MS);
-      }
       if (nowNanos - reportedNanos >= REPORT_EVERY_MS * MS) {
         report(machine, (nowNanos - reportedNanos) / MS);
         reportedNanos = nowNanos;
@@ -168,7 +194,7 @@ public final class StallMonitor implements AutoCloseable {
     }
   }
 
-  private static long collectedMs(List<GarbageCollectorMXBean> collectors) {
+  private static long collectedMs(GarbageCollectorMXBean[] collectors) {
     long sum = 0;
     for (GarbageCollectorMXBean collector : collectors) {
       sum += collector.getCollectionTime();
