@@ -16,9 +16,11 @@ public final class ActorId {
 
   private final byte[] bytes;
   private final int hash;
+  private final int type;
 
   private ActorId(byte[] bytes) {
     this.bytes = bytes;
+    this.type = new Input(bytes).readInt();
     long mixed = 0xCBF29CE484222325L;
     for (byte b : bytes) {
       mixed = (mixed ^ (b & 0xFF)) * 0x100000001B3L;
@@ -53,7 +55,7 @@ public final class ActorId {
   }
 
   public int type() {
-    return new Input(bytes).readInt();
+    return type;
   }
 
   public String key() {

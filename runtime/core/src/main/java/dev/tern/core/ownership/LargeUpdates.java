@@ -25,7 +25,7 @@ final class LargeUpdates {
 
   /** If not, the call has been refused. */
   boolean admits(CallAttempt attempt) {
-    if (attempt.isQuery() || !home.large() || shard.storeTrouble() != null) {
+    if (shard.storeTrouble() != null) {
       return true;
     }
     ByteBudget budget = shard.site().updating();

@@ -37,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OwnershipRecord extends Activation {
   private final Ownership ownership;
-  private final ActorLocator search;
-  private final LargeUpdates largeUpdates;
+  private @Nullable ActorLocator search;
+  private @Nullable LargeUpdates largeUpdates;
   private Standing standing = Standing.POINTER;
   private Location location = Location.UNKNOWN;
 
@@ -54,8 +54,6 @@ public final class OwnershipRecord extends Activation {
   OwnershipRecord(Ownership ownership, Activations<?> among, ActorType<?> type, ActorId id) {
     super(among, type, id);
     this.ownership = ownership;
-    this.largeUpdates = new LargeUpdates(this, shard);
-    this.search = new ActorLocator(this, shard, ownership.claims(), id);
   }
 
   /** Runs a call here, or sees it on its way. */
@@ -76,7 +74,7 @@ public final class OwnershipRecord extends Activation {
       ownership.forwarding().route(this, attempt);
     } else if (attempt.method().kind() == ActorMethod.Kind.TASK) {
       ownership.startTask(attempt, this, resident());
-    } else if (largeUpdates.admits(attempt)) {
+    } else if (hasRoomFor(attempt)) {
       resident().call(attempt);
     }
   }
@@ -105,7 +103,7 @@ public final class OwnershipRecord extends Activation {
     }
     site.stats().add(HostStats.Event.HANDOVER_TAKEN);
     announce();
-    search.found();
+    found();
   }
 
   /** The same for an actor that goes back in time, while those that it writes to may not. */
@@ -167,7 +165,7 @@ public final class OwnershipRecord extends Activation {
     } else {
       cache(new OwnershipHeader(standing, location).asCached(recorded));
     }
-    search.found();
+    found();
   }
 
   /**
@@ -223,7 +221,7 @@ public final class OwnershipRecord extends Activation {
       if (shard.sealed()) {
         moveTo(shard.heir());
       }
-      search.found();
+      found();
     }
   }
 
@@ -301,7 +299,26 @@ public final class OwnershipRecord extends Activation {
   }
 
   ActorLocator search() {
+    if (search == null) {
+      search = new ActorLocator(this, shard, ownership.claims(), id);
+    }
     return search;
+  }
+
+  private void found() {
+    if (search != null) {
+      search.found();
+    }
+  }
+
+  private boolean hasRoomFor(CallAttempt attempt) {
+    if (attempt.isQuery() || !large()) {
+      return true;
+    }
+    if (largeUpdates == null) {
+      largeUpdates = new LargeUpdates(this, shard);
+    }
+    return largeUpdates.admits(attempt);
   }
 
   /** Null unless the actor is here, and multi-instance. */
@@ -370,7 +387,7 @@ public final class OwnershipRecord extends Activation {
   @Override
   protected boolean unfinished() {
     return switch (standing) {
-      case POINTER -> search.awaited();
+      case POINTER -> search != null && search.awaited();
       case RESIDENT ->
           (resident().sequencer() instanceof Sequencer sequencer && sequencer.feed().unfinished())
               || (affairs() instanceof ActorEffects affairs && affairs.unfinished());
@@ -381,7 +398,9 @@ public final class OwnershipRecord extends Activation {
   @Override
   protected void leave() {
     super.leave();
-    largeUpdates.end();
+    if (largeUpdates != null) {
+      largeUpdates.end();
+    }
     if (sequencer() instanceof Sequencer sequencer) {
       sequencer.discard();
     }
@@ -397,7 +416,9 @@ public final class OwnershipRecord extends Activation {
     if (affairs() instanceof ActorEffects affairs) {
       affairs.pursue();
     }
-    search.pursue(nowMs);
+    if (search != null) {
+      search.pursue(nowMs);
+    }
   }
 
   private void startHandover() {

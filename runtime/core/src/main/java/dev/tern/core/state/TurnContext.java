@@ -23,10 +23,11 @@ final class TurnContext implements UpdateContext {
   private static final Duration LONGEST_TIMER = Duration.ofMinutes(10);
   private static final Duration LONGEST_REMINDER = Duration.ofDays(100 * 365);
   private static final int MAX_FALLBACKS = 8;
+  private static final RecordedUpdate NO_TURN = RecordedUpdate.ofQuery(0, StoredState.NO_BYTES, 0);
 
   private final ActorId id;
   private final long secret;
-  private RecordedUpdate turn = RecordedUpdate.ofQuery(0, StoredState.NO_BYTES, 0);
+  private RecordedUpdate turn = NO_TURN;
   private long wallMs;
   private @Nullable RandomGenerator random;
   private @Nullable List<Effect> effects;
