@@ -5,7 +5,10 @@ import { until, wait } from "../tools.mjs";
 import { demand, settleIn } from "./duties.mjs";
 import { range } from "./ordeals.mjs";
 
-/** @typedef {import("./duties.mjs").Stage} Stage */
+/**
+ * @typedef {import("./duties.mjs").Region} Region
+ * @typedef {import("./duties.mjs").Stage} Stage
+ */
 
 /** A route round a cut link is due in 3 s. A call that starts then has 2 s. */
 const DETOUR_S = 3;
@@ -17,6 +20,12 @@ const newNames = (stem) => range(8).map((i) => `${stem}-${i}`);
 
 /** @type {(stage: Stage, region: string) => string[]} */
 const nodesOf = ({ cluster }, region) => cluster.region(region).nodes.map((/** @type {{ name: string }} */ node) => node.name);
+
+/**
+ * The region as a balancer offers it. A call to a machine with no power gets no answer at all.
+ * @type {(region: Region, dark: string) => Region}
+ */
+const without = (region, dark) => ({ ...region, nodes: region.nodes.filter((node) => node.name !== dark) });
 
 /**
  * What a command printed, if it exited with a failure, as it must.
@@ -36,7 +45,7 @@ export const zone = {
     for (const restart of [() => faults.kill("virginia-2"), () => faults.stop("virginia-1")]) {
       await wait(6);
       await (await restart()).end();
-      await demand(stage, "R93", RESUME_S, region, keys);
+      await demand(stage, "R93", RESUME_S, without(region, "virginia-3"), keys);
     }
     await dark.end();
   },
@@ -97,7 +106,7 @@ export const gone = {
     });
     if (node === "") throw new Error("tern status printed no command that ends the wait");
     await cluster.tern("gone", node);
-    await demand(stage, "R95", 30, region, keys);
+    await demand(stage, "R95", 30, without(region, "oregon-3"), keys);
     await starting;
     await dead.end();
   },
