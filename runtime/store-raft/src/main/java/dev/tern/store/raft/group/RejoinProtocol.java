@@ -308,11 +308,13 @@ final class RejoinProtocol {
           !verdict.leaderless()
               && poll.answers().values().stream()
                   .noneMatch(answer -> answer.roster().everyone().contains(wire.self()));
-      List<Occupant> by = new ArrayList<>(members);
-      if (predecessor != null) {
+      if (predecessor != null && admitted == null) {
         LOG.info(
             "Group {} goes by the record of its last run here, and waits for no silent member",
             wire.settings().name());
+      }
+      List<Occupant> by = new ArrayList<>(members);
+      if (predecessor != null) {
         by.add(new Occupant(wire.self(), predecessor.number()));
       }
       wire.occupants().admitted(by, MultiRegionGuard.isHomebound(wire, verdict.roster()));
