@@ -69,7 +69,6 @@ final class AbsenceEpisodes {
     List<StoreMachine> order = cluster.shuffled();
     StoreMachine victim = order.getFirst();
     stop(victim);
-    SimDisk old = victim.disk.copy();
     boolean moves = world.chance(0.7);
     StoreMachine.Pages firstMachine = victim.memory;
     if (moves) {
@@ -77,6 +76,8 @@ final class AbsenceEpisodes {
     }
     victim.start();
     world.runForMs(world.chance(0.5) ? 0 : 2_000);
+    // From any earlier, the witness would know it for old by what it had seen it hold.
+    SimDisk old = victim.disk.copy();
     SimLinks.Cut stale = nemesis.isolate(order.get(1));
     cluster.runMs(2_000, 4_000);
     victim.halt(world.chance(0.3));
@@ -108,7 +109,7 @@ final class AbsenceEpisodes {
     if (world.chance(0.5)) {
       machine.halt(false);
     } else {
-      machine.shutDown();
+      machine.shutDown(world.chance(0.3));
     }
   }
 }

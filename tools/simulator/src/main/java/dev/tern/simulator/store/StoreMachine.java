@@ -246,12 +246,12 @@ final class StoreMachine {
     }
   }
 
-  /** Stops the node as a signal does, and switches the machine off until it is started. */
-  void shutDown() {
+  /** Stops the node as a signal does, and leaves it down until it is started. */
+  void shutDown(boolean powerOff) {
     held = true;
     restartGracefully();
     world.runUntil(() -> process == null, STOP_MS);
-    halt(true);
+    halt(powerOff);
   }
 
   void pause(long ms) {
