@@ -22,6 +22,11 @@ public final class RegionClock {
   /** Clocks that differ by less agree, and a smaller step is believed at once. */
   static final long LEAST_STEP_MS = 2000;
 
+  /** The nodes of a region mostly see a leap themselves, so only some readings carry the leaps. */
+  private static final long LEAPS_EVERY_MS = 10_000;
+
+  private static final long LEAPS_FOR_MS = 1200;
+
   private final Loop loop;
   private final ClockMajority majority;
   private final CallClock calls = new CallClock();
@@ -66,6 +71,15 @@ public final class RegionClock {
 
   /** What to tell another node. Heartbeats ask for it, so even an idle host notices a step. */
   ClockReading read() {
+    return reading(Math.floorMod(loop.millis(), LEAPS_EVERY_MS) < LEAPS_FOR_MS);
+  }
+
+  /** The same for a node of another region, which must hear of leaps as soon as a link heals. */
+  ClockReading readWithLeaps() {
+    return reading(true);
+  }
+
+  private ClockReading reading(boolean withLeaps) {
     long steadyMs = loop.millis();
     long wallMs = loop.wallMs();
     look(steadyMs, wallMs);
@@ -76,7 +90,7 @@ public final class RegionClock {
         steadyMs + believedOffsetMs,
         calls.floorMs(steadyMs),
         calls.dateMs(steadyMs),
-        calls.leaps());
+        withLeaps ? calls.leaps() : DateLeaps.NONE);
   }
 
   /** Whether three or more clocks were behind the last reading. */

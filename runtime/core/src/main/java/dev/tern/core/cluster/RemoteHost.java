@@ -116,6 +116,6 @@ final class RemoteHost {
                 nowMs,
                 theirSentMs,
                 heldMs,
-                tellsTime ? clock.read() : null));
+                tellsTime ? clock.readWithLeaps() : null));
   }
 }
