@@ -15,6 +15,12 @@ public interface Directory {
    */
   void claim(ActorId actor, int region, Consumer<Result<Claim>> done);
 
+  /**
+   * A linearizable read. It answers {@link Location#UNKNOWN} only if a claim by this region would
+   * have won.
+   */
+  void peek(ActorId actor, int region, Consumer<Result<Claim>> done);
+
   /** A hint from the nearest replica that answers; {@link Location#UNKNOWN} if it has none. */
   void lookUp(ActorId actor, Consumer<Result<Location>> done);
 

@@ -48,6 +48,13 @@ public record DirectoryState(Rows rows) {
     return new Claim(raise(actor, new Location(region, 1)), rows.check().position());
   }
 
+  /** As {@link #claim}, but it puts nothing. */
+  public Claim peek(ActorId actor, int region) {
+    boolean binding = rows.check().grants(region, actor.shard());
+    return new Claim(
+        rows.location(actor), binding ? rows.check().afterClaim().position() : ClaimPosition.NONE);
+  }
+
   /**
    * Keeps the higher generation, or else the first to come. A claim thus wins only over nothing.
    */

@@ -62,6 +62,11 @@ final class FakeDirectory {
       }
 
       @Override
+      public void peek(ActorId actor, int region, Consumer<Result<Claim>> done) {
+        throw new AssertionError("membership knows no actors");
+      }
+
+      @Override
       public void lookUp(ActorId actor, Consumer<Result<Location>> done) {
         throw new AssertionError("membership knows no actors");
       }

@@ -189,6 +189,11 @@ public final class SimDirectory {
     }
 
     @Override
+    public void peek(ActorId actor, int region, Consumer<Result<Claim>> done) {
+      change(() -> "peek " + actor, () -> state.peek(actor, region).asResult(), done);
+    }
+
+    @Override
     public void lookUp(ActorId actor, Consumer<Result<Location>> done) {
       hints.run(
           () -> "look up " + actor, 0, () -> new Result.Ok<>(location(actor, sync(replica))), done);

@@ -25,6 +25,11 @@ class ForwardingDirectory implements Directory {
   }
 
   @Override
+  public void peek(ActorId actor, int region, Consumer<Result<Claim>> done) {
+    directory.peek(actor, region, done);
+  }
+
+  @Override
   public void lookUp(ActorId actor, Consumer<Result<Location>> done) {
     directory.lookUp(actor, done);
   }

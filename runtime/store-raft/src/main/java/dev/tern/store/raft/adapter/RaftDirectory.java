@@ -51,8 +51,17 @@ public final class RaftDirectory implements Directory {
 
   @Override
   public void claim(ActorId actor, int region, Consumer<Result<Claim>> done) {
+    askAbout(entry -> DirectoryRequests.addClaim(entry, actor, region), done);
+  }
+
+  @Override
+  public void peek(ActorId actor, int region, Consumer<Result<Claim>> done) {
+    askAbout(entry -> DirectoryRequests.addPeek(entry, actor, region), done);
+  }
+
+  private void askAbout(Consumer<Output> name, Consumer<Result<Claim>> done) {
     changes.add(
-        entry -> DirectoryRequests.addClaim(entry, actor, region),
+        name,
         in -> new Standing<>(Claim.read(in).asResult(), in.readVarInt()),
         unlessGoneBack(result -> done.accept(unlessOutgrown(result))));
   }

@@ -24,7 +24,9 @@ public final class DirectoryRequests {
     UNCHECKED_CLAIM,
     COLD_START,
     CLAIM,
-    CHECK_ANSWER
+    CHECK_ANSWER,
+    /** Answered as a claim is, and changes nothing. */
+    PEEK
   }
 
   /** A question's first byte. */
@@ -39,6 +41,11 @@ public final class DirectoryRequests {
 
   public static void addClaim(Output entry, ActorId actor, int region) {
     actor.write(entry.writeByte(Kind.CLAIM.ordinal()));
+    entry.writeVarLong(region);
+  }
+
+  public static void addPeek(Output entry, ActorId actor, int region) {
+    actor.write(entry.writeByte(Kind.PEEK.ordinal()));
     entry.writeVarLong(region);
   }
 

@@ -26,7 +26,8 @@ public record DirectoryRules() implements GroupRules {
   public void validate(Input entry) {
     while (entry.remaining() > 0) {
       switch (entry.readEnum(KINDS)) {
-        case CLAIM, UNCHECKED_CLAIM, OLD_CLAIM -> validate(ActorId.read(entry), claimed(entry));
+        case CLAIM, PEEK, UNCHECKED_CLAIM, OLD_CLAIM ->
+            validate(ActorId.read(entry), claimed(entry));
         case FOLLOW -> validate(ActorId.read(entry), Location.read(entry));
         case TOPOLOGY -> Topology.read(entry);
         case SPREAD -> entry.readVarLong();
@@ -75,6 +76,10 @@ public record DirectoryRules() implements GroupRules {
     switch (entry.readEnum(KINDS)) {
       case CLAIM -> {
         state.claim(ActorId.read(entry), entry.readVarInt()).write(answer);
+        answer.writeVarLong(rows.regions());
+      }
+      case PEEK -> {
+        state.peek(ActorId.read(entry), entry.readVarInt()).write(answer);
         answer.writeVarLong(rows.regions());
       }
       case OLD_CLAIM -> state.raise(ActorId.read(entry), claimed(entry));
