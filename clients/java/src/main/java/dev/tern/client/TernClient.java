@@ -2,6 +2,7 @@ package dev.tern.client;
 
 import dev.tern.api.Invalid;
 import dev.tern.api.Tern;
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.Trace;
@@ -13,9 +14,11 @@ import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
+import dev.tern.core.data.StateReader;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.schema.SchemaHistory;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Tls;
 import dev.tern.transport.Transport;
@@ -71,7 +74,9 @@ public final class TernClient implements Tern, AutoCloseable {
   private final InDoubtKeys doubts = new InDoubtKeys();
   private final AtomicInteger handedOver = new AtomicInteger();
   private final AtomicBoolean closed = new AtomicBoolean();
+  private final StateReader states;
   private volatile int birthRegion;
+  private volatile SchemaHistory schemas = SchemaHistory.NONE;
 
   private TernClient(
       Transport transport,
@@ -86,6 +91,8 @@ public final class TernClient implements Tern, AutoCloseable {
     this.endpoint = endpoint;
     this.routes = routes;
     this.caller = new Caller(endpoint, endpoint, routes, settings);
+    this.states =
+        new StateReader((query, then) -> handOver(() -> caller.query(query, 0, then), then));
     endpoint.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
     routes.onChange(this::routesChanged);
   }
@@ -174,6 +181,11 @@ public final class TernClient implements Tern, AutoCloseable {
     return ActorId.mintKey(birthRegion, KEYS);
   }
 
+  /** An operator's view of a type's actors, such as {@code PlayerType.INSTANCE}. */
+  public <A> StoredActors<A> stored(ActorType<A> type) {
+    return new StoredActors<>(type, states, () -> schemas);
+  }
+
   /** The client's thread. Calls from its tasks and timers need no hand-over, unless others wait. */
   public Loop loop() {
     return endpoint;
@@ -228,6 +240,7 @@ public final class TernClient implements Tern, AutoCloseable {
   }
 
   private void routesChanged() {
+    schemas = routes.topology().schemas();
     birthRegion = Caller.birthRegion(routes.region(), routes.topology());
     if (!routed.isDone()
         && birthRegion != 0

@@ -8,6 +8,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.copy.StoppedCopy;
+import dev.tern.core.data.ActorRow;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
@@ -18,6 +19,7 @@ import dev.tern.core.recovery.RecoveryResponse;
 import dev.tern.core.shard.ShardMeta;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
 import java.util.Arrays;
@@ -137,8 +139,7 @@ final class ShardBackup {
 
   /** The handover, less its memories, that would have taken an actor from here to a location. */
   ShardMessage.Handover handover(ActorId actor, Location to) {
-    StoredState image =
-        StoredState.load(requireNonNull(rows.get(StoreKeys.image(StoreKeys.Role.HOME, actor))));
+    StoredState image = image(actor);
     return new ShardMessage.Handover(
         actor,
         clockS,
@@ -156,6 +157,15 @@ final class ShardBackup {
     return rows.get(StoreKeys.acceptedLosses()) instanceof byte[] it
         ? new Input(it).readVarLong()
         : 0;
+  }
+
+  ActorRow row(ActorId held) {
+    byte[] state = image(held).state();
+    return ActorRow.of(held, version(held), LiveState.isDeleted(state), state);
+  }
+
+  private StoredState image(ActorId held) {
+    return StoredState.load(requireNonNull(rows.get(StoreKeys.image(StoreKeys.Role.HOME, held))));
   }
 
   long version(ActorId held) {

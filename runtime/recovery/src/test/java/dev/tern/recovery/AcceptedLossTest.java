@@ -81,7 +81,7 @@ final class AcceptedLossTest {
   private void runTheTaskAndLoseItsLogAfter(int steps) {
     SimStore store = drill.region("east").store();
     ActorId ana = ActorId.of(SingleProbeType.INSTANCE.id(), "ana");
-    drill.confirm("east", SingleProbeRef.Requests.look("ana"));
+    drill.confirm("east", SingleProbeRef.Requests.look("ana").withMoveHere());
     List<Answer> answers = new ArrayList<>();
     drill.client("east").caller().call(task, answers::add);
     drill.world.runUntil(

@@ -119,8 +119,8 @@ final class DoubtfulEffectsTest {
   void aLaterLetterIsDeliveredAndTakesNoDoubtfulOneAlong() {
     Drill drill = tenants(new Drill(3, "tern", 0, "east", "west", "south"));
     now = drill;
-    drill.call("south", Requests.payments(PAYEE));
-    drill.call("west", Requests.payments(PAYER.key()));
+    drill.call("south", Requests.payments(PAYEE).withMoveHere());
+    drill.call("west", Requests.payments(PAYER.key()).withMoveHere());
     SimLinks.Cut cut = drill.silence("west", "south");
     drill.call("west", Requests.pay(PAYER.key(), PAYEE));
     BackupFolder backup = drill.backUp(parent.resolve("west"), "west");
@@ -221,8 +221,8 @@ final class DoubtfulEffectsTest {
   /** The payer goes to north, where it pays a payee in east, and is paid itself. */
   private BackupFolder loseThePayerInTheMidstOfARestore() {
     Drill first = tenants(new Drill(1, "tern", 0, "east", "north"));
-    first.call("east", Requests.payments(PAYEE));
-    first.call("east", Requests.payments(LAGGARD.key()));
+    first.call("east", Requests.payments(PAYEE).withMoveHere());
+    first.call("east", Requests.payments(LAGGARD.key()).withMoveHere());
     first.call("north", Requests.payLater(PAYER.key(), PAYEE));
     BackupFolder backup = first.backUp(parent.resolve("live"));
     now = tenants(new Drill(2, "tern-2", 2, "east", "west", "north"));
@@ -242,7 +242,7 @@ final class DoubtfulEffectsTest {
   }
 
   private BackupFolder backUpBeforeTheRentIsPaid() {
-    confirm(Requests.payments(PAYEE));
+    confirm(Requests.payments(PAYEE).withMoveHere());
     confirm(Requests.payLater(PAYER.key(), PAYEE));
     BackupFolder backup = old.backUp(parent.resolve("earlier"));
     old.world.runForMs(60_000);

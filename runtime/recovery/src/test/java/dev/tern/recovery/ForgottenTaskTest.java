@@ -41,7 +41,7 @@ final class ForgottenTaskTest {
 
   @BeforeEach
   void settleTheCalleesInTheEast() {
-    drill.confirm("east", SingleProbeRef.Requests.look("bo"));
+    drill.confirm("east", SingleProbeRef.Requests.look("bo").withMoveHere());
     drill.confirm("east", MultiProbeRef.Requests.append("lobby", 1, 0));
   }
 
@@ -50,7 +50,7 @@ final class ForgottenTaskTest {
   void aRepeatMakesNoCallWhereverItsActorGoes(String actor) {
     String key = actor.startsWith("minted") ? drill.client("west").caller().mintKey() : "ana";
     if (actor.equals("in the backup")) {
-      drill.confirm("west", SingleProbeRef.Requests.look(key));
+      drill.confirm("west", SingleProbeRef.Requests.look(key).withMoveHere());
     }
     BackupFolder backup = drill.backUp(folder, "west");
     Request task = relay(key, 10).withIdempotencyKey("once");
@@ -98,9 +98,9 @@ final class ForgottenTaskTest {
 
   @Test
   void norDoesTheOwnRetryOfAPatientClient() {
-    drill.confirm("west", SingleProbeRef.Requests.look("ana"));
+    drill.confirm("west", SingleProbeRef.Requests.look("ana").withMoveHere());
     drill.confirm("east", SingleProbeRef.Requests.look("ana"));
-    drill.confirm("west", SingleProbeRef.Requests.look("bo"));
+    drill.confirm("west", SingleProbeRef.Requests.look("bo").withMoveHere());
     SimClient patient =
         drill.region("east").connect(CallerSettings.defaults().withRetries(1500, 20, 5000, false));
     drill.world.runForMs(2000);
@@ -119,9 +119,9 @@ final class ForgottenTaskTest {
 
   @Test
   void norDoesAFirstAttemptThatWasHeldUpWhileItsRetryRan() {
-    drill.confirm("west", SingleProbeRef.Requests.look("ana"));
+    drill.confirm("west", SingleProbeRef.Requests.look("ana").withMoveHere());
     drill.confirm("east", SingleProbeRef.Requests.look("ana"));
-    drill.confirm("west", SingleProbeRef.Requests.look("bo"));
+    drill.confirm("west", SingleProbeRef.Requests.look("bo").withMoveHere());
     // Routes date a call by their own process's monotonic clock.
     SimProcess sender = drill.client("east").process();
     Network network = drill.cluster.internet().bind(sender, new Address("east", "sender", 0, 0));
@@ -180,7 +180,7 @@ final class ForgottenTaskTest {
 
   @Test
   void aTaskWithNoKeyRunsAtOnceAndOneWithAKeyWhenNoRepeatCanCome() {
-    drill.confirm("west", SingleProbeRef.Requests.look("ana"));
+    drill.confirm("west", SingleProbeRef.Requests.look("ana").withMoveHere());
     loseTheWest();
     drill.restore("south");
 
@@ -192,7 +192,7 @@ final class ForgottenTaskTest {
   /** The restore may have taken its log back, so the shard must not go on from there. */
   @Test
   void oneThatABackupCaughtHalfWayIsListedAndMakesNoCall() {
-    drill.confirm("west", SingleProbeRef.Requests.look("ana"));
+    drill.confirm("west", SingleProbeRef.Requests.look("ana").withMoveHere());
     drill
         .cluster
         .links()

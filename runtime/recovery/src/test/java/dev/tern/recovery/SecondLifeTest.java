@@ -76,7 +76,7 @@ final class SecondLifeTest {
   @Test
   void soDoThoseOfANameWhoseRegionHasNoBackup() {
     deployTheMarket(drill);
-    versionOf(drill, "friend");
+    drill.call("east", SingleTraderRef.Requests.books("friend").withMoveHere());
     give(drill, "west", "ana", "friend", 1);
     // Her farewell never comes, so the friend remembers how far he has got with her letters.
     for (int waits = 0; waits < 100 && versionOf(drill, "friend") == 0; waits++) {
@@ -159,7 +159,7 @@ final class SecondLifeTest {
 
   @Test
   void aTaskIsNotRunAgainOnAnActorThatALostHeirHadCreatedForALeaver() {
-    drill.confirm("east", look("bo"));
+    drill.confirm("east", look("bo").withMoveHere());
     drill.confirm("east", MultiProbeRef.Requests.append("lobby", 1, 0));
     String key = drill.client("south").caller().mintKey();
     beginLongLeave("south", "west");

@@ -184,7 +184,7 @@ final class CallCommand implements Callable<Integer> {
             escape(view));
   }
 
-  private static String escape(String text) {
+  static String escape(String text) {
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 

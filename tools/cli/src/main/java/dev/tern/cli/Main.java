@@ -28,6 +28,8 @@ import picocli.CommandLine.ScopeType;
       NewCommand.class,
       UpCommand.class,
       CallCommand.class,
+      GetCommand.class,
+      ExportCommand.class,
       StatusCommand.class,
       LettersCommand.class,
       TasksCommand.class,

@@ -34,10 +34,21 @@ record NodeHttp(URI node, @Nullable SSLContext trust, @Nullable String token) {
   }
 
   HttpResponse<byte[]> send(String method, String path) throws IOException, InterruptedException {
+    try (HttpClient http = newClient()) {
+      return send(http, method, path);
+    }
+  }
+
+  HttpClient newClient() {
     HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     if (trust != null) {
       client.sslContext(trust);
     }
+    return client.build();
+  }
+
+  HttpResponse<byte[]> send(HttpClient http, String method, String path)
+      throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(node.resolve(path))
             .method(method, HttpRequest.BodyPublishers.noBody())
@@ -45,9 +56,7 @@ record NodeHttp(URI node, @Nullable SSLContext trust, @Nullable String token) {
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }
-    try (HttpClient http = client.build()) {
-      return http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
-    }
+    return http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
   }
 
   LocalClusterException refusal(HttpResponse<byte[]> response) {

@@ -30,12 +30,16 @@ final class TypesCommand implements Callable<Integer> {
   @Option(names = "--openapi", description = "Print their OpenAPI description instead.")
   boolean openApi;
 
+  /** With no application, the sample's. */
+  static Catalog catalogOf(List<Path> apps) {
+    List<Path> jars = Project.jarsOf(apps);
+    return AppScanner.loadOnly(jars.isEmpty() ? List.of(ClusterSpec.appOf(Player.class)) : jars);
+  }
+
   @Override
   public Integer call() {
     try {
-      List<Path> jars = Project.jarsOf(apps);
-      Catalog catalog =
-          AppScanner.loadOnly(jars.isEmpty() ? List.of(ClusterSpec.appOf(Player.class)) : jars);
+      Catalog catalog = catalogOf(apps);
       System.out.print(openApi ? OpenApi.of(catalog) : TypeScriptTypes.of(catalog));
       return ExitCode.OK;
     } catch (BadConfig e) {

@@ -18,6 +18,7 @@ import dev.tern.core.call.CallMessage.Track;
 import dev.tern.core.call.StreamPosition;
 import dev.tern.core.call.WatchKey;
 import dev.tern.core.cluster.RemoteRoutes;
+import dev.tern.core.data.StateQuery;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
@@ -47,6 +48,10 @@ public final class AuthorizedConnection implements Peer {
 
   private static final Answer NO_UPDATES =
       new Answer.Invalid(Answer.Flaw.FORBIDDEN, "no rule lets this subject update the actor");
+
+  private static final Answer NO_ADMIN =
+      new Answer.Invalid(
+          Answer.Flaw.FORBIDDEN, "reading stored states needs a token with the role admin");
 
   private final Loop loop;
   private final AccessPolicy policy;
@@ -188,6 +193,11 @@ public final class AuthorizedConnection implements Peer {
   }
 
   private @Nullable Answer objection(ActorId actor, int methodId, byte[] arguments, boolean moves) {
+    if (StateQuery.of(policy.catalog().type(actor.type()), methodId) != null) {
+      return lapsed()
+          ? AccessPolicy.LAPSED
+          : Role.ADMIN.isHeldBy(pass.identity()) ? null : NO_ADMIN;
+    }
     if (!(policy.catalog().method(actor, methodId) instanceof ActorMethod method)) {
       return policy.catalog().lacking(actor);
     }

@@ -13,6 +13,7 @@ import dev.tern.core.access.AuthorizedConnection;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.Caller;
+import dev.tern.core.data.StateQuery;
 import dev.tern.core.effects.LetterBatch;
 import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage;
@@ -161,6 +162,7 @@ final class HostDispatcher {
       return;
     }
     if (envelope.body() instanceof ShardMessage.Forward forward) {
+      site.stats().add(HostStats.Event.CALL_FROM_ABROAD);
       admit(from, forward.call(), envelope, (tenancy, it) -> callFromAbroad(envelope, tenancy, it));
       return;
     }
@@ -320,6 +322,9 @@ final class HostDispatcher {
     ActorType<?> type = catalog.type(call.actor().type());
     if (type == null) {
       return null;
+    }
+    if (StateQuery.of(type, call.method()) instanceof StateQuery it) {
+      return it;
     }
     return call.method() == LetterBatch.METHOD
         ? new LetterBatch.Method(type)

@@ -21,6 +21,7 @@ import dev.tern.core.copy.StorelessCopy;
 import dev.tern.core.copy.TailRecovery;
 import dev.tern.core.copy.UnheardVerdicts;
 import dev.tern.core.copy.VerdictArchiveSweep;
+import dev.tern.core.data.StateQuery;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.effects.DeadLetterIndex;
 import dev.tern.core.link.ShardMessage;
@@ -59,6 +60,7 @@ final class OpenShard {
   private final VerdictArchiveSweep archives;
   private final InheritedReceiptTransfer estate;
   private final KeyHorizon horizon;
+  private final ShardScans scans;
   private final UnknownRegions unknownRegions;
   private final UnjournaledKeyWait earlierKeys;
   private final TailRecovery tails;
@@ -88,6 +90,7 @@ final class OpenShard {
     this.estate = new InheritedReceiptTransfer(shard);
     this.horizon = new KeyHorizon(shard, catalog, copies);
     shard.memories().holdIf(horizon::holds);
+    this.scans = new ShardScans(shard);
     this.unknownRegions = new UnknownRegions(shard);
     this.earlierKeys = new UnjournaledKeyWait(shard, this::call);
     this.tails = new TailRecovery(shard, catalog, copies);
@@ -139,6 +142,7 @@ final class OpenShard {
     boolean atOwner =
         type.instances() == Instances.SINGLE
             || (task && call.id().named())
+            || attempt.method() instanceof StateQuery
             || (attempt.isQuery() && call.view() == View.LATEST);
     if (!attempt.forwarded() && !isFor(call.region())) {
       attempt.refuse(
@@ -146,6 +150,8 @@ final class OpenShard {
           "the call is for an earlier region at these addresses; try again");
     } else if (atOwner && !shard.witnesses().trusted()) {
       attempt.answer(RollbackDetector.UNTRUSTED);
+    } else if (attempt.method() instanceof StateQuery it && it.id() != StateQuery.GET) {
+      scans.call(attempt);
     } else if (atOwner) {
       if (attempt.forwarded() || unknownRegions.admits(attempt, this::call)) {
         ownership.call(attempt);
@@ -305,6 +311,7 @@ final class OpenShard {
 
   void receive(int from, ShardMessage message) {
     switch (message) {
+      case ShardMessage.Returned it when scans.takes(it) -> {}
       case ShardMessage.FetchEstate request -> estate.serve(from, request);
       case ShardMessage.EstatePage page -> estate.take(page);
       case ShardMessage.AwaitJournals request -> {

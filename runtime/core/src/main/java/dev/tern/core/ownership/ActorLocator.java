@@ -6,12 +6,14 @@ import dev.tern.core.directory.Claim;
 import dev.tern.core.directory.DirectoryCheck;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.effects.LetterBatch;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Result;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.CircuitBreaker;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
+import java.util.function.Consumer;
 
 /** Finds an actor that is not here, or claims it if it is nowhere, for those who wait on it. */
 final class ActorLocator {
@@ -24,6 +26,10 @@ final class ActorLocator {
   private final LocatorQueue waiting;
   private boolean asking;
   private boolean lookedUp;
+
+  /** Whether anything has waited for which the actor must be created, if it is nowhere. */
+  private boolean needed;
+
   private boolean journalWaits;
   private long nextPullMs = Long.MIN_VALUE;
 
@@ -41,9 +47,53 @@ final class ActorLocator {
 
   /** Holds a call until more is known, unless that needs a directory which is out of reach. */
   void await(CallAttempt attempt) {
-    await(() -> home.call(attempt));
+    if (needsNoActor(attempt)) {
+      answerIfAbsent(attempt);
+    } else {
+      await(() -> home.call(attempt));
+    }
     if (home.region() == 0) {
       refuseIfSilent(lookedUp ? shard.site().ofClaims() : shard.site().ofLookUps(), attempt);
+    }
+  }
+
+  /** A query that follows an update waits with it, so that they run in order. */
+  private boolean needsNoActor(CallAttempt attempt) {
+    return attempt.isQuery()
+        && attempt.call().method() != LetterBatch.METHOD
+        && !attempt.call().moveHere()
+        && !needed
+        && !home.recorded()
+        && !shard.site().cluster().topology().awaitsDirectory()
+        && (id.birthRegion() == 0
+            ? home.region() == 0
+            : dueHere() && !shard.sealed() && !orphaned());
+  }
+
+  /**
+   * A minted key is absent if its own region has no record, and a name if the directory has none.
+   */
+  private void answerIfAbsent(CallAttempt query) {
+    if (id.birthRegion() != 0) {
+      home.queryAbsent(query);
+    } else if (lookedUp) {
+      Consumer<Result<Claim>> then = home.<Result<Claim>>pinned(it -> peeked(query, it));
+      int region = shard.site().cluster().region();
+      shard.site().directory().peek(id, region, shard.site().ofClaims().watch(then));
+    } else {
+      waiting.add(() -> home.call(query));
+      lookUp();
+    }
+  }
+
+  private void peeked(CallAttempt query, Result<Claim> result) {
+    if (!(result instanceof Result.Ok<Claim>(Claim(Location noted, _)))) {
+      waiting.add(() -> home.call(query));
+    } else if (noted.region() == 0 && home.region() == 0) {
+      home.queryAbsent(query);
+    } else {
+      home.correct(noted);
+      home.call(query);
     }
   }
 
@@ -59,6 +109,7 @@ final class ActorLocator {
 
   /** Holds something until more is known, and sets about finding out. */
   void await(Runnable again) {
+    needed = true;
     waiting.add(again);
     if (home.occupied()) {
       waiting.wake();

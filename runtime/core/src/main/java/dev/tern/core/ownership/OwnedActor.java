@@ -9,6 +9,8 @@ import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Check;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.StateQuery;
 import dev.tern.core.directory.Location;
 import dev.tern.core.effects.ActorEffects;
 import dev.tern.core.effects.DeliveryProgress;
@@ -147,6 +149,10 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       attempt.answer(trouble);
       return;
     }
+    if (attempt.method() instanceof StateQuery) {
+      showState(attempt);
+      return;
+    }
     if (sequencer != null && type.instances() == Instances.SINGLE) {
       attempt.refuse(
           Answer.Cause.STORE_UNAVAILABLE,
@@ -182,6 +188,25 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
                     attempt.answerAfterCommit(memory.answerTo(attempt.call()));
                   }
                 }));
+  }
+
+  /** Answers a query of an actor that is nowhere, from an empty one that is never saved. */
+  static void queryAbsent(OwnershipRecord home, Shard shard, ActorType<?> type, CallAttempt query) {
+    OwnedActor empty = new OwnedActor(home, shard, type, home.id());
+    empty.sequencer = null;
+    empty.call(query);
+  }
+
+  private void showState(CallAttempt attempt) {
+    ActorRow row =
+        ActorRow.of(id, version, LiveState.isDeleted(savedState()), savedState())
+            .withStateIf(attempt.call().arguments().length == 0);
+    Answer answer = new Answer.Confirmed(version, row.write(new Output(row.sizeBytes())).toBytes());
+    if (home.settled()) {
+      attempt.answerAfterCheck(answer);
+    } else {
+      attempt.answerAfterCommit(answer);
+    }
   }
 
   boolean hasQueued(CallId call) {

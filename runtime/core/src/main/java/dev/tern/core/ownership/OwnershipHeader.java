@@ -2,7 +2,10 @@ package dev.tern.core.ownership;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.data.ActorRow;
 import dev.tern.core.directory.Location;
+import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,18 @@ public record OwnershipHeader(Standing standing, Location location) {
     Input in = new Input(StoredState.load(stored).header());
     read(in);
     return in.readVarLong();
+  }
+
+  /** A stored actor or pointer, as an operator sees it. A claim alone says nothing of an actor. */
+  public static ActorRow rowOf(ActorId actor, byte[] stored) {
+    StoredState image = StoredState.load(stored);
+    Input in = new Input(image.header());
+    OwnershipHeader header = read(in);
+    if (header.standing != Standing.RESIDENT && header.location.generation() > 1) {
+      return ActorRow.moved(actor);
+    }
+    long version = header.standing == Standing.POINTER ? 0 : in.readVarLong();
+    return ActorRow.of(actor, version, LiveState.isDeleted(image.state()), image.state());
   }
 
   /** Whether a stored actor has ever had a letter, a reminder or a timer. */

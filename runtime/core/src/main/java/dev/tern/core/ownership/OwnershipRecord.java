@@ -81,6 +81,10 @@ public final class OwnershipRecord extends Activation {
     }
   }
 
+  void queryAbsent(CallAttempt query) {
+    OwnedActor.queryAbsent(this, shard, type, query);
+  }
+
   /** Makes this the home of an actor that no other region holds any more, unless it has been. */
   public void install(ShardMessage.Handover arrival) {
     Input header = new Input(arrival.header());

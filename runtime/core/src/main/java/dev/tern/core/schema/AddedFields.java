@@ -251,12 +251,12 @@ public final class AddedFields {
     return new AddedFields(entries);
   }
 
-  static AddedFields read(Input in) {
+  public static AddedFields read(Input in) {
     return new AddedFields(
         in.readList(_ -> new Entry(in.readList(Input::readString), FrozenValue.read(in))));
   }
 
-  void write(Output out) {
+  public void write(Output out) {
     out.writeList(
         entries,
         (entry, _) -> entry.value.write(out.writeList(entry.path, (it, _) -> out.writeString(it))));

@@ -21,6 +21,7 @@ public final class HostStats {
     WATCH_EVALUATED,
     WATCH_PUSHED,
     CALL_FORWARDED,
+    CALL_FROM_ABROAD,
     CALL_REDIRECTED,
     TASK,
     TASK_RESUMED,

@@ -9,10 +9,12 @@ import dev.tern.core.call.CallMessage.Await;
 import dev.tern.core.call.CallMessage.Change;
 import dev.tern.core.call.WatchCursor;
 import dev.tern.core.call.WatchKey;
+import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
+import dev.tern.core.port.Result;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -33,6 +35,7 @@ final class StandingQuery {
   private static final long LEAST_REST_MS = 50;
   private static final long LONGEST_REST_MS = 2000;
   private static final long RETRY_MS = 200;
+  private static final long BIRTH_POLL_MS = 500;
 
   /** Evaluating all of an actor's topics takes about one part in this many of the loop's time. */
   private static final int REST_FACTOR = 20;
@@ -73,6 +76,7 @@ final class StandingQuery {
   private boolean busy;
 
   private boolean ended;
+  private boolean awaitsBirth;
 
   /** They are cancelled at the end, or they would keep the question, uncounted, until they ran. */
   private final List<Loop.Timer> timers = new ArrayList<>(2);
@@ -277,6 +281,26 @@ final class StandingQuery {
   private void located(int region) {
     relayRegion = region == shard.site().cluster().region() ? 0 : region;
     awaitRelay();
+    if (region == 0 && !awaitsBirth) {
+      awaitsBirth = true;
+      later(BIRTH_POLL_MS, this::lookForBirth);
+    }
+  }
+
+  /** No region knows of the watchers of an actor that is nowhere, and any may create it. */
+  private void lookForBirth() {
+    shard
+        .site()
+        .directory()
+        .lookUp(
+            question.actor(),
+            result -> {
+              awaitsBirth =
+                  !(result instanceof Result.Ok<Location>(Location it) && it.region() != 0);
+              later(
+                  awaitsBirth ? BIRTH_POLL_MS : 0,
+                  awaitsBirth ? this::lookForBirth : this::outdate);
+            });
   }
 
   private void awaitRelay() {

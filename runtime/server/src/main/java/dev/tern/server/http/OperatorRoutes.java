@@ -81,8 +81,11 @@ final class OperatorRoutes {
   }
 
   CompletableFuture<Response> inspect(RequestTarget target) {
-    target.allowOnly(List.of());
-    return survey(operations.inspect(target.path().get(2), target.path().get(3)));
+    target.allowOnly(target.path().size() > 3 ? List.of() : List.of("key"));
+    if (!(target.keyAt(3) instanceof String key)) {
+      throw BadRequest.notFound("name an actor, as in /v1/inspect/Player/ana");
+    }
+    return survey(operations.inspect(target.path().get(2), key));
   }
 
   CompletableFuture<Response> deadLetterSenders(RequestTarget target) {

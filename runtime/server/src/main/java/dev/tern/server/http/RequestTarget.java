@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request's path and parameters, decoded strictly: a lenient decoder would let two different keys
@@ -46,6 +47,14 @@ record RequestTarget(List<String> path, Map<String, String> parameters) {
   /** Whether the path is {@code /v1/resource} and then exactly {@code more} segments. */
   boolean isUnder(String resource, int more) {
     return path.size() == 2 + more && path.get(0).equals("v1") && path.get(1).equals(resource);
+  }
+
+  /**
+   * An actor's key: the segment at this index, or else the parameter {@code key}. Browsers take the
+   * keys "." and ".." out of a path.
+   */
+  @Nullable String keyAt(int index) {
+    return index < path.size() ? path.get(index) : parameters.get("key");
   }
 
   void allowOnly(List<String> names) {

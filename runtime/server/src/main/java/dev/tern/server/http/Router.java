@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Router {
   private final Gateway gateway;
   private final ActorRoutes actors;
+  private final DataRoutes data;
   private final OperatorRoutes operator;
   private final OriginCheck origins;
   private final PathAuthorizer clearance;
@@ -33,6 +34,7 @@ final class Router {
     this.sockets = sockets;
     this.gateway = gateway;
     this.actors = actors;
+    this.data = new DataRoutes(clearance.access().policy().catalog(), gateway);
     this.operator = operator;
     this.origins = origins;
     this.clearance = clearance;
@@ -128,7 +130,10 @@ final class Router {
 
   private CompletableFuture<Response> get(String path, RequestTarget target, HttpRequest request) {
     require(HttpMethod.GET, request);
-    if (target.isUnder("inspect", 2)) {
+    if (DataRoutes.answers(target)) {
+      return data.get(target);
+    }
+    if (target.isUnder("inspect", 2) || target.isUnder("inspect", 1)) {
       return operator.inspect(target);
     }
     if (target.isUnder("admin", 3) && target.path().get(2).equals("letters")) {

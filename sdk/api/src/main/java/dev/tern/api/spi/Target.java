@@ -175,7 +175,8 @@ public record Target(
     return method.decode(result == null ? NOTHING : result);
   }
 
-  private static RuntimeException failureOf(Answer answer) {
+  /** What a caller is thrown for an answer that has no result. */
+  public static RuntimeException failureOf(Answer answer) {
     return switch (answer) {
       case Answer.Rejected(String reason, boolean lost, _) ->
           lost ? new Lost(reason) : new Rejected(reason);

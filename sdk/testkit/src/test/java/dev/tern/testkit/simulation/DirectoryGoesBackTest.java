@@ -165,7 +165,7 @@ final class DirectoryGoesBackTest {
 
   @Test
   void aGrantThatArrivesAfterTheCheckCreatesNothing() {
-    claimUnheard(west, SingleProbeRef.Requests.look("ana"));
+    claimUnheard(west, SingleProbeRef.Requests.look("ana").withMoveHere());
     directory.goBackTo(beforeNanos);
     assertThat(append(east, "ana", 1)).containsExactly(1L);
     heldGrants.forEach(Runnable::run);
@@ -176,7 +176,7 @@ final class DirectoryGoesBackTest {
 
   @Test
   void aHintOfALostClaimLeadsToTheRegionThatHasTheNameNow() {
-    claimUnheard(west, SingleProbeRef.Requests.look("ana"));
+    claimUnheard(west, SingleProbeRef.Requests.look("ana").withMoveHere());
     assertThat(once(south, SingleProbeRef.Requests.look("ana")))
         .isNotInstanceOf(Answer.Confirmed.class);
     world.runForMs(11_000); // Until the caller has stopped asking.
@@ -189,7 +189,7 @@ final class DirectoryGoesBackTest {
 
   @Test
   void aCopyThatFollowedSuchAHintFindsItsSequencer() {
-    Request latest = MultiProbeRef.Requests.look("hall").withView(View.LATEST);
+    Request latest = MultiProbeRef.Requests.look("hall").withView(View.LATEST).withMoveHere();
     claimUnheard(west, latest);
     once(south, MultiProbeRef.Requests.look("hall"));
     directory.goBackTo(beforeNanos);

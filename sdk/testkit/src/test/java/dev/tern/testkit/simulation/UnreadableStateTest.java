@@ -140,6 +140,7 @@ final class UnreadableStateTest {
   private void deploy(Instances kind) {
     bag = CompiledActors.type("Bag", kind, BAG);
     scenario.deploy(new Catalog(List.of(bag)));
+    scenario.call(scenario.inWest, request("coins").withView(View.LATEST).withMoveHere());
     coins();
   }
 

@@ -71,7 +71,7 @@ final class TestCluster implements AutoCloseable {
     return execute(List.of("lose", "--config", config, region, "--accept-data-loss"));
   }
 
-  private static Outcome execute(List<String> words) {
+  static Outcome execute(List<String> words) {
     var output = new StringWriter();
     var writer = new PrintWriter(output);
     int exitCode =

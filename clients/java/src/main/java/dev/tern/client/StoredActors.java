@@ -1,0 +1,140 @@
+package dev.tern.client;
+
+import dev.tern.api.Refused;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Input;
+import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.StateReader;
+import dev.tern.core.schema.AddedFields;
+import dev.tern.core.schema.SchemaHistory;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The confirmed states of one type's actors, in all regions. Reading them creates no actor. An
+ * actor exists from its first confirmed update until it is deleted. A secured cluster wants the
+ * role {@code admin}.
+ *
+ * {@snippet :
+ * StoredActors<Player> players = tern.stored(PlayerType.INSTANCE);
+ * long gold = players.stream("").mapToLong(it -> it.state().gold()).sum();
+ * }
+ *
+ * @param <A> the actor class
+ */
+public final class StoredActors<A> {
+  private static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long RETRY_MS = 250;
+
+  /** One actor. The state is a copy: changing it changes nothing in the cluster. */
+  public record ActorState<A>(String key, long version, A state) {}
+
+  /**
+   * A part of a scan.
+   *
+   * @param actors in no useful order, and perhaps none though more are to come
+   * @param cursor to go on from, through any client at any time; null at the end
+   * @param progress from 0 to 1
+   */
+  public record StatePage<A>(
+      List<ActorState<A>> actors, @Nullable String cursor, double progress) {}
+
+  private final ActorType<A> type;
+  private final StateReader reader;
+  private final Supplier<SchemaHistory> deployed;
+
+  StoredActors(ActorType<A> type, StateReader reader, Supplier<SchemaHistory> deployed) {
+    this.type = type;
+    this.reader = reader;
+    this.deployed = deployed;
+  }
+
+  public CompletableFuture<Boolean> exists(String key) {
+    return reader.get(type, key, false).thenApply(ActorRow::exists);
+  }
+
+  /** A linearizable read. */
+  public CompletableFuture<Optional<ActorState<A>>> get(String key) {
+    return reader
+        .get(type, key, true)
+        .thenCombineAsync(
+            decoder(), (row, decode) -> Optional.of(row).filter(ActorRow::exists).map(decode));
+  }
+
+  /**
+   * The next part of a scan of the keys that have a prefix. An actor that exists from the first
+   * part to the last is in exactly one. If this is {@link Refused}, ask again with the same cursor.
+   *
+   * @param cursor null to begin
+   */
+  public CompletableFuture<StatePage<A>> page(String prefix, @Nullable String cursor) {
+    return reader
+        .scan(type, prefix, true, cursor)
+        .thenCombineAsync(
+            decoder(),
+            (it, decode) ->
+                new StatePage<>(
+                    it.rows().stream().map(decode).toList(), it.cursor(), it.progress()));
+  }
+
+  /**
+   * A whole scan. The stream blocks, so do not use it in a listener. It throws a {@link
+   * java.util.concurrent.CompletionException} if it has been refused for a minute.
+   */
+  public Stream<ActorState<A>> stream(String prefix) {
+    return whole(cursor -> page(prefix, cursor), StatePage::cursor)
+        .flatMap(it -> it.actors().stream());
+  }
+
+  /** As {@link #stream}, but no state is sent. */
+  public Stream<String> keys(String prefix) {
+    return whole(cursor -> reader.scan(type, prefix, false, cursor), StateReader.ScanStep::cursor)
+        .flatMap(it -> it.rows().stream())
+        .map(it -> it.actor().key());
+  }
+
+  private static <P> Stream<P> whole(
+      Function<@Nullable String, CompletableFuture<P>> read,
+      Function<P, @Nullable String> cursorOf) {
+    Function<@Nullable String, P> await =
+        cursor -> patiently(() -> read.apply(cursor), System.nanoTime()).join();
+    return Stream.iterate(
+        await.apply(null),
+        Objects::nonNull,
+        last -> cursorOf.apply(last) instanceof String next ? await.apply(next) : null);
+  }
+
+  private static <P> CompletableFuture<P> patiently(
+      Supplier<CompletableFuture<P>> read, long sinceNanos) {
+    return read.get()
+        .exceptionallyComposeAsync(
+            failure ->
+                failure.getCause() instanceof Refused
+                        && System.nanoTime() - sinceNanos < PATIENCE_NANOS
+                    ? patiently(read, sinceNanos)
+                    : CompletableFuture.failedFuture(failure),
+            CompletableFuture.delayedExecutor(RETRY_MS, TimeUnit.MILLISECONDS));
+  }
+
+  /** Every client is told whether fields were added, but only an operator with which values. */
+  private CompletableFuture<Function<ActorRow, ActorState<A>>> decoder() {
+    AddedFields known = deployed.get().addedFields();
+    return (known.valuesFor(type) == null
+            ? CompletableFuture.completedFuture(known)
+            : reader.addedFields(type))
+        .thenApply(
+            added ->
+                row -> {
+                  Input stored = new Input(row.state());
+                  stored.setAddedValues(added.valuesFor(type));
+                  return new ActorState<>(row.actor().key(), row.version(), type.readState(stored));
+                });
+  }
+}

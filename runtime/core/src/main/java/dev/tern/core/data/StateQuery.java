@@ -1,0 +1,40 @@
+package dev.tern.core.data;
+
+import dev.tern.api.View;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Request;
+import org.jspecify.annotations.Nullable;
+
+/** A query that every type has, and that the runtime answers. */
+public record StateQuery(ActorType<?> type, int id) implements ActorMethod {
+  /** Its result is an {@link ActorRow}. With any argument, that has no state. */
+  public static final int GET = 1;
+
+  /** From a {@link ScanRange} to a {@link ShardRows}. The actor's key only names the shard. */
+  public static final int SCAN = 2;
+
+  /** The values of added fields, which a client needs to load a state as its host would. */
+  public static final int ADDED_FIELDS = 3;
+
+  /** Null unless the id is one of the above. A method of the type's own comes first. */
+  public static @Nullable StateQuery of(@Nullable ActorType<?> type, int id) {
+    return id >= GET && id <= ADDED_FIELDS && type != null && type.method(id) == null
+        ? new StateQuery(type, id)
+        : null;
+  }
+
+  Request request(String key, byte[] arguments) {
+    return Request.of(this, key, arguments).withView(View.LATEST);
+  }
+
+  @Override
+  public String name() {
+    return id == GET ? "(get)" : id == SCAN ? "(scan)" : "(added fields)";
+  }
+
+  @Override
+  public Kind kind() {
+    return Kind.QUERY;
+  }
+}

@@ -1,0 +1,178 @@
+package dev.tern.core.data;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Request;
+import dev.tern.api.spi.Target;
+import dev.tern.api.spi.Utf8;
+import dev.tern.core.ActorId;
+import dev.tern.core.Limits;
+import dev.tern.core.data.ScanCursor.ShardPosition;
+import dev.tern.core.schema.AddedFields;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The caller's side of the {@link StateQuery}s. A future fails as that of any query does. */
+public final class StateReader {
+  private static final int STEP_BYTES = 2 << 20;
+
+  /** Beyond this, only the first open shard goes on, so that a cursor fits in a URL. */
+  private static final int POSITION_BYTES = 3000;
+
+  private final BiConsumer<Request, Consumer<Answer>> caller;
+
+  /** By type, a key in each shard. */
+  private final Map<Integer, String[]> keysOfShards = new ConcurrentHashMap<>();
+
+  /** {@code caller} makes a query, and gives its one answer. */
+  public StateReader(BiConsumer<Request, Consumer<Answer>> caller) {
+    this.caller = caller;
+  }
+
+  /**
+   * One step of a scan.
+   *
+   * @param rows live actors, and perhaps none though more are to come
+   * @param cursor for the next step, or null at the end
+   * @param progress from 0 to 1
+   */
+  public record ScanStep(List<ActorRow> rows, @Nullable String cursor, double progress) {}
+
+  public CompletableFuture<ActorRow> get(ActorType<?> type, String key, boolean state) {
+    return ask(new StateQuery(type, StateQuery.GET).request(key, new byte[state ? 0 : 1]))
+        .thenApply(result -> ActorRow.read(new Input(result)));
+  }
+
+  public CompletableFuture<AddedFields> addedFields(ActorType<?> type) {
+    return ask(new StateQuery(type, StateQuery.ADDED_FIELDS).request("(added fields)", new byte[0]))
+        .thenApply(result -> AddedFields.read(new Input(result)));
+  }
+
+  /**
+   * Reads on in several shards. It fails only if none could be read, and may then be repeated.
+   *
+   * @param cursor null to begin
+   */
+  public CompletableFuture<ScanStep> scan(
+      ActorType<?> type, String prefix, boolean states, @Nullable String cursor) {
+    byte[] start = prefix.getBytes(StandardCharsets.UTF_8);
+    byte[] scope = ActorId.of(type.id(), prefix).bytes();
+    if (start.length > Limits.KEY_BYTES || !Utf8.canEncode(prefix)) {
+      return invalid("a prefix is text of at most " + Limits.KEY_BYTES + " bytes");
+    }
+    ScanCursor at;
+    try {
+      at = (cursor == null ? ScanCursor.START : ScanCursor.parse(cursor, scope)).filled();
+    } catch (Malformed e) {
+      return invalid(String.valueOf(e.getMessage()));
+    }
+    List<CompletableFuture<ShardRows>> pages =
+        at.open().stream()
+            .limit(at.width())
+            .map(it -> read(type, it.shard(), new ScanRange(type.id(), start, states, it.from())))
+            .toList();
+    return CompletableFuture.allOf(pages.toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> join(at, pages, scope));
+  }
+
+  private CompletableFuture<ShardRows> read(ActorType<?> type, int shard, ScanRange range) {
+    StateQuery scan = new StateQuery(type, StateQuery.SCAN);
+    String key = keysOfShards.computeIfAbsent(type.id(), StateReader::findKeys)[shard];
+    return ask(scan.request(key, range.toArguments()))
+        .thenCompose(result -> followMoves(type, range, ShardRows.read(result)));
+  }
+
+  /** An actor that no region held when it was read is asked for by name. */
+  private CompletableFuture<ShardRows> followMoves(
+      ActorType<?> type, ScanRange range, ShardRows page) {
+    List<ActorRow> rows = new ArrayList<>(page.rows());
+    List<CompletableFuture<?>> asked = new ArrayList<>();
+    for (int i = 0; i < rows.size(); i++) {
+      int index = i;
+      if (rows.get(i).presence() == ActorRow.Presence.MOVED) {
+        String key = rows.get(i).actor().key();
+        asked.add(get(type, key, range.states()).thenAccept(it -> rows.set(index, it)));
+      }
+    }
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> new ShardRows(rows, page.next(), page.regions()));
+  }
+
+  private static ScanStep join(
+      ScanCursor at, List<CompletableFuture<ShardRows>> pages, byte[] scope) {
+    if (pages.stream().allMatch(CompletableFuture::isCompletedExceptionally)) {
+      pages.forEach(CompletableFuture::join);
+    }
+    List<ActorRow> rows = new ArrayList<>();
+    List<ShardPosition> open = new ArrayList<>();
+    int positionBytes = at.open().stream().mapToInt(it -> it.from().length).sum();
+    long readBytes = 1;
+    for (int i = 0; i < at.open().size(); i++) {
+      ShardPosition before = at.open().get(i);
+      if (i >= pages.size() || pages.get(i).isCompletedExceptionally()) {
+        open.add(before);
+        continue;
+      }
+      ShardRows page = pages.get(i).join();
+      byte[] next = page.next();
+      readBytes += page.rows().stream().mapToInt(ActorRow::sizeBytes).sum();
+      int growth = (next == null ? 0 : next.length) - before.from().length;
+      if (i > 0 && growth > 0 && positionBytes + growth > POSITION_BYTES) {
+        open.add(before);
+        continue;
+      }
+      positionBytes += growth;
+      page.rows().stream().filter(ActorRow::exists).forEach(rows::add);
+      if (next != null) {
+        open.add(new ShardPosition(before.shard(), next));
+      }
+    }
+    int mostWidth = Math.min(2 * at.width(), ScanCursor.MOST_WIDTH);
+    int width = Math.clamp((long) at.width() * STEP_BYTES / readBytes, 1, mostWidth);
+    ScanCursor after = new ScanCursor(at.begun(), open, width);
+    return new ScanStep(
+        rows,
+        after.finished() == Limits.SHARDS ? null : after.toText(scope),
+        (double) after.finished() / Limits.SHARDS);
+  }
+
+  private CompletableFuture<byte[]> ask(Request query) {
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    caller.accept(
+        query,
+        answer -> {
+          if (answer instanceof Answer.Confirmed it) {
+            result.complete(Objects.requireNonNull(it.result()));
+          } else {
+            result.completeExceptionally(Target.failureOf(answer));
+          }
+        });
+    return result;
+  }
+
+  private static <T> CompletableFuture<T> invalid(String reason) {
+    return CompletableFuture.failedFuture(
+        Target.failureOf(new Answer.Invalid(Answer.Flaw.MALFORMED, reason)));
+  }
+
+  private static String[] findKeys(int type) {
+    String[] keys = new String[Limits.SHARDS];
+    for (int number = 0, found = 0; found < keys.length; number++) {
+      String key = "(scan " + number + ")";
+      int shard = ActorId.of(type, key).shard();
+      found += keys[shard] == null ? 1 : 0;
+      keys[shard] = key;
+    }
+    return keys;
+  }
+}

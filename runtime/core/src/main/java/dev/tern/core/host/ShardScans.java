@@ -1,0 +1,179 @@
+package dev.tern.core.host;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.ScanRange;
+import dev.tern.core.data.ShardRows;
+import dev.tern.core.data.StateQuery;
+import dev.tern.core.directory.Location;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.ownership.OwnershipHeader;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.store.Store;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers scans of one shard. The host that a caller asks reads a page from its store, has its
+ * counterparts in all other regions read the same range, and merges them. No actor is loaded.
+ */
+final class ShardScans {
+  /** Each page holds up the loop and a link between regions, for about a millisecond. */
+  private static final int PAGE_BYTES = 256 << 10;
+
+  private static final int MOST_READS = 8;
+  private static final byte[] HOMES = StoreKeys.images(StoreKeys.Role.HOME);
+
+  private final Shard shard;
+  private final Map<Long, Consumer<Answer>> askedAbroad = new HashMap<>();
+
+  ShardScans(Shard shard) {
+    this.shard = shard;
+  }
+
+  void call(CallAttempt attempt) {
+    if (attempt.method().id() == StateQuery.ADDED_FIELDS) {
+      Output fields = new Output();
+      topology().schemas().addedFields().write(fields);
+      attempt.answer(new Answer.Confirmed(0, fields.toBytes()));
+      return;
+    }
+    ScanRange range;
+    try {
+      range = ScanRange.read(attempt.call().actor().type(), attempt.call().arguments());
+    } catch (Malformed e) {
+      attempt.answer(new Answer.Invalid(Answer.Flaw.MALFORMED, "this is no range of keys"));
+      return;
+    }
+    if (obstacle() instanceof Answer refusal) {
+      attempt.answer(refusal);
+      return;
+    }
+    int[] others =
+        attempt.forwarded() ? new int[0] : topology().othersThan(shard.site().cluster().region());
+    Consumer<ShardRows> gather = gathering(attempt, 1 + others.length);
+    for (int region : others) {
+      ask(region, attempt, gather);
+    }
+    read(attempt, range, range.seek(range.from()), new ArrayList<>(), MOST_READS, gather);
+  }
+
+  /** Returns false if the answer is not to a scan. */
+  boolean takes(ShardMessage.Returned returned) {
+    Consumer<Answer> then = askedAbroad.isEmpty() ? null : askedAbroad.remove(returned.ticket());
+    if (then != null) {
+      then.accept(returned.answer());
+    }
+    return then != null;
+  }
+
+  private Consumer<ShardRows> gathering(CallAttempt attempt, int count) {
+    int regions = topology().regions().size();
+    List<ShardRows> pages = new ArrayList<>();
+    return page -> {
+      pages.add(page);
+      if (page.regions() > regions) {
+        attempt.refuse(Answer.Cause.REGION_UNREACHABLE, "a region is joining; try again");
+      } else if (pages.size() == count && !attempt.answered()) {
+        attempt.answerAfterCheck(new Answer.Confirmed(0, ShardRows.merge(pages).toBytes()));
+      }
+    };
+  }
+
+  private void ask(int region, CallAttempt attempt, Consumer<ShardRows> then) {
+    long ticket = shard.nextTicket();
+    String name = Objects.requireNonNull(topology().region(region)).name();
+    Consumer<String> refuse =
+        why -> attempt.refuse(Answer.Cause.REGION_UNREACHABLE, name + " was not read: " + why);
+    var forward = new ShardMessage.Forward(attempt.call().withTicket(ticket), Location.UNKNOWN);
+    if (!shard.reaches(region) || !shard.send(region, forward)) {
+      refuse.accept("it cannot be reached; try again later");
+      return;
+    }
+    askedAbroad.put(
+        ticket,
+        answer -> {
+          switch (answer) {
+            case Answer.Confirmed it ->
+                then.accept(ShardRows.read(Objects.requireNonNull(it.result())));
+            case Answer.Refused it -> refuse.accept(it.reason());
+            default -> attempt.answer(answer);
+          }
+        });
+    shard.schedule(CallMessage.REPLY_WITHIN_MS, () -> askedAbroad.remove(ticket));
+  }
+
+  private void read(
+      CallAttempt attempt,
+      ScanRange range,
+      byte @Nullable [] from,
+      List<ActorRow> rows,
+      int readsLeft,
+      Consumer<ShardRows> then) {
+    if (obstacle() instanceof Answer refusal) {
+      attempt.answer(refusal);
+    } else if (from == null || readsLeft == 0) {
+      then.accept(new ShardRows(rows, from, topology().regions().size()));
+    } else if (!attempt.answered()) {
+      shard.scanInTurn(
+          new Output().writeRaw(HOMES).writeRaw(from).toBytes(),
+          StoreKeys.beyond(HOMES),
+          PAGE_BYTES,
+          page -> {
+            boolean enough = sift(page, range, rows) > PAGE_BYTES / MOST_READS;
+            byte[] next = page.more() ? range.seek(positionAfter(page)) : null;
+            read(attempt, range, next, rows, enough ? 0 : readsLeft - 1, then);
+          });
+    }
+  }
+
+  /** Returns how many of the page's bytes were in the range. */
+  private static int sift(Store.Page page, ScanRange range, List<ActorRow> rows) {
+    int bytes = 0;
+    for (Store.Entry entry : page.entries()) {
+      ActorId actor = StoreKeys.actorOf(entry.key());
+      if (range.includes(actor)) {
+        rows.add(OwnershipHeader.rowOf(actor, entry.value()).withStateIf(range.states()));
+        bytes += entry.sizeBytes();
+      }
+    }
+    return bytes;
+  }
+
+  private static byte[] positionAfter(Store.Page page) {
+    byte[] key = StoreKeys.after(page.entries().getLast().key());
+    return Arrays.copyOfRange(key, HOMES.length, key.length);
+  }
+
+  private Topology topology() {
+    return shard.site().cluster().topology();
+  }
+
+  /** A sealed shard deletes its pointers, and a lost region's actors are in no store. */
+  private @Nullable Answer obstacle() {
+    if (shard.sealed()) {
+      return new Answer.Refused(
+          Answer.Cause.REGION_LEAVING, "a region is leaving; try again once it has left");
+    }
+    for (Topology.Region region : topology().regions()) {
+      if (region.standing().lost() && region.standing() != Topology.Standing.RECOVERED) {
+        return new Answer.Refused(
+            Answer.Cause.REGION_UNREACHABLE, region.name() + " is lost; restore it first");
+      }
+    }
+    return shard.storeTrouble();
+  }
+}

@@ -1,0 +1,236 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Invalid;
+import dev.tern.api.Refused;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.StateReader;
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.shard.HostStats;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.MultiProbeType;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.probe.SingleProbeType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Queries of actors that are nowhere, and an operator's reads of those that are. */
+final class StoredStatesTest {
+  private static final ActorType<?> SINGLE = SingleProbeType.INSTANCE;
+  private static final ActorType<?> MULTI = MultiProbeType.INSTANCE;
+
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private final List<Request> asked = new ArrayList<>();
+  private final StateReader reader =
+      new StateReader(
+          (query, then) -> {
+            asked.add(query);
+            scenario.inWest.caller().query(query, 0, then);
+          });
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aQueryOfAnUnknownKeyStoresNothing(boolean minted) {
+    String key = minted ? scenario.inEast.caller().mintKey() : "typo";
+
+    assertThat(version(scenario.inWest, SingleProbeRef.Requests.look(key))).isZero();
+    assertThat(await(reader.get(SINGLE, key, true)).join().exists()).isFalse();
+    assertThat(await(reader.get(MULTI, key, true)).join().exists()).isFalse();
+
+    assertThat(scenario.cluster.count(HostStats.Event.CLAIM)).isZero();
+    assertThat(scenario.cluster.count(HostStats.Event.SNAPSHOT_WRITTEN)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itFixesTheRegionOnlyIfItAsksForAMove(boolean moves) {
+    Request look = SingleProbeRef.Requests.look("a");
+    version(scenario.inWest, moves ? look.withMoveHere() : look);
+
+    version(scenario.inEast, append("a", 0));
+
+    assertThat(scenario.cluster.count(HostStats.Event.CALL_FORWARDED) > 0).isEqualTo(moves);
+  }
+
+  @Test
+  void aHintThatLagsDoesNotMakeAnActorAbsent() {
+    scenario.cluster.directory().lagByMs(60_000);
+    assertThat(version(scenario.inWest, SingleProbeRef.Requests.look("a"))).isZero();
+
+    version(scenario.inEast, append("a", 0));
+
+    assertThat(version(scenario.inWest, SingleProbeRef.Requests.look("a"))).isOne();
+  }
+
+  @Test
+  void norDoesADirectoryThatHasLostTheName() {
+    long beforeNanos = scenario.world.nanos();
+    version(scenario.inEast, append("a", 0));
+    scenario.cluster.directory().goBackTo(beforeNanos);
+
+    Answer answer = scenario.call(scenario.inWest, SingleProbeRef.Requests.look("a")).getFirst();
+
+    assertThat(answer instanceof Answer.Confirmed it && it.version() == 0).isFalse();
+  }
+
+  @Test
+  void aQueryThatIsSentBehindTheFirstUpdateSeesIt() {
+    scenario.inWest.caller().call(append("a", 0), _ -> {});
+
+    assertThat(version(scenario.inWest, SingleProbeRef.Requests.look("a"))).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWatchSeesItsActorBeingCreated(boolean abroad) {
+    List<Long> versions = new ArrayList<>();
+    scenario
+        .inWest
+        .caller()
+        .watch(
+            SingleProbeRef.Requests.look("a"),
+            it -> versions.add(((Answer.Confirmed) it).version()));
+    scenario.world.runForMs(1000);
+
+    version(abroad ? scenario.inEast : scenario.inWest, append("a", 0));
+    scenario.world.runForMs(1500);
+
+    assertThat(versions).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void aScanGivesTheActorsOfItsTypeAndPrefixFromAllRegions() {
+    List<String> keys = IntStream.range(0, 60).mapToObj(it -> "é" + "k".repeat(it * 17)).toList();
+    for (String key : keys) {
+      SimClient client = key.length() % 2 == 0 ? scenario.inWest : scenario.inEast;
+      version(client, append(key, 0));
+      version(client, append("x" + key, 0));
+    }
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.append("é", 1, 0));
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.look("only looked at"));
+
+    assertThat(scan(SINGLE, "é", _ -> {})).containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(scan(SINGLE, "", _ -> {})).hasSize(120).doesNotHaveDuplicates();
+    assertThat(scan(MULTI, "", _ -> {})).containsExactly("é");
+  }
+
+  @Test
+  void aShardOfManyPagesIsGivenWholeAndNoActorIsLoaded() {
+    List<String> keys =
+        IntStream.iterate(0, it -> it + 1)
+            .mapToObj(it -> "k".repeat(900) + it)
+            .filter(it -> ActorId.of(SINGLE.id(), it).shard() < 6)
+            .limit(90)
+            .toList();
+    for (int i = 0; i < keys.size(); i++) {
+      version(i % 3 == 0 ? scenario.inWest : scenario.inEast, append(keys.get(i), 60_000));
+    }
+    scenario.deploy(Simulation.PROBES);
+    long loaded = scenario.cluster.count(HostStats.Event.ACTOR_LOADED);
+
+    assertThat(scan(SINGLE, "", _ -> {})).containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(scenario.cluster.count(HostStats.Event.ACTOR_LOADED)).isEqualTo(loaded);
+  }
+
+  @Test
+  void actorsThatKeepMovingAreEachGivenOnce() {
+    List<String> keys = create(200);
+    keys.forEach(key -> keepMoving(key, true));
+
+    assertThat(scan(SINGLE, "", _ -> {})).containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(asked).as("some were in no region").anyMatch(it -> keys.contains(it.key()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restart", "partition", "leave"})
+  void soAreAllThroughAFault(String fault) {
+    List<String> keys = create(200);
+    SimNode east = scenario.east.nodes().getFirst();
+    IntConsumer trouble =
+        step -> {
+          switch (fault + step) {
+            case "restart4" -> east.crash();
+            case "restart7" -> east.start();
+            case "partition4" -> scenario.partition();
+            case "partition7" -> scenario.heal();
+            case "leave4" -> east.requestLeave("west");
+            default -> {}
+          }
+        };
+
+    assertThat(scan(SINGLE, "", trouble)).containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(scenario.east.is(Standing.ACTIVE)).isEqualTo(!fault.equals("leave"));
+  }
+
+  @Test
+  void aCursorServesOnlyItsOwnScan() {
+    String cursor = await(reader.scan(SINGLE, "a", true, null)).join().cursor();
+
+    assertThat(reader.scan(SINGLE, "b", true, cursor).exceptionNow()).isInstanceOf(Invalid.class);
+    assertThat(reader.scan(MULTI, "a", true, cursor).exceptionNow()).isInstanceOf(Invalid.class);
+    assertThat(reader.scan(SINGLE, "a", true, "?").exceptionNow()).isInstanceOf(Invalid.class);
+    assertThat(reader.scan(SINGLE, "a", true, "").exceptionNow()).isInstanceOf(Invalid.class);
+  }
+
+  private List<String> create(int count) {
+    List<String> keys = IntStream.range(0, count).mapToObj(it -> "player " + it).toList();
+    keys.forEach(
+        it -> version(it.hashCode() % 2 == 0 ? scenario.inWest : scenario.inEast, append(it, 0)));
+    return keys;
+  }
+
+  private void keepMoving(String key, boolean west) {
+    (west ? scenario.inWest : scenario.inEast)
+        .caller()
+        .call(SingleProbeRef.Requests.look(key).withMoveHere(), _ -> keepMoving(key, !west));
+  }
+
+  private List<String> scan(ActorType<?> type, String prefix, IntConsumer duringStep) {
+    List<String> keys = new ArrayList<>();
+    String cursor = null;
+    for (int number = 0; number < 1000; number++) {
+      CompletableFuture<StateReader.ScanStep> step = reader.scan(type, prefix, true, cursor);
+      duringStep.accept(number);
+      if (await(step).isCompletedExceptionally()) {
+        assertThat(step.exceptionNow()).isInstanceOf(Refused.class);
+        scenario.world.runForMs(250);
+        continue;
+      }
+      assertThat(step.join().rows()).allMatch(it -> it.version() == 1 && it.state().length > 0);
+      step.join().rows().stream().map(ActorRow::actor).map(ActorId::key).forEach(keys::add);
+      cursor = step.join().cursor();
+      if (cursor == null) {
+        return keys;
+      }
+      assertThat(cursor).hasSizeLessThan(7000);
+    }
+    throw new AssertionError("the scan did not end");
+  }
+
+  private <T> CompletableFuture<T> await(CompletableFuture<T> future) {
+    assertThat(scenario.world.runUntil(future::isDone, 10_000)).isTrue();
+    return future;
+  }
+
+  private long version(SimClient client, Request request) {
+    return ((Answer.Confirmed) scenario.call(client, request).getFirst()).version();
+  }
+
+  private static Request append(String key, int paddingBytes) {
+    return SingleProbeRef.Requests.append(key, 1, paddingBytes);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.tern.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.core.Catalog;
+import dev.tern.core.Limits;
+import dev.tern.core.data.ScanRange;
+import dev.tern.local.LocalClusterException;
+import dev.tern.recovery.BackupFolder;
+import dev.tern.recovery.BackupManifest;
+import dev.tern.recovery.BackupReader;
+import dev.tern.server.json.StateJson;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "export",
+    description = "Print every actor of a type as JSON Lines, from all regions or from a backup.",
+    sortOptions = false)
+final class ExportCommand implements Callable<Integer> {
+  @ArgGroup CallCommand.@Nullable Where where;
+
+  @Mixin AuthorityOption authority;
+
+  @Option(
+      names = "--from",
+      paramLabel = "BACKUP",
+      description = "Read this backup, and no cluster.")
+  @Nullable Path backup;
+
+  @Option(
+      names = "--app",
+      paramLabel = "JAR",
+      description = "With --from, the actors' jar or project (default: the Lanternfall sample).")
+  List<Path> apps = new ArrayList<>();
+
+  @Option(names = "--prefix", paramLabel = "TEXT", description = "Only the keys that begin so.")
+  String prefix = "";
+
+  @Option(names = "--no-state", description = "List only keys and versions.")
+  boolean noState;
+
+  @Option(names = "--cursor", paramLabel = "C", description = "Go on where an export stopped.")
+  @Nullable String cursor;
+
+  @Option(names = "--quiet", description = "Show no progress.")
+  boolean quiet;
+
+  @Parameters(index = "0", paramLabel = "TYPE", description = "As in Player.")
+  String typeName;
+
+  @Spec CommandSpec command;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if ((where == null) == (backup == null) || (backup == null && !apps.isEmpty())) {
+      throw new ParameterException(
+          command.commandLine(), "Give one of --dir, --url and --from. Only --from takes --app.");
+    }
+    try (ExportProgress output = new ExportProgress(cursor, quiet)) {
+      if (where != null) {
+        exportCluster(where, output);
+      } else if (backup != null) {
+        exportBackup(backup, output);
+      }
+    }
+    return 0;
+  }
+
+  private void exportCluster(CallCommand.Where cluster, ExportProgress output)
+      throws InterruptedException {
+    try (StateRequests requests = new StateRequests(cluster, authority, Duration.ofMinutes(1))) {
+      String next = cursor;
+      do {
+        String from = next == null ? "" : "&cursor=" + CallCommand.escape(next);
+        var page = requests.get(typeName, !noState, "prefix=" + CallCommand.escape(prefix) + from);
+        next = page.headers().firstValue("Tern-Cursor").orElse(null);
+        String progress =
+            page.headers()
+                .firstValue("Tern-Progress")
+                .orElseThrow(
+                    () ->
+                        new LocalClusterException(
+                            "The answer lacks Tern's headers. Is that a node?"));
+        output.write(page.body(), next, Double.parseDouble(progress));
+      } while (next != null);
+    }
+  }
+
+  private void exportBackup(Path folder, ExportProgress output) {
+    BackupReader reader = BackupReader.open(new BackupFolder(folder));
+    BackupManifest manifest = reader.manifest();
+    Catalog catalog = TypesCommand.catalogOf(apps);
+    ActorType<?> type = catalog.type(typeName);
+    if (type == null) {
+      throw new LocalClusterException(
+          "The application has no actor type \"" + typeName + "\". Name its jar with --app.");
+    }
+    if (!manifest.omitted().isEmpty() || manifest.inTransit() > 0) {
+      System.err.printf(
+          "The backup lacks the regions %s, and %d actors that kept moving.%n",
+          manifest.omitted(), manifest.inTransit());
+    }
+    ScanRange range = new ScanRange(type.id(), prefix.getBytes(UTF_8), !noState, new byte[0]);
+    StateJson json = new StateJson(type, manifest.topology().schemas(), !noState);
+    String scope = "%08x.".formatted(List.of(manifest.digests(), type.id(), prefix).hashCode());
+    for (int shard = firstShard(scope); shard < Limits.SHARDS; ) {
+      byte[] lines = json.lines(reader.rows(shard++, range));
+      output.write(
+          lines, shard < Limits.SHARDS ? scope + shard : null, (double) shard / Limits.SHARDS);
+    }
+  }
+
+  private int firstShard(String scope) {
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      if (cursor == null || cursor.equals(scope + shard)) {
+        return shard;
+      }
+    }
+    throw new LocalClusterException("That is no cursor of this backup, type and prefix.");
+  }
+
+  /** As bytes, since the locale's encoding may lack a player's letters. */
+  static void print(byte[] json) {
+    System.out.write(json, 0, json.length);
+    if (System.out.checkError()) {
+      throw new LocalClusterException(
+          "The output cannot be written. Is its disk full, or its reader gone?");
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package dev.tern.cli.acceptance;
+
+import static dev.tern.cli.acceptance.Patience.until;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.api.Invalid;
+import dev.tern.client.StoredActors;
+import dev.tern.client.TernClient;
+import dev.tern.core.access.Role;
+import dev.tern.lanternfall.Player;
+import dev.tern.lanternfall.PlayerRef;
+import dev.tern.lanternfall.PlayerType;
+import dev.tern.local.ClusterSpec;
+import dev.tern.local.Credentials;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Stored states, as an operator reads them from two secured regions. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ExportIT {
+  private static final List<String> KEYS =
+      Stream.concat(Stream.of("..", "灯/a&b=c+%"), IntStream.range(0, 30).mapToObj(it -> "p" + it))
+          .toList();
+
+  private final TestCluster cluster = new TestCluster(ExportIT.class);
+
+  @BeforeAll
+  void up() {
+    cluster.run("up --regions 2 --nodes 1 --secure --base-port " + ClusterSpec.freeBasePort());
+    for (int i = 0; i < KEYS.size(); i++) {
+      PlayerRef player = player(i % 2, KEYS.get(i)).withIdempotencyKey("once");
+      served(() -> player.earn(5));
+    }
+    served(() -> player(0, "p1").moveHere().gold());
+    served(() -> player(1, "p2").moveHere().gold());
+    served(() -> player(1, "closed").withIdempotencyKey("once").closeAccount());
+    assertThat(served(() -> player(1, "typo").gold())).isEqualTo(100);
+  }
+
+  @AfterAll
+  void down() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void getShowsAStateOrSaysWhyThereIsNone() {
+    for (String key : KEYS.subList(0, 2)) {
+      assertThat(printed("get Player/" + key))
+          .startsWith("{\"key\":\"" + key + "\",\"version\":1,\"state\":{")
+          .contains("\"gold\":105");
+    }
+    assertFails("get Player/typo", 3, "no such actor");
+    assertFails("get Player/closed", 3, "deleted at version 1");
+    assertFails("get Playr/p1", 1, "no actor type");
+    assertFails("get Player", 2, "Name a type and a key");
+    assertFails("export Player --cursor nonsense", 1, "no cursor");
+  }
+
+  @Test
+  void anExportIsTheSameFromABackupAndThroughAKill(@TempDir Path folder) {
+    List<String> lines = printed("export Player --quiet").lines().toList();
+    assertThat(lines).map(it -> it.split("\"", -1)[3]).containsExactlyInAnyOrderElementsOf(KEYS);
+    assertThat(printed("export Player --quiet --no-state --prefix p29"))
+        .isEqualTo("{\"key\":\"p29\",\"version\":1}\n");
+
+    String backup = folder.resolve("backup").toString();
+    cluster.run("backup --to " + backup);
+    assertThat(
+            printed(
+                    () ->
+                        TestCluster.execute(
+                            List.of("export", "--quiet", "--from", backup, "Player")))
+                .lines())
+        .containsExactlyInAnyOrderElementsOf(lines);
+
+    cluster.run("fault kill " + cluster.local().nodes().getLast().name());
+    var waiting = CompletableFuture.supplyAsync(() -> printed("export Player --quiet"));
+    cluster.mend();
+    assertThat(waiting.join().lines()).containsExactlyInAnyOrderElementsOf(lines);
+  }
+
+  @Test
+  void theJavaClientReadsStatesOnlyForAnAdmin() {
+    try (TernClient admin = connect(Role.ADMIN);
+        TernClient service = connect(Role.SERVICE)) {
+      StoredActors<Player> players = admin.stored(PlayerType.INSTANCE);
+      assertThat(served(() -> players.get("p1")).orElseThrow().state().gold()).isEqualTo(105);
+      assertThat(served(() -> players.exists("p2"))).isTrue();
+      assertThat(served(() -> players.exists("closed"))).isFalse();
+      assertThat(players.keys("")).containsExactlyInAnyOrderElementsOf(KEYS);
+      assertThat(players.stream("p").mapToLong(it -> it.state().gold()).sum()).isEqualTo(30 * 105);
+
+      StoredActors<Player> barred = service.stored(PlayerType.INSTANCE);
+      assertThatThrownBy(() -> barred.get("p1").join()).hasCauseInstanceOf(Invalid.class);
+      assertThatThrownBy(() -> barred.page("", null).join()).hasMessageContaining("role admin");
+    }
+  }
+
+  private String printed(String command) {
+    return printed(() -> cluster.run(command));
+  }
+
+  private static String printed(Runnable command) {
+    PrintStream usual = System.out;
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    System.setOut(new PrintStream(bytes, true, StandardCharsets.US_ASCII));
+    try {
+      command.run();
+    } finally {
+      System.setOut(usual);
+    }
+    return bytes.toString(StandardCharsets.UTF_8);
+  }
+
+  private TernClient connect(Role role) {
+    Credentials credentials = Objects.requireNonNull(cluster.local().credentials());
+    return TernClient.builder()
+        .seeds(cluster.local().seeds("virginia"))
+        .credentials(credentials.authority(), credentials.token("olga", role))
+        .connect();
+  }
+
+  private PlayerRef player(int region, String key) {
+    return PlayerRef.of(cluster.client(cluster.local().regions().get(region)), key);
+  }
+
+  private void assertFails(String command, int exitCode, String words) {
+    TestCluster.Outcome outcome = cluster.attempt(command);
+    assertThat(outcome.output()).contains(words);
+    assertThat(outcome.exitCode()).isEqualTo(exitCode);
+  }
+
+  private static <T> T served(Supplier<CompletableFuture<T>> call) {
+    return until("an answer", call::get, it -> it.handle((_, failure) -> failure == null).join())
+        .join();
+  }
+}
