@@ -209,6 +209,19 @@ describe("on two regions of three nodes", () => {
     assert.deepEqual([...ana.errors, ...bo.errors], []);
   });
 
+  test("in Chromium, a region may be named, and a wide name leaves room for its score on a phone", async (t) => {
+    const [site, browser] = await Promise.all([serve(cluster.dir, 0), launchChromium()]);
+    t.after(() => Promise.all([site.close(), browser.close()]));
+    const region = cluster.region(EAST).name;
+    const page = await openPage(browser, `${site.url}/play.html?festival=wide&player=${"W".repeat(24)}&region=${region}`);
+    await page.setViewportSize({ width: 360, height: 740 });
+
+    await page.locator(".lantern:enabled").last().press("Enter");
+
+    await page.waitForFunction(() => (document.querySelector(".score")?.getBoundingClientRect().right ?? 999) <= 360);
+    assert.deepEqual(page.errors, []);
+  });
+
   test("in Chromium, a catch whose answer is lost is tried until it is known to have counted", async (t) => {
     const site = await serve(cluster.dir, 0);
     t.after(() => site.close());

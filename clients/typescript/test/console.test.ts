@@ -9,17 +9,18 @@ const HOSTILE_KEY = `<img src=x onerror="document.body.remove()">/&`;
 describe("the console, on three regions under TLS and tokens", () => {
   let cluster: Cluster;
   let browser: Browser;
-  let tokens: { observer: string; service: string; player: string };
+  let tokens: { admin: string; observer: string; service: string; player: string };
 
   before(async () => {
     [cluster, browser] = await Promise.all([Cluster.up(3, 1, "--secure"), launchChromium()]);
     const token = async (...words: string[]) => (await tern("token", "--dir", cluster.dir, ...words)).trim();
-    const [observer, service, player] = await Promise.all([
+    const [admin, observer, service, player] = await Promise.all([
+      token("ada", "--role", "admin"),
       token("olga", "--role", "observer"),
       token("game", "--role", "service"),
       token("ana"),
     ]);
-    tokens = { observer, service, player };
+    tokens = { admin, observer, service, player };
   });
   after(() => Promise.all([browser?.close(), cluster?.down()]));
 
@@ -38,8 +39,8 @@ describe("the console, on three regions under TLS and tokens", () => {
   }
 
   /** Opens the console. The test fails if it throws, breaks its policy or asks another host. */
-  async function open(t: TestContext, region: number): Promise<Page> {
-    const page = await pageWith(t, tokens.observer);
+  async function open(t: TestContext, region: number, token = tokens.observer): Promise<Page> {
+    const page = await pageWith(t, token);
     const faults: string[] = [];
     page.on("pageerror", (error) => faults.push(error.message));
     page.on("console", (line) => line.text().includes("Security Policy") && faults.push(line.text()));
@@ -62,7 +63,7 @@ describe("the console, on three regions under TLS and tokens", () => {
   test("a player's token opens nothing", async (t) => {
     const page = await pageWith(t, tokens.player);
 
-    for (const path of ["/", "/console/main.js", "/v1/cluster", "/v1/inspect/Player/ana"]) {
+    for (const path of ["/", "/console/main.js", "/v1/cluster", "/v1/inspect/Player/ana", "/v1/admin/actors/Player"]) {
       const headers = { Authorization: `Bearer ${tokens.player}` };
       assert.equal((await page.request.get(urlOf(0) + path, { headers })).status(), 403, path);
     }
@@ -99,6 +100,45 @@ describe("the console, on three regions under TLS and tokens", () => {
     assert.ok(await node.evaluate((it) => it === document.activeElement), "a refresh keeps the focus");
   });
 
+  async function lookUp(page: Page, type: string, key: string): Promise<void> {
+    await page.getByLabel("Actor type").selectOption(type);
+    await page.getByLabel("Key").fill(key);
+    await page.getByRole("button", { name: "Look up" }).click();
+  }
+
+  test("an admin sees a state as text with all its digits, even on a phone, and an observer does not", async (t) => {
+    const [page, observing] = await Promise.all([open(t, 0, tokens.admin), open(t, 0)]);
+    await page.setViewportSize({ width: 360, height: 740 });
+    await eventually("an entry", () => call(page, 1, "SingleLog/said/append", [HOSTILE_KEY + "W".repeat(300)], "once"));
+    await eventually("a fortune", () => call(page, 1, "Player/rich/earn", [Number.MAX_SAFE_INTEGER], "once"));
+
+    await lookUp(page, "SingleLog", "said");
+    await page.locator("#state", { hasText: "<img src=x" }).waitFor();
+    await fact(page, "Version", "1");
+    assert.equal(await page.locator("img").count(), 0);
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
+    await screenshot(page, "console-phone");
+    await lookUp(page, "Player", "rich");
+    await page.locator("#state", { hasText: '"gold": 9007199254741091' }).waitFor();
+    await lookUp(page, "Player", "..");
+    await page.locator("#state", { hasText: "there is no such actor" }).waitFor();
+    await page.locator("#actor h3", { hasText: "Player/.." }).waitFor();
+
+    await lookUp(observing, "Player", "rich");
+    await observing.locator("#state", { hasText: "Only a token with the role admin" }).waitFor();
+  });
+
+  test("a press of the mouse that spans a refresh is a click", async (t) => {
+    const page = await open(t, 0);
+    await page.getByRole("button", { name: cluster.region(1).nodes[0]!.name }).hover();
+
+    await page.mouse.down();
+    for (const _ of [1, 2]) await page.waitForResponse("**/v1/cluster*");
+    await page.mouse.up();
+
+    await page.locator("#node-detail dl").waitFor();
+  });
+
   test("a partition is plain from both sides, with the updates that wait behind it", async (t) => {
     const [first, second, far] = [0, 1, 2].map((index) => cluster.region(index).name) as [string, string, string];
     const [outside, inside] = await Promise.all([open(t, 0), open(t, 2)]);
@@ -118,9 +158,7 @@ describe("the console, on three regions under TLS and tokens", () => {
       assert.equal(await page.locator(".link.cut").count(), 2);
       assert.equal(await page.locator(".region.severed").getAttribute("data-region"), far);
     }
-    await inside.getByLabel("Actor type").selectOption("MultiLog");
-    await inside.getByLabel("Key").fill("log");
-    await inside.getByRole("button", { name: "Look up" }).click();
+    await lookUp(inside, "MultiLog", "log");
     await fact(inside, "Pending updates", "2");
     await inside.locator("[data-field=backlog] output", { hasText: /^2$/ }).waitFor();
     await screenshot(inside, "console-cut-off");

@@ -3,7 +3,9 @@ package dev.tern.core.sight;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Trace;
+import dev.tern.core.ActorId;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.data.StateQuery;
 import dev.tern.core.port.Loop;
 import java.util.HashMap;
 import java.util.List;
@@ -15,11 +17,13 @@ public final class CallMeters {
   /** Follows one attempt that was sampled, or is traced, to its answer. */
   public final class Probe {
     private final long beganNanos = loop.nanos();
+    private final ActorId actor;
     private final ActorMethod method;
     private final long weight;
     private final Tracer.@Nullable Leg leg;
 
-    private Probe(ActorMethod method, long weight, Tracer.@Nullable Leg leg) {
+    private Probe(ActorId actor, ActorMethod method, long weight, Tracer.@Nullable Leg leg) {
+      this.actor = actor;
       this.method = method;
       this.weight = weight;
       this.leg = leg;
@@ -36,6 +40,14 @@ public final class CallMeters {
             .computeIfAbsent(
                 new MethodName(method.type().name(), method.name()), _ -> new Histogram())
             .record((loop.nanos() - beganNanos) / 1000, weight);
+      }
+      // A caller repeats what could not reach the actor, which makes the actor no hotter.
+      boolean unreached =
+          answer instanceof Answer.Refused it
+              && (it.cause() == Answer.Cause.REGION_UNREACHABLE
+                  || it.cause() == Answer.Cause.NOT_OWNER);
+      if (weight > 0 && !unreached && !(method instanceof StateQuery)) {
+        heat.add(actor, weight);
       }
       if (leg != null) {
         leg.end(answer);
@@ -70,14 +82,11 @@ public final class CallMeters {
   }
 
   private Probe follow(CallMessage.Call call, ActorMethod method, boolean forwarded, long weight) {
-    if (weight > 0 && !forwarded) {
-      heat.add(call.actor(), weight);
-    }
     Tracer.Leg leg =
         call.trace() instanceof Trace parent
             ? tracer.begin(parent, method, call.actor(), forwarded)
             : null;
-    return new Probe(method, forwarded ? 0 : weight, leg);
+    return new Probe(call.actor(), method, forwarded ? 0 : weight, leg);
   }
 
   /** A copy, of all time. */

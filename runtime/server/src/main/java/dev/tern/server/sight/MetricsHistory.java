@@ -115,7 +115,7 @@ public final class MetricsHistory {
     HostStats stats = host.stats();
     return new MetricsInterval(
         (loop.wallMs() + MetricsInterval.MS / 4) / MetricsInterval.MS - 1,
-        stats.count(HostStats.Event.CALL),
+        stats.count(HostStats.Event.CALL) - stats.count(HostStats.Event.CALL_FROM_ABROAD),
         stats.count(HostStats.Event.CALL_REFUSED) + stats.count(HostStats.Event.CALL_IN_DOUBT),
         stats.backlog(),
         HistogramCounts.of(host.meters().latencies().values()),

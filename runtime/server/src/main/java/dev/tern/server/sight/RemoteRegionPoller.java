@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 final class RemoteRegionPoller {
   private static final long PATIENCE_MS = RegionPoller.PATIENCE_MS + 1500;
   private static final long TRY_NEXT_AFTER_MS = 800;
+  private static final long CUT_POLL_MS = 400;
 
   private final Endpoint loop;
   private final StatusRpc intercom;
@@ -51,16 +52,37 @@ final class RemoteRegionPoller {
     List<CompletableFuture<Word<A>>> words = new ArrayList<>();
     for (Topology.Region region : shown(topology)) {
       CompletableFuture<Optional<A>> answer = new CompletableFuture<>();
-      boolean cut = links.stream().anyMatch(it -> it.cut() && it.to().equals(region.name()));
-      if (cut || region.standing().gone()) {
+      if (isCut(links, region) || region.standing().gone()) {
         answer.complete(Optional.empty());
       } else {
         loop.scheduleMs(PATIENCE_MS, () -> answer.complete(Optional.empty()));
+        loop.scheduleMs(CUT_POLL_MS, () -> giveUpOnceCut(region, answer));
         askInTurn(region.id(), doors(region), topic, question, answer);
       }
       words.add(answer.thenApply(it -> new Word<>(region.name(), region.standing(), it)));
     }
     return words;
+  }
+
+  private static boolean isCut(List<ClusterOverview.Link> links, Topology.Region region) {
+    return links.stream().anyMatch(it -> it.cut() && it.to().equals(region.name()));
+  }
+
+  /** A question that left just after a cut would otherwise hold the news of that cut up. */
+  private <A> void giveUpOnceCut(Topology.Region region, CompletableFuture<Optional<A>> answer) {
+    if (!answer.isDone()) {
+      var _ =
+          subject
+              .ask(MetricsHistory::view)
+              .thenAcceptAsync(
+                  views -> {
+                    if (isCut(NodeReport.linksOf(views), region)) {
+                      answer.complete(Optional.empty());
+                    }
+                    loop.scheduleMs(CUT_POLL_MS, () -> giveUpOnceCut(region, answer));
+                  },
+                  loop::execute);
+    }
   }
 
   /** A region that has yet to join is in no topology, and must still see itself. */

@@ -18,8 +18,14 @@ function fill(element, attributes, children) {
   return element;
 }
 
+/** What the pointer is held down on. Were it replaced, there would be no click. */
+let pressed = null;
+addEventListener("pointerdown", (event) => (pressed = event.target));
+for (const end of ["pointerup", "pointercancel", "contextmenu"]) addEventListener(end, () => (pressed = null));
+
 /** Replaces an element's children. The focus passes to the one with the same `data-focus`. */
 export function redraw(id, children) {
+  if (byId(id).contains(pressed)) return;
   const focus = byId(id).contains(document.activeElement) && document.activeElement.dataset.focus;
   byId(id).replaceChildren(...children);
   [...byId(id).querySelectorAll("[data-focus]")].find((it) => it.dataset.focus === focus)?.focus({ preventScroll: true });

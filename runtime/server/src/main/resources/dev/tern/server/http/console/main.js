@@ -3,6 +3,7 @@ import { remember, showCharts } from "./charts.js";
 import { byId, html } from "./dom.js";
 import { showMap } from "./map.js";
 import { showNodes } from "./nodes.js";
+import { stateText } from "./state.js";
 
 const REFRESH_MS = 2000;
 const HISTORY_S = 300;
@@ -11,10 +12,14 @@ const HISTORY_S = 300;
 const heardAtMs = new Map();
 let inspected;
 
-async function get(path) {
+function ask(path) {
   // Not relative to the page's URL: fetch refuses one that was opened with a password in it.
   const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(8000) });
+  return fetch(url, { signal: AbortSignal.timeout(8000) });
+}
+
+async function get(path) {
+  const response = await ask(path);
   const body = await response.json();
   if (!response.ok) throw new Error(body.reason);
   return body;
@@ -78,13 +83,24 @@ function choose(type, key) {
   fields.key.value = key;
   inspected = { type, key };
   void inspect();
+  void readState(inspected);
+}
+
+/** A browser would take the keys "." and ".." out of a path. */
+const nameOf = ({ type, key }) => `${encodeURIComponent(type)}?key=${encodeURIComponent(key)}`;
+
+/** Once for each look-up, since a state may have megabytes. */
+async function readState(asked) {
+  byId("state").textContent = "";
+  const text = await ask(`v1/admin/actors/${nameOf(asked)}`).then(stateText).catch((failure) => failure.message);
+  if (asked === inspected) byId("state").textContent = text;
 }
 
 async function inspect() {
   const asked = inspected;
   if (!asked) return;
   try {
-    const actor = await get(`v1/inspect/${encodeURIComponent(asked.type)}/${encodeURIComponent(asked.key)}`);
+    const actor = await get(`v1/inspect/${nameOf(asked)}`);
     if (asked === inspected) showActor(actor);
   } catch (failure) {
     if (asked === inspected) byId("actor").replaceChildren(html("p", { class: "bad" }, failure.message));
