@@ -35,16 +35,16 @@ record ClockReading(
 
   static @Nullable ClockReading read(Input in) {
     long wallMs = in.readVarLong();
-    return wallMs == 0
-        ? null
-        : new ClockReading(
-            wallMs,
-            wallMs ^ in.readVarLong(),
-            in.readVarInt(),
-            wallMs ^ in.readVarLong(),
-            in.readVarLong(),
-            wallMs ^ in.readVarLong(),
-            DateLeaps.read(in));
+    if (wallMs == 0) {
+      return null;
+    }
+    long seenMs = wallMs ^ in.readVarLong();
+    int majorityAgeMs = in.readVarInt();
+    long believedMs = wallMs ^ in.readVarLong();
+    long floorMs = in.readVarLong();
+    long dateMs = believedMs ^ in.readVarLong();
+    return new ClockReading(
+        wallMs, seenMs, majorityAgeMs, believedMs, floorMs, dateMs, DateLeaps.read(in));
   }
 
   /** The times are nearly always the same, so only the bits that differ are sent. */
@@ -54,7 +54,7 @@ record ClockReading(
       out.writeVarLong(it.wallMs ^ it.seenMs).writeVarLong(it.majorityAgeMs);
       out.writeVarLong(it.wallMs ^ it.believedMs)
           .writeVarLong(it.floorMs)
-          .writeVarLong(it.wallMs ^ it.dateMs);
+          .writeVarLong(it.believedMs ^ it.dateMs);
       it.leaps.write(out);
     }
   }
