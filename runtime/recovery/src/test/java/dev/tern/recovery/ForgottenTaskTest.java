@@ -100,7 +100,7 @@ final class ForgottenTaskTest {
   void norDoesTheOwnRetryOfAPatientClient() {
     drill.confirm("west", SingleProbeRef.Requests.look("ana").withMoveHere());
     drill.confirm("east", SingleProbeRef.Requests.look("ana"));
-    drill.confirm("west", SingleProbeRef.Requests.look("bo").withMoveHere());
+    drill.confirm("west", SingleProbeRef.Requests.look("bo"));
     SimClient patient =
         drill.region("east").connect(CallerSettings.defaults().withRetries(1500, 20, 5000, false));
     drill.world.runForMs(2000);
@@ -121,7 +121,7 @@ final class ForgottenTaskTest {
   void norDoesAFirstAttemptThatWasHeldUpWhileItsRetryRan() {
     drill.confirm("west", SingleProbeRef.Requests.look("ana").withMoveHere());
     drill.confirm("east", SingleProbeRef.Requests.look("ana"));
-    drill.confirm("west", SingleProbeRef.Requests.look("bo").withMoveHere());
+    drill.confirm("west", SingleProbeRef.Requests.look("bo"));
     // Routes date a call by their own process's monotonic clock.
     SimProcess sender = drill.client("east").process();
     Network network = drill.cluster.internet().bind(sender, new Address("east", "sender", 0, 0));

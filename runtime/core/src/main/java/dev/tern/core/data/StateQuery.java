@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
 /** A query that every type has, and that the runtime answers. */
 public record StateQuery(ActorType<?> type, int id) implements ActorMethod {
   /** Its result is an {@link ActorRow}. With any argument, that has no state. */
-  public static final int GET = 1;
+  public static final int GET = 16;
 
   /** From a {@link ScanRange} to a {@link ShardRows}. The actor's key only names the shard. */
-  public static final int SCAN = 2;
+  public static final int SCAN = 17;
 
   /** The values of added fields, which a client needs to load a state as its host would. */
-  public static final int ADDED_FIELDS = 3;
+  public static final int ADDED_FIELDS = 18;
 
   /** Null unless the id is one of the above. A method of the type's own comes first. */
   public static @Nullable StateQuery of(@Nullable ActorType<?> type, int id) {

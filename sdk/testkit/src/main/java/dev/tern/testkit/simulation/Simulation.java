@@ -65,6 +65,7 @@ public final class Simulation {
   final HistoryRecorder recorder;
   final SimWorkload workload;
   private final WatchWorkload audience;
+  private final ExportWorkload exports;
   private final StopInjector stops;
   private final HeldAttempts held;
   final Nemesis nemesis;
@@ -108,6 +109,7 @@ public final class Simulation {
             });
     this.workload = new SimWorkload(world, recorder, shape.magnitude());
     this.audience = new WatchWorkload(world, recorder, workload::clients);
+    this.exports = new ExportWorkload(world, recorder, workload::clients);
     this.nemesis = new Nemesis(cluster, shape, workload::connect);
   }
 
@@ -194,6 +196,10 @@ public final class Simulation {
     if (seed % 3 == 0) {
       audience.runUntilMs(world.millis() + 1000 + shape.stormMs());
     }
+    // The clients of a secured run are no operators.
+    if (seed % 8 == 4) {
+      exports.beginWithinMs(1000 + shape.stormMs());
+    }
     if (hasMarket(seed)) {
       market = new Market(cluster, workload::clients);
       market.runUntilMs(world.millis() + 1000 + shape.stormMs());
@@ -229,6 +235,7 @@ public final class Simulation {
     awaitReady();
     world.runForMs(AFTERMATH_MS);
     await(this::openOperations);
+    await(exports::unfinished);
     List<Supplier<Operation>> appends = new ArrayList<>();
     List<Supplier<Operation>> reads = new ArrayList<>();
     for (ProbedActor subject : recorder.operations().keySet()) {

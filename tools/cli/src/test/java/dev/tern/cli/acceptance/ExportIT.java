@@ -146,7 +146,6 @@ class ExportIT {
   }
 
   private static <T> T served(Supplier<CompletableFuture<T>> call) {
-    return until("an answer", call::get, it -> it.handle((_, failure) -> failure == null).join())
-        .join();
+    return until("an answer", call, it -> it.handle((_, failure) -> failure == null).join()).join();
   }
 }

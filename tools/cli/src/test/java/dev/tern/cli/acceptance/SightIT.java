@@ -87,7 +87,7 @@ class SightIT {
   @Test
   @Order(1)
   void aTraceFollowsATaskToItsCallsAndAcrossRegions() {
-    insist(() -> PlayerRef.of(cluster.client("oregon"), "ana").gold());
+    insist(() -> PlayerRef.of(cluster.client("oregon"), "ana").moveHere().gold());
     insist(() -> MatchRef.of(cluster.client("virginia"), "final").enter("ana"));
     insist(() -> MatchRef.of(cluster.client("virginia"), "final").standings());
     assertThat(collector.spans()).isEmpty();
