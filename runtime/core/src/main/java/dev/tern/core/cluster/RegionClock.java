@@ -22,7 +22,7 @@ public final class RegionClock {
   /** Clocks that differ by less agree, and a smaller step is believed at once. */
   static final long LEAST_STEP_MS = 2000;
 
-  /** The nodes of a region mostly see a leap themselves, so only some readings carry the leaps. */
+  /** Nodes mostly see a leap themselves, so only some readings carry the leaps. */
   private static final long LEAPS_EVERY_MS = 10_000;
 
   private static final long LEAPS_FOR_MS = 1200;
@@ -74,7 +74,7 @@ public final class RegionClock {
     return reading(Math.floorMod(loop.millis(), LEAPS_EVERY_MS) < LEAPS_FOR_MS);
   }
 
-  /** The same for a node of another region, which must hear of leaps as soon as a link heals. */
+  /** The same for a node that has been out of reach, and must hear of leaps at once. */
   ClockReading readWithLeaps() {
     return reading(true);
   }

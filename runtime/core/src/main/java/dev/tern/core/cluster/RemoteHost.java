@@ -116,6 +116,8 @@ final class RemoteHost {
                 nowMs,
                 theirSentMs,
                 heldMs,
-                tellsTime ? clock.readWithLeaps() : null));
+                !tellsTime
+                    ? null
+                    : kind == Ping.Kind.ROUTINE ? clock.read() : clock.readWithLeaps()));
   }
 }
