@@ -111,8 +111,8 @@ final class BackupGapsTest {
   @Test
   void aLetterThatWasConfirmedBeforeTheBackupBeganGetsItsTurn() {
     deployTheMarket(drill);
-    version(drill, "south", friend);
-    version(drill, "west", giver);
+    drill.call("south", SingleTraderRef.Requests.books(friend).withMoveHere());
+    drill.call("west", SingleTraderRef.Requests.books(giver).withMoveHere());
     SimLinks.Cut cut = drill.silence("west", "south");
     give();
 
@@ -126,7 +126,7 @@ final class BackupGapsTest {
   @Test
   void aLetterThatIsAcknowledgedJustAsTheBackupBeginsIsKept() {
     deployTheMarket(drill);
-    version(drill, "south", friend);
+    drill.call("south", SingleTraderRef.Requests.books(friend).withMoveHere());
     // The letter is on its way, and its receiver's record slow to read, until after his shard is.
     drill.region("south").nodes().forEach(SimNode::crash);
     drill.region("south").nodes().forEach(SimNode::start);
@@ -147,7 +147,7 @@ final class BackupGapsTest {
   @Test
   void aLetterOfAnUpdateThatTheBackupLacksIsNotInItsReceiverEither() {
     deployTheMarket(drill);
-    version(drill, "west", giver);
+    drill.call("west", SingleTraderRef.Requests.books(giver).withMoveHere());
     CompletableFuture<BackupManifest> backup = begin();
     assertThat(drill.world.runUntil(() -> folder().files().exists("shard-0000.gz"), 5000)).isTrue();
     Gift back = new Gift(1, friend, giver, 30, Fate.WELCOME);
@@ -160,7 +160,7 @@ final class BackupGapsTest {
   @Test
   void lettersStayPutThroughAFailoverAndGoOnAfterTheBackup() {
     deployTheMarket(drill);
-    version(drill, "south", friend);
+    drill.call("south", SingleTraderRef.Requests.books(friend).withMoveHere());
     CompletableFuture<BackupManifest> backup = begin();
     drill.world.runForMs(1000);
     give();
@@ -175,7 +175,7 @@ final class BackupGapsTest {
   @Test
   void lettersGoOnWhileTheCommandIsAwayAndItThenBeginsAgain() {
     deployTheMarket(drill);
-    version(drill, "south", friend);
+    drill.call("south", SingleTraderRef.Requests.books(friend).withMoveHere());
     CompletableFuture<BackupManifest> backup = begin();
     drill.world.runForMs(1000);
     SimLinks.Cut away = (from, _) -> from.name().equals("operator");
@@ -192,7 +192,7 @@ final class BackupGapsTest {
   @Test
   void oneBackupOfRegionsThatAreNamedLosesNoLetter() {
     deployTheMarket(drill);
-    version(drill, "south", friend);
+    drill.call("south", SingleTraderRef.Requests.books(friend).withMoveHere());
     CompletableFuture<BackupManifest> backup = begin("east", "west", "south");
     drill.world.runForMs(1000);
     give();
@@ -207,7 +207,7 @@ final class BackupGapsTest {
   void aBackupOfEachRegionIsRefusedAndOneOfAllThenLosesNothing() {
     deployTheMarket(drill);
     Request archive = ArchiveRef.Requests.contents("archive");
-    drill.call("east", archive);
+    drill.call("east", archive.withMoveHere());
     drill.call("west", SingleTraderRef.Requests.close("ana", 60_000));
 
     BackupFolder ofEast = drill.backUp(parent.resolve("east"), "east");

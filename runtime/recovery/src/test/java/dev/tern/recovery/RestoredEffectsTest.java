@@ -37,8 +37,8 @@ final class RestoredEffectsTest {
     String friend = drill.client("south").caller().mintKey();
     confirm("west", Requests.plan("sleeper", new Plan(1, "wake", 120_000, true)));
     confirm("west", Requests.close("gone", 0));
-    confirm("west", Requests.books("giver"));
-    confirm("east", Requests.books("fan"));
+    confirm("west", Requests.books("giver").withMoveHere());
+    confirm("east", Requests.books("fan").withMoveHere());
     SimLinks.Cut cut = drill.silence("west", "south");
     confirm("west", Requests.give("giver", new Gift(2, "giver", friend, 30, Fate.WELCOME)));
     BackupFolder backup = drill.backUp(folder, "west");
@@ -61,7 +61,7 @@ final class RestoredEffectsTest {
   @Test
   void aRestoredActorsLettersAreNewEvenIfItsLostRegionsClockRanAhead(@TempDir Path folder) {
     String friend = drill.client("south").caller().mintKey();
-    confirm("west", Requests.books("giver"));
+    confirm("west", Requests.books("giver").withMoveHere());
     BackupFolder backup = drill.backUp(folder, "west");
     drill.region("west").nodes().forEach(node -> node.process().stepWallClock(86_400_000));
     // A node takes that for a suspension, and refuses updates for a moment.
@@ -80,7 +80,7 @@ final class RestoredEffectsTest {
 
   @Test
   void aBackupHoldsDeadLetters(@TempDir Path folder) {
-    confirm("east", ArchiveRef.Requests.contents("archive"));
+    confirm("east", ArchiveRef.Requests.contents("archive").withMoveHere());
     confirm("west", Requests.give("giver", new Gift(1, "giver", "friend", 1, Fate.CURSED)));
     drill.world.runForMs(5000);
     BackupFolder backup = drill.backUp(folder, "west");

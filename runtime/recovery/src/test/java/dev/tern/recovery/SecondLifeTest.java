@@ -43,7 +43,7 @@ final class SecondLifeTest {
     deployTheMarket(drill);
     String newcomer = traderIn(0);
     String friend = traderIn(1023);
-    versionOf(drill, friend);
+    drill.call("east", SingleTraderRef.Requests.books(friend).withMoveHere());
 
     // The newcomer signs up just after his shard has been read, and goes on giving.
     BackupFolder backup = new BackupFolder(folder.resolve("backup"));

@@ -78,7 +78,7 @@ final class LostChildTaskTest {
 
   private void loseTheAgentsLogOncePaid(String order) {
     SimStore store = east.store();
-    call(client, TreasuryRef.Requests.balance(AGENT.key()));
+    call(client, TreasuryRef.Requests.balance(AGENT.key()).withMoveHere());
     SimStore.Copy older = store.copy();
     client.caller().call(payment(order), _ -> {});
     assertThat(

@@ -77,6 +77,7 @@ final class ManyVerdictsTest {
   @BeforeEach
   void theWestHasTheSequencerAndTheEastACopy() {
     scenario.deploy(new Catalog(List.of(TYPE)));
+    scenario.call(scenario.inWest, built(Requests.sum("w").withView(View.LATEST).withMoveHere()));
     assertThat(sum(scenario.inWest)).isZero();
     scenario.call(scenario.inEast, built(Requests.sum("w")));
     scenario.world.runForMs(2000);

@@ -46,6 +46,7 @@ final class NestedTaskTest {
             List.of(),
             Services.NONE.with(OutsideWorld.class, new OutsideWorld(scenario.world.random()))));
     scenario.world.runForMs(12_000);
+    scenario.call(scenario.inEast, WalletRef.Requests.postings("pool").withMoveHere());
     assertThat(postingsOfPool()).isEmpty();
     scenario
         .cluster

@@ -50,7 +50,10 @@ final class PlayersTaskTest {
   PlayersTaskTest() {
     scenario.cluster.secure(RULES, VerifiedToken.OPEN);
     scenario.deploy(catalog);
-    List.of("till", "a", "b").forEach(this::jobsIn);
+    List.of("till", "a", "b")
+        .forEach(
+            it ->
+                scenario.settled(scenario.inEast, WalletRef.Requests.postings(it).withMoveHere()));
   }
 
   @Test

@@ -80,6 +80,7 @@ final class RetentionTest {
     String key = scenario.inEast.caller().mintKey();
     Request look = SingleProbeRef.Requests.look(key);
     Request once = SingleProbeRef.Requests.append(key, 1, 0).withIdempotencyKey("once");
+    scenario.call(scenario.inEast, look.withMoveHere());
     scenario.call(scenario.inWest, look);
     scenario.west.nodes().getFirst().process().pause(40 * MINUTE_MS);
     // The east's pings are ahead of the call, so on waking it seems within reach.

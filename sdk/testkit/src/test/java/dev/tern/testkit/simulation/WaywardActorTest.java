@@ -199,6 +199,7 @@ final class WaywardActorTest {
   private void deploy(Instances instances) {
     type = new Build(instances);
     scenario.deploy(new Catalog(List.of(type)));
+    end(scenario.inWest, Requests.sum(key).withView(View.LATEST).withMoveHere());
     sum();
   }
 
