@@ -16,8 +16,8 @@ public record ActorRow(ActorId actor, Presence presence, long version, byte[] st
     ABSENT,
     LIVE,
     DELETED,
-    /** It has left the region that was read. */
-    MOVED;
+    /** It has left the region that was read, or is in a trade, so it must be asked for by name. */
+    UNSETTLED;
 
     private static final Presence[] ALL = values();
   }
@@ -31,8 +31,8 @@ public record ActorRow(ActorId actor, Presence presence, long version, byte[] st
         : new ActorRow(actor, Presence.LIVE, version, state);
   }
 
-  public static ActorRow moved(ActorId actor) {
-    return new ActorRow(actor, Presence.MOVED, 0, NO_STATE);
+  public static ActorRow unsettled(ActorId actor) {
+    return new ActorRow(actor, Presence.UNSETTLED, 0, NO_STATE);
   }
 
   public boolean exists() {

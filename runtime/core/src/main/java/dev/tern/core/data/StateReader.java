@@ -99,7 +99,7 @@ public final class StateReader {
     List<CompletableFuture<?>> asked = new ArrayList<>();
     for (int i = 0; i < rows.size(); i++) {
       int index = i;
-      if (rows.get(i).presence() == ActorRow.Presence.MOVED) {
+      if (rows.get(i).presence() == ActorRow.Presence.UNSETTLED) {
         String key = rows.get(i).actor().key();
         asked.add(get(type, key, range.states()).thenAccept(it -> rows.set(index, it)));
       }

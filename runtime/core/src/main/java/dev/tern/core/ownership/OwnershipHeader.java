@@ -50,9 +50,13 @@ public record OwnershipHeader(Standing standing, Location location) {
     Input in = new Input(image.header());
     OwnershipHeader header = read(in);
     if (header.standing != Standing.RESIDENT && header.location.generation() > 1) {
-      return ActorRow.moved(actor);
+      return ActorRow.unsettled(actor);
     }
     long version = header.standing == Standing.POINTER ? 0 : in.readVarLong();
+    // A trade that holds it may have been confirmed already.
+    if (header.standing != Standing.POINTER && (partsIn(in) & OwnedActor.HAS_TRADES) != 0) {
+      return ActorRow.unsettled(actor);
+    }
     return ActorRow.of(actor, version, LiveState.isDeleted(image.state()), image.state());
   }
 
@@ -63,8 +67,13 @@ public record OwnershipHeader(Standing standing, Location location) {
       return false;
     }
     in.readVarLong();
-    in.readVarLong();
-    return (in.readByte() & OwnedActor.HAS_AFFAIRS) != 0;
+    return (partsIn(in) & OwnedActor.HAS_AFFAIRS) != 0;
+  }
+
+  /** Given what follows the version, the flags of the header's other parts. */
+  private static int partsIn(Input rest) {
+    rest.readVarLong();
+    return rest.readByte();
   }
 
   /** Where a stored actor went, or null if it is still held here. */
