@@ -10,6 +10,8 @@ import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Check;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.StateQuery;
 import dev.tern.core.directory.Location;
 import dev.tern.core.effects.ActorEffects;
 import dev.tern.core.effects.DeliveryProgress;
@@ -37,7 +39,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   private static final int HAS_SEQUENCER = 1;
 
   static final int HAS_AFFAIRS = 2;
-  private static final int HAS_TRADES = 4;
+  static final int HAS_TRADES = 4;
 
   /**
    * Calls that would take longer together run as they arrive, where the host's intake sees what
@@ -47,6 +49,8 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
 
   /** That is a guess from earlier calls. This bounds a run of calls that prove much slower. */
   private static final long LONGEST_PASS_NANOS = 100_000_000;
+
+  private static final long HELD_POLL_MS = 20;
 
   private final OwnershipRecord home;
   private final Shard shard;
@@ -152,6 +156,10 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       attempt.answer(trouble);
       return;
     }
+    if (attempt.method() instanceof StateQuery) {
+      showState(attempt);
+      return;
+    }
     if (sequencer != null && type.instances() == Instances.SINGLE) {
       attempt.refuse(
           Answer.Cause.STORE_UNAVAILABLE,
@@ -187,6 +195,29 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
                     attempt.answerAfterCommit(memory.answerTo(attempt.call()));
                   }
                 }));
+  }
+
+  /** Answers a query of an actor that is nowhere, from an empty one that is never saved. */
+  static void queryAbsent(OwnershipRecord home, Shard shard, ActorType<?> type, CallAttempt query) {
+    OwnedActor empty = new OwnedActor(home, shard, type, home.id());
+    empty.sequencer = null;
+    empty.call(query);
+  }
+
+  private void showState(CallAttempt attempt) {
+    if (isHeld()) {
+      shard.schedule(HELD_POLL_MS, home.pinned(() -> home.call(attempt)));
+      return;
+    }
+    ActorRow row =
+        ActorRow.of(id, version, LiveState.isDeleted(savedState()), savedState())
+            .withStateIf(attempt.call().arguments().length == 0);
+    Answer answer = new Answer.Confirmed(version, row.write(new Output(row.sizeBytes())).toBytes());
+    if (home.settled()) {
+      attempt.answerAfterCheck(answer);
+    } else {
+      attempt.answerAfterCommit(answer);
+    }
   }
 
   boolean hasQueued(CallId call) {

@@ -2,7 +2,10 @@ package dev.tern.core.ownership;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.data.ActorRow;
 import dev.tern.core.directory.Location;
+import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +44,22 @@ public record OwnershipHeader(Standing standing, Location location) {
     return in.readVarLong();
   }
 
+  /** A stored actor or pointer, as an operator sees it. A claim alone says nothing of an actor. */
+  public static ActorRow rowOf(ActorId actor, byte[] stored) {
+    StoredState image = StoredState.load(stored);
+    Input in = new Input(image.header());
+    OwnershipHeader header = read(in);
+    if (header.standing != Standing.RESIDENT && header.location.generation() > 1) {
+      return ActorRow.unsettled(actor);
+    }
+    long version = header.standing == Standing.POINTER ? 0 : in.readVarLong();
+    // A trade that holds it may have been confirmed already.
+    if (header.standing != Standing.POINTER && (partsIn(in) & OwnedActor.HAS_TRADES) != 0) {
+      return ActorRow.unsettled(actor);
+    }
+    return ActorRow.of(actor, version, LiveState.isDeleted(image.state()), image.state());
+  }
+
   /** Whether a stored actor has ever had a letter, a reminder or a timer. */
   public static boolean hasAffairs(byte[] stored) {
     Input in = new Input(StoredState.load(stored).header());
@@ -48,8 +67,13 @@ public record OwnershipHeader(Standing standing, Location location) {
       return false;
     }
     in.readVarLong();
-    in.readVarLong();
-    return (in.readByte() & OwnedActor.HAS_AFFAIRS) != 0;
+    return (partsIn(in) & OwnedActor.HAS_AFFAIRS) != 0;
+  }
+
+  /** Given what follows the version, the flags of the header's other parts. */
+  private static int partsIn(Input rest) {
+    rest.readVarLong();
+    return rest.readByte();
   }
 
   /** Where a stored actor went, or null if it is still held here. */

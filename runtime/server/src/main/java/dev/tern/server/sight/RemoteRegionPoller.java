@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 final class RemoteRegionPoller {
   private static final long PATIENCE_MS = RegionPoller.PATIENCE_MS + 1500;
   private static final long TRY_NEXT_AFTER_MS = 800;
+  private static final long CUT_POLL_MS = 400;
 
   /** A dial and a question, over the longest link. */
   private static final long PING_PATIENCE_MS = 1200;
@@ -77,7 +78,7 @@ final class RemoteRegionPoller {
     List<CompletableFuture<Word<A>>> words = new ArrayList<>();
     for (Topology.Region region : shown(topology)) {
       CompletableFuture<Optional<A>> answer = new CompletableFuture<>();
-      boolean cut = links.stream().anyMatch(it -> it.cut() && it.to().equals(region.name()));
+      boolean cut = isCut(links, region);
       if ((cut && !pingSilent) || region.standing().gone()) {
         answer.complete(Optional.empty());
       } else {
@@ -85,11 +86,35 @@ final class RemoteRegionPoller {
         askInTurn(region.id(), doors(region), topic, question, answer);
         if (cut) {
           giveUpUnlessItRuns(region, () -> answer.complete(Optional.empty()));
+        } else {
+          loop.scheduleMs(CUT_POLL_MS, () -> giveUpOnceCut(region, answer));
         }
       }
       words.add(answer.thenApply(it -> new Word<>(region.name(), region.standing(), it)));
     }
     return words;
+  }
+
+  private static boolean isCut(List<ClusterOverview.Link> links, Topology.Region region) {
+    return links.stream().anyMatch(it -> it.cut() && it.to().equals(region.name()));
+  }
+
+  /** A question that left just after a cut would otherwise hold the news of that cut up. */
+  private <A> void giveUpOnceCut(Topology.Region region, CompletableFuture<Optional<A>> answer) {
+    if (!answer.isDone()) {
+      var _ =
+          subject
+              .ask(MetricsHistory::view)
+              .thenAcceptAsync(
+                  views -> {
+                    if (isCut(NodeReport.linksOf(views), region)) {
+                      giveUpUnlessItRuns(region, () -> answer.complete(Optional.empty()));
+                    } else {
+                      loop.scheduleMs(CUT_POLL_MS, () -> giveUpOnceCut(region, answer));
+                    }
+                  },
+                  loop::execute);
+    }
   }
 
   private void giveUpUnlessItRuns(Topology.Region region, Runnable giveUp) {
