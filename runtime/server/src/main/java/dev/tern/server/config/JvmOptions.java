@@ -9,9 +9,13 @@ public final class JvmOptions {
 
   private JvmOptions() {}
 
-  /** Prints the recommended options, for a script that launches a node. */
+  /** Prints the recommended options, one a line, for a script that launches a node. */
   static void main() {
-    System.out.println(String.join(" ", recommended()));
+    recommended().forEach(System.out::println);
+    AotCache.ofInstallation()
+        .filter(AotCache::exists)
+        .map(AotCache::option)
+        .ifPresent(System.out::println);
   }
 
   /**
