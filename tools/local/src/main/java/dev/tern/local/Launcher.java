@@ -5,6 +5,7 @@ import dev.tern.local.ClusterState.Seat;
 import dev.tern.local.shim.Shim;
 import dev.tern.local.shim.ShimLibrary;
 import dev.tern.local.wan.LinkEmulator;
+import dev.tern.server.config.AotCache;
 import dev.tern.server.config.JvmOptions;
 import java.io.File;
 import java.io.IOException;
@@ -57,16 +58,31 @@ final class Launcher {
             .filter(Files::exists)
             .filter(entry -> ledger.spec.apps().isEmpty() || !holdsActors(entry));
     var copies = new ArrayList<String>();
-    for (Path entry : Stream.concat(ledger.spec.apps().stream(), own).toList()) {
+    List<String> cached = cachedCode(ledger.spec);
+    Stream<Path> toCopy = cached.isEmpty() ? own : own.filter(Launcher::holdsActors);
+    for (Path entry : Stream.concat(ledger.spec.apps().stream(), toCopy).toList()) {
       Path copy = lib.resolve(copies.size() + "-" + entry.getFileName());
       FileTrees.copy(entry, copy);
       copies.add(copy.toString());
     }
+    copies.addAll(ledger.spec.apps().size(), cached);
     ledger.classPath = copies;
     ledger.appEntries = ledger.spec.apps().size();
     if (ledger.spec.faultShim()) {
       compileShim();
     }
+  }
+
+  /** An AOT cache fits only the very jars that it was made from, so those are used in place. */
+  private static List<String> cachedCode(ClusterSpec spec) {
+    return AotCache.ofInstallation()
+        .filter(cache -> namesCache(spec) || (!spec.attached() && cache.exists()))
+        .map(AotCache::classPath)
+        .orElse(List.of());
+  }
+
+  private static boolean namesCache(ClusterSpec spec) {
+    return spec.jvmOptions().stream().anyMatch(it -> it.startsWith("-XX:AOT"));
   }
 
   /** Copies other apps beside the code that runs, for the processes that start from now on. */
@@ -160,6 +176,13 @@ final class Launcher {
       options.add("-XX:TieredStopAtLevel=1");
     }
     options.add("-Djava.io.tmpdir=" + scratch);
+    AotCache.ofInstallation()
+        .filter(
+            cache ->
+                !namesCache(ledger.spec)
+                    && cache.exists()
+                    && ledger.classPath.containsAll(cache.classPath()))
+        .ifPresent(cache -> options.add(cache.option()));
     options.addAll(ledger.spec.jvmOptions());
     List<String> command = java(ledger, options);
     command.addAll(List.of(JvmOptions.MAIN_CLASS, folder.config(seat).toString()));
