@@ -9,6 +9,7 @@ FROM eclipse-temurin:25-jre
 
 ADD tern-*.tar.gz /opt/
 RUN mv /opt/tern-* /opt/tern \
+ && /opt/tern/bin/tern train \
  && useradd --system --uid 10001 tern \
  && install -d -o tern /var/lib/tern
 

@@ -42,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       BenchSocketsCommand.class,
       NodeCommand.class,
+      TrainCommand.class,
       InitCommand.class,
       AcceptLossCommand.class,
       VouchCommand.class,

@@ -10,6 +10,7 @@ import dev.tern.bench.workload.Workload;
 import dev.tern.bench.world.WorkloadModel;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.RegionSpec;
+import dev.tern.server.config.AotCache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -135,6 +136,7 @@ public final class ClusterSizing {
     if (options.defaults() || busiestNodePerS(world) >= WORTH_OPTIMIZING_PER_S) {
       all.add("-XX:TieredStopAtLevel=4");
     }
+    options.cache().filter(AotCache::exists).map(AotCache::option).ifPresent(all::add);
     all.addAll(options.jvmOptions());
     return all;
   }

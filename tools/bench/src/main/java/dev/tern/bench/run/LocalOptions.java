@@ -1,5 +1,6 @@
 package dev.tern.bench.run;
 
+import dev.tern.server.config.AotCache;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Optional;
  * @param force whether to run what does not seem to fit the machine
  * @param defaults whether to leave every setting as a user gets it, and tune none to the workload
  * @param secured whether nodes and clients use TLS and tokens
+ * @param cache what nodes start with, which is made first if need be
  */
 public record LocalOptions(
     int nodes,
@@ -34,4 +36,5 @@ public record LocalOptions(
     boolean measureHeap,
     boolean force,
     boolean defaults,
-    boolean secured) {}
+    boolean secured,
+    Optional<AotCache> cache) {}

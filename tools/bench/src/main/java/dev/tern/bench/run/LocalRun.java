@@ -25,6 +25,7 @@ import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
 import dev.tern.local.LocalNode;
 import dev.tern.local.NodeState;
+import dev.tern.server.config.AotCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -83,6 +84,7 @@ public final class LocalRun {
     if (!options.force()) {
       layout.requireRoom(options.parent());
     }
+    trainIfNeeded(options, say);
     WorkloadModel world = new WorkloadModel(workload, scale);
     ClusterSpec spec = layout.spec(world);
     LocalCluster cluster =
@@ -102,6 +104,18 @@ public final class LocalRun {
         Runtime.getRuntime().removeShutdownHook(onInterrupt);
       } catch (IllegalStateException _) {
         // Ctrl-C came first, and the hook has run.
+      }
+    }
+  }
+
+  private static void trainIfNeeded(LocalOptions options, Consumer<String> say)
+      throws InterruptedException {
+    if (options.cache().orElse(null) instanceof AotCache cache && !cache.exists()) {
+      say.accept("running 'tern train', which takes a minute once for each build");
+      try {
+        Training.run(cache, List.of(), options.parent(), options.basePort());
+      } catch (IOException | LocalClusterException e) {
+        say.accept("the nodes will be untrained: " + e.getMessage());
       }
     }
   }

@@ -69,6 +69,7 @@ class LocalRunIT {
         false,
         true,
         false,
-        false);
+        false,
+        Optional.empty());
   }
 }

@@ -2,6 +2,7 @@ package dev.tern.cli.bench;
 
 import dev.tern.bench.run.LocalOptions;
 import dev.tern.bench.run.LocalRun;
+import dev.tern.server.config.AotCache;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -102,6 +103,13 @@ public final class BenchCommand extends BenchStep {
   @Option(names = "--secure", description = "Use TLS everywhere, and signed tokens.")
   boolean secure;
 
+  // Saves a minute for each new build. Off, since nodes are installed with the cache, and without
+  // it
+  // their compilers work for half as long again. Turn it on to try many builds, or to measure an
+  // installation that was not trained. See journal/jit.md.
+  @Option(names = "--untrained", description = "Start nodes without the cache of 'tern train'.")
+  boolean untrained;
+
   @Override
   boolean run() throws IOException, InterruptedException {
     LocalOptions options =
@@ -119,7 +127,8 @@ public final class BenchCommand extends BenchStep {
             measureHeap,
             force,
             settings.defaults,
-            secure);
+            secure,
+            untrained ? Optional.empty() : AotCache.ofInstallation());
     return publish(
         LocalRun.run(given.workload(), given.scaleOnOneMachine(), options, this::say), report);
   }
