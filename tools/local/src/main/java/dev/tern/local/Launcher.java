@@ -131,7 +131,10 @@ final class Launcher {
   void startEmulator(ClusterState ledger) {
     Ports ports = ledger.ports();
     requireFreeEmulatorPorts(ledger);
-    List<String> command = java(ledger, EMULATOR_OPTIONS);
+    // The jars of a release's AOT cache are a node's, and lack this module.
+    List<String> code = new ArrayList<>(ledger.ternsCode());
+    code.add(ClusterSpec.appOf(LinkEmulator.class).toString());
+    List<String> command = java(code, EMULATOR_OPTIONS);
     command.add(LinkEmulator.class.getName());
     command.add(Integer.toString(ports.emulatorProxy()));
     command.add(Integer.toString(ports.emulatorControl()));
@@ -184,7 +187,7 @@ final class Launcher {
                     && ledger.classPath.containsAll(cache.classPath()))
         .ifPresent(cache -> options.add(cache.option()));
     options.addAll(ledger.spec.jvmOptions());
-    List<String> command = java(ledger, options);
+    List<String> command = java(ledger.ternsCode(), options);
     command.addAll(List.of(JvmOptions.MAIN_CLASS, folder.config(seat).toString()));
 
     seat.process =
@@ -235,14 +238,14 @@ final class Launcher {
     return folder.lib().resolve("shim");
   }
 
-  private static List<String> java(ClusterState ledger, List<String> options) {
+  private static List<String> java(List<String> classPath, List<String> options) {
     var command =
         new ArrayList<>(
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Djava.net.preferIPv4Stack=true"));
     command.addAll(options);
-    command.addAll(List.of("-cp", String.join(File.pathSeparator, ledger.ternsCode())));
+    command.addAll(List.of("-cp", String.join(File.pathSeparator, classPath)));
     return command;
   }
 }
