@@ -1,10 +1,14 @@
 package dev.tern.server.config;
 
 import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.zip.CRC32C;
 
 /**
  * The JDK's ahead-of-time cache for one installation of Tern: a node's classes, already linked, and
@@ -21,8 +25,29 @@ public record AotCache(Path file, List<String> classPath) {
     if (folder == null || classPath == null) {
       return Optional.empty();
     }
-    Path file = Path.of(folder, "node-" + Runtime.version() + ".aot");
-    return Optional.of(new AotCache(file, List.of(classPath.split(File.pathSeparator))));
+    return Optional.of(of(Path.of(folder), List.of(classPath.split(File.pathSeparator))));
+  }
+
+  /**
+   * The name changes with the jars. JDK 25.0.3 accepts a cache though a jar has changed since, and
+   * after an upgrade in place it would run the old classes.
+   */
+  static AotCache of(Path folder, List<String> classPath) {
+    CRC32C sum = new CRC32C();
+    try {
+      for (Path jar : classPath.stream().map(Path::of).toList()) {
+        String name = jar.getFileName() + " " + Files.size(jar);
+        sum.update(name.getBytes(StandardCharsets.UTF_8));
+        // A library's name has its version, but many builds of Tern share one.
+        if (name.startsWith("tern-")) {
+          sum.update(Files.readAllBytes(jar));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read Tern's jars", e);
+    }
+    String name = "node-" + Runtime.version() + "-" + Long.toHexString(sum.getValue()) + ".aot";
+    return new AotCache(folder.resolve(name), classPath);
   }
 
   public boolean exists() {
