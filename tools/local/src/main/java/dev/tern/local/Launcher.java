@@ -5,6 +5,7 @@ import dev.tern.local.ClusterState.Seat;
 import dev.tern.local.shim.Shim;
 import dev.tern.local.shim.ShimLibrary;
 import dev.tern.local.wan.LinkEmulator;
+import dev.tern.server.config.AotCache;
 import dev.tern.server.config.JvmOptions;
 import java.io.File;
 import java.io.IOException;
@@ -57,16 +58,31 @@ final class Launcher {
             .filter(Files::exists)
             .filter(entry -> ledger.spec.apps().isEmpty() || !holdsActors(entry));
     var copies = new ArrayList<String>();
-    for (Path entry : Stream.concat(ledger.spec.apps().stream(), own).toList()) {
+    List<String> cached = cachedCode(ledger.spec);
+    Stream<Path> toCopy = cached.isEmpty() ? own : own.filter(Launcher::holdsActors);
+    for (Path entry : Stream.concat(ledger.spec.apps().stream(), toCopy).toList()) {
       Path copy = lib.resolve(copies.size() + "-" + entry.getFileName());
       FileTrees.copy(entry, copy);
       copies.add(copy.toString());
     }
+    copies.addAll(ledger.spec.apps().size(), cached);
     ledger.classPath = copies;
     ledger.appEntries = ledger.spec.apps().size();
     if (ledger.spec.faultShim()) {
       compileShim();
     }
+  }
+
+  /** An AOT cache fits only the very jars that it was made from, so those are used in place. */
+  private static List<String> cachedCode(ClusterSpec spec) {
+    return AotCache.ofInstallation()
+        .filter(cache -> namesCache(spec) || (!spec.attached() && cache.exists()))
+        .map(AotCache::classPath)
+        .orElse(List.of());
+  }
+
+  private static boolean namesCache(ClusterSpec spec) {
+    return spec.jvmOptions().stream().anyMatch(it -> it.startsWith("-XX:AOT"));
   }
 
   /** Copies other apps beside the code that runs, for the processes that start from now on. */
@@ -115,7 +131,10 @@ final class Launcher {
   void startEmulator(ClusterState ledger) {
     Ports ports = ledger.ports();
     requireFreeEmulatorPorts(ledger);
-    List<String> command = java(ledger, EMULATOR_OPTIONS);
+    // The jars of a release's AOT cache are a node's, and lack this module.
+    List<String> code = new ArrayList<>(ledger.ternsCode());
+    code.add(ClusterSpec.appOf(LinkEmulator.class).toString());
+    List<String> command = java(code, EMULATOR_OPTIONS);
     command.add(LinkEmulator.class.getName());
     command.add(Integer.toString(ports.emulatorProxy()));
     command.add(Integer.toString(ports.emulatorControl()));
@@ -160,8 +179,15 @@ final class Launcher {
       options.add("-XX:TieredStopAtLevel=1");
     }
     options.add("-Djava.io.tmpdir=" + scratch);
+    AotCache.ofInstallation()
+        .filter(
+            cache ->
+                !namesCache(ledger.spec)
+                    && cache.exists()
+                    && ledger.classPath.containsAll(cache.classPath()))
+        .ifPresent(cache -> options.add(cache.option()));
     options.addAll(ledger.spec.jvmOptions());
-    List<String> command = java(ledger, options);
+    List<String> command = java(ledger.ternsCode(), options);
     command.addAll(List.of(JvmOptions.MAIN_CLASS, folder.config(seat).toString()));
 
     seat.process =
@@ -212,14 +238,14 @@ final class Launcher {
     return folder.lib().resolve("shim");
   }
 
-  private static List<String> java(ClusterState ledger, List<String> options) {
+  private static List<String> java(List<String> classPath, List<String> options) {
     var command =
         new ArrayList<>(
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Djava.net.preferIPv4Stack=true"));
     command.addAll(options);
-    command.addAll(List.of("-cp", String.join(File.pathSeparator, ledger.ternsCode())));
+    command.addAll(List.of("-cp", String.join(File.pathSeparator, classPath)));
     return command;
   }
 }
