@@ -91,6 +91,7 @@ public final class Copy extends Activation {
     receipts = new Receipts(shard, id, this, numbered, deliveries);
     queues = new StreamQueues(shard);
     footprint = new CopyMemoryUsage(shard, journal, view, subscription, deliveries);
+    RunReadings readings = new RunReadings(shard, journal, view, subscription, footprint);
     teller =
         new CopyCallHandler(
             shard,
@@ -103,7 +104,7 @@ public final class Copy extends Activation {
             receipts,
             saves,
             queues,
-            footprint);
+            readings);
     results = new StoredResults(shard, id);
     pushed =
         new PushedState(
@@ -116,7 +117,7 @@ public final class Copy extends Activation {
             saves,
             page -> receipts.decide(results.whole(page)));
     pushes = new PushReceiver(shard, id, prefix, pushed, journal, subscription, saves);
-    anteroom = new HeldCalls(shard, this, subscription, view, this::serve, this::thaw);
+    anteroom = new HeldCalls(shard, this, subscription, view, readings, this::serve, this::thaw);
     snapshots = new ViewSnapshots(shard, this, journal, view, saves, this::basis);
   }
 

@@ -33,7 +33,7 @@ record CopyCallHandler(
     Receipts receipts,
     CopyCheckpointer saves,
     StreamQueues queues,
-    CopyMemoryUsage footprint) {
+    RunReadings readings) {
 
   private static final Answer TOO_MANY_STREAMS =
       new Answer.Refused(
@@ -243,7 +243,7 @@ record CopyCallHandler(
     } else if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
       answer = banned;
     } else {
-      answer = accept(attempt.toJournal(shard.site().regionClock().nowMs()), position, attempt);
+      answer = accept(attempt.toJournal(readings.wallMs()), position, attempt);
     }
     if (answer instanceof Answer.Tentative && shard.meta().copiesClosed()) {
       receipts.withhold(attempt, () -> lookAgain(attempt));
@@ -292,10 +292,7 @@ record CopyCallHandler(
             || !receipts.canWithhold(attempt, journal.accepted() + 1))) {
       return Receipts.LEAVING;
     }
-    if (journal.refusal() instanceof Answer refusal) {
-      return refusal;
-    }
-    if (footprint.refusal() instanceof Answer refusal) {
+    if (readings.lackOfRoom() instanceof Answer refusal) {
       return refusal;
     }
     if (paused()) {
@@ -385,7 +382,7 @@ record CopyCallHandler(
   private void record(
       RecordedUpdate update, @Nullable StreamPosition position, Answer.Tentative answer) {
     if (position != null) {
-      numbered.recent().accepted(position);
+      numbered.recent().accepted(position, copy.usedAtS());
       journal.marks().note(shard, copy.id(), position, copy.usedAtS());
       journal.marks().raise(position, copy.usedAtS());
     }
@@ -426,12 +423,6 @@ record CopyCallHandler(
   private Answer.Tentative tentative(
       byte @Nullable [] result, @Nullable String objection, long position) {
     return new Answer.Tentative(
-        view.baseVersion(),
-        result,
-        objection,
-        shard.epoch(),
-        position,
-        Math.max(subscription.staleMs(), view.staleMs()),
-        null);
+        view.baseVersion(), result, objection, shard.epoch(), position, readings.staleMs(), null);
   }
 }

@@ -31,6 +31,7 @@ final class HeldCalls {
   private final Activation activation;
   private final Subscription subscription;
   private final TentativeView view;
+  private final RunReadings readings;
   private final Consumer<CallAttempt> serve;
   private final Runnable look;
   private final ArrayDeque<Held> held = new ArrayDeque<>(0);
@@ -44,12 +45,14 @@ final class HeldCalls {
       Activation activation,
       Subscription subscription,
       TentativeView view,
+      RunReadings readings,
       Consumer<CallAttempt> serve,
       Runnable look) {
     this.shard = shard;
     this.activation = activation;
     this.subscription = subscription;
     this.view = view;
+    this.readings = readings;
     this.serve = serve;
     this.look = look;
   }
@@ -133,6 +136,7 @@ final class HeldCalls {
     long nowNanos = shard.site().loop().nanos();
     long endNanos = nowNanos + SLICE_NANOS;
     subscription.served();
+    readings.beginSlice();
     CallAttempt next = first;
     do {
       CallAttempt attempt = next;
@@ -140,6 +144,7 @@ final class HeldCalls {
       serve.accept(attempt);
       nowNanos += slowCalls().ran(attempt, nowNanos);
     } while (next != null && nowNanos < endNanos && !slowCalls().delays(next));
+    readings.endSlice();
     if (next != null) {
       held.addFirst(new Held(next, news, arrivedMs));
       thaw();

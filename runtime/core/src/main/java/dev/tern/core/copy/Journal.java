@@ -248,7 +248,7 @@ final class Journal {
   /** The batch that the next update will join. */
   UpdateBatch.Builder joining() {
     if (open == null) {
-      open = new UpdateBatch.Builder(accepted + 1);
+      open = new UpdateBatch.Builder(accepted + 1, newest == null ? 0 : newest.sizeBytes);
 
       shard.beforeCommit(activation.pinned(this::closeForCommit));
     }

@@ -48,19 +48,19 @@ public final class RecentClients {
     return newer.get(bit) || older.get(bit) || earlierEpochsMatter();
   }
 
-  /** Call it for each update that raises a mark. */
-  void accepted(StreamPosition position) {
+  /** Call it for each update that raises a mark, with the time that the mark gets. */
+  void accepted(StreamPosition position, long nowS) {
     if (position.mayOvertake()) {
       Ceiling ceiling = ceilings.computeIfAbsent(slotOf(position), _ -> new Ceiling());
-      ceiling.serial = Math.max(position.serial(), current(ceiling) ? ceiling.serial : 0);
-      ceiling.raisedAtS = shard.clockS();
+      ceiling.serial = Math.max(position.serial(), current(ceiling, nowS) ? ceiling.serial : 0);
+      ceiling.raisedAtS = Math.max(ceiling.raisedAtS, nowS);
     }
   }
 
   boolean mayHaveOvertaken(StreamPosition position) {
     return earlierEpochsMatter()
         || (ceilings.get(slotOf(position)) instanceof Ceiling it
-            && current(it)
+            && current(it, shard.clockS())
             && position.serial() <= it.serial);
   }
 
@@ -69,8 +69,8 @@ public final class RecentClients {
     return shard.epoch() > 1 && shard.clockS() - openedAtS <= ClientOutcomes.KEPT_S;
   }
 
-  private boolean current(Ceiling ceiling) {
-    return shard.clockS() - ceiling.raisedAtS <= ClientOutcomes.KEPT_S;
+  private static boolean current(Ceiling ceiling, long nowS) {
+    return nowS - ceiling.raisedAtS <= ClientOutcomes.KEPT_S;
   }
 
   private static int slotOf(StreamPosition position) {

@@ -35,8 +35,8 @@ record TailPart(
     private final List<StreamPosition> marks = new ArrayList<>(1);
     private final List<Answer> answers = new ArrayList<>(0);
 
-    Builder(long first) {
-      this.updates = new UpdateBatch.Builder(first);
+    Builder(long first, int lastBytes) {
+      this.updates = new UpdateBatch.Builder(first, lastBytes);
     }
 
     long first() {

@@ -2,6 +2,7 @@ package dev.tern.core.copy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
+import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.StreamPosition;
 import dev.tern.core.mirror.JournalMirror;
 import dev.tern.core.port.Loop;
@@ -33,6 +34,9 @@ final class TentativeAnswers {
   /** A call that has waited for other things is given its answer this long before it times out. */
   private static final int SPARE_MS = 50;
 
+  /** A call and answer of this size are small beside what any open attempt is charged. */
+  private static final int LIGHT_BYTES = 200;
+
   private record Held(CallAttempt attempt, Answer answer, long issuedAtS) {}
 
   /** A key that is among the {@link UnjournaledKeys} until a commit is through. */
@@ -55,6 +59,7 @@ final class TentativeAnswers {
     @Override
     public byte[] pack() {
       byte[] bytes = Objects.requireNonNull(unsent).close(id);
+      lastPartBytes = bytes.length;
       unsent = null;
       return bytes;
     }
@@ -106,6 +111,7 @@ final class TentativeAnswers {
   private final ArrayDeque<NotedKey> noted = new ArrayDeque<>(0);
   private long awaitedCommit = -1;
   private long journaledCommit = -1;
+  private int lastPartBytes;
   private boolean looking;
 
   TentativeAnswers(Shard shard, ActorId id) {
@@ -124,7 +130,7 @@ final class TentativeAnswers {
         awaitOpenCommit();
         return;
       }
-      part = new TailPart.Builder(journal.accepted() + 1);
+      part = new TailPart.Builder(journal.accepted() + 1, lastPartBytes);
       Group group = openGroup();
       group.unsent = part;
       group.offered = true;
@@ -141,8 +147,10 @@ final class TentativeAnswers {
       return;
     }
     if (!attempt.isQuery()) {
-      attempt.keepOnly(answer, id);
       attempt.expose();
+      if (attempt.call().weightBytes() + AnswerCodec.payloadBytes(answer) > LIGHT_BYTES) {
+        attempt.keepOnly(answer, id);
+      }
     }
     newest.held.add(new Held(attempt, answer, issuedAtS));
     newest.untilMs = Math.min(newest.untilMs, attempt.deadlineMs() - SPARE_MS);

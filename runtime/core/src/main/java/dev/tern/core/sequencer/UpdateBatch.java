@@ -120,7 +120,7 @@ public record UpdateBatch(long first, int count, byte[] bytes) implements Record
   /** A batch being filled. */
   public static final class Builder implements RecordedUpdates {
     private final long first;
-    private final Output out = new Output(256);
+    private final Output out;
     private final EntryIdCodec entry = new EntryIdCodec();
     private int count;
     private long wallMs;
@@ -128,7 +128,13 @@ public record UpdateBatch(long first, int count, byte[] bytes) implements Record
     private long bornMs;
 
     public Builder(long first) {
+      this(first, 0);
+    }
+
+    /** With room for somewhat more than the bytes of the batch before, so that it seldom grows. */
+    public Builder(long first, int lastBytes) {
       this.first = first;
+      this.out = new Output(256 + Math.min(lastBytes + lastBytes / 4, 80 << 10));
       out.writeLong(first).writeInt(0).writeByte(0);
     }
 
