@@ -84,7 +84,7 @@ public final class Copy extends Activation {
     subscription = new Subscription(shard, id);
     journal = new Journal(shard, id, this, subscription);
     view = new TentativeView(shard, this, journal, subscription, shown::instantiate, this::thaw);
-    gate = new ViewGate(shard, this, journal, view);
+    gate = new ViewGate(shard, this, journal, view, this::decided);
     deliveries = new VerdictDelivery(shard, id, gate, unheard);
     saves = new CopyCheckpointer(shard, this, deliveries, gate, this::persist, prefix);
     numbered = new VerdictStore(shard, id, this, journal.ids(), deliveries, saves, sweep, clients);
@@ -409,6 +409,10 @@ public final class Copy extends Activation {
     footprint.release();
     journal.discard();
     results.discard();
+  }
+
+  private long decided() {
+    return pushed.decided();
   }
 
   private ViewSnapshot.Basis basis() {

@@ -111,7 +111,15 @@ final class Rebase {
    * left the journal, and a new one has less to do.
    */
   boolean overtaken() {
-    return (lent() ? lentThrough : position) < journal.contained();
+    return reach() < journal.contained();
+  }
+
+  boolean halfDone() {
+    return reach() - draft.basePosition() > journal.accepted() - reach();
+  }
+
+  private long reach() {
+    return lent() ? lentThrough : position;
   }
 
   /** Applies at least one update, and more until the time or the count of batches runs out. */

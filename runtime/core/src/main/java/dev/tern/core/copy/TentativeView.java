@@ -274,9 +274,20 @@ final class TentativeView {
     } else if (!stops.isEmpty()) {
       stops.keySet().removeIf(position -> position <= journal.resolved());
     }
-    if (rebase != null && rebase.overtaken()) {
+    if (rebase != null && (rebase.overtaken() || freesNoVerdict(rebase))) {
       dropRebase();
     }
+  }
+
+  /**
+   * The first news after a cut is often of other regions alone. The verdicts would wait for two.
+   */
+  private boolean freesNoVerdict(Rebase begun) {
+    long base = begun.draft().basePosition();
+    return view != null
+        && base == view.basePosition()
+        && base < journal.contained()
+        && !begun.halfDone();
   }
 
   /**

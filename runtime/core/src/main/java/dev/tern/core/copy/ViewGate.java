@@ -5,6 +5,7 @@ import dev.tern.core.activation.Activation;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.Shard;
 import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
 
 /**
  * Holds verdicts until they are saved, and the tentative view has them too. While it is being
@@ -18,9 +19,17 @@ final class ViewGate {
   private final Activation activation;
   private final Journal journal;
   private final TentativeView view;
+  private final LongSupplier decided;
   private final ArrayDeque<Held> held = new ArrayDeque<>(0);
 
-  ViewGate(Shard shard, Activation activation, Journal journal, TentativeView view) {
+  /** {@code decided} gives the position of the last update whose verdict is on record. */
+  ViewGate(
+      Shard shard,
+      Activation activation,
+      Journal journal,
+      TentativeView view,
+      LongSupplier decided) {
+    this.decided = decided;
     this.shard = shard;
     this.activation = activation;
     this.journal = journal;
@@ -33,10 +42,11 @@ final class ViewGate {
 
   /** Holds an output that tells of verdicts which are in the open batch or an earlier one. */
   void hold(Runnable output) {
+    long position = decided.getAsLong();
     shard.afterCommit(
         activation.pinned(
             () -> {
-              held.add(new Held(journal.contained(), output));
+              held.add(new Held(position, output));
               open();
             }));
   }
