@@ -84,13 +84,14 @@ public final class Copy extends Activation {
     subscription = new Subscription(shard, id);
     journal = new Journal(shard, id, this, subscription);
     view = new TentativeView(shard, this, journal, subscription, shown::instantiate, this::thaw);
-    gate = new ViewGate(shard, this, journal, view);
+    gate = new ViewGate(shard, this, journal, view, this::decided);
     deliveries = new VerdictDelivery(shard, id, gate, unheard);
     saves = new CopyCheckpointer(shard, this, deliveries, gate, this::persist, prefix);
     numbered = new VerdictStore(shard, id, this, journal.ids(), deliveries, saves, sweep, clients);
     receipts = new Receipts(shard, id, this, numbered, deliveries);
     queues = new StreamQueues(shard);
     footprint = new CopyMemoryUsage(shard, journal, view, subscription, deliveries);
+    RunReadings readings = new RunReadings(shard, journal, view, subscription, footprint);
     teller =
         new CopyCallHandler(
             shard,
@@ -103,7 +104,7 @@ public final class Copy extends Activation {
             receipts,
             saves,
             queues,
-            footprint);
+            readings);
     results = new StoredResults(shard, id);
     pushed =
         new PushedState(
@@ -116,7 +117,7 @@ public final class Copy extends Activation {
             saves,
             page -> receipts.decide(results.whole(page)));
     pushes = new PushReceiver(shard, id, prefix, pushed, journal, subscription, saves);
-    anteroom = new HeldCalls(shard, this, subscription, view, this::serve, this::thaw);
+    anteroom = new HeldCalls(shard, this, subscription, view, readings, this::serve, this::thaw);
     snapshots = new ViewSnapshots(shard, this, journal, view, saves, this::basis);
   }
 
@@ -408,6 +409,10 @@ public final class Copy extends Activation {
     footprint.release();
     journal.discard();
     results.discard();
+  }
+
+  private long decided() {
+    return pushed.decided();
   }
 
   private ViewSnapshot.Basis basis() {
