@@ -132,6 +132,9 @@ class DamagedDiskTest {
     }
 
     group.assertWaits("tern backup --stopped");
+    group.await(() -> survivor.replica.health().phase() == ReplicaHealth.Phase.ASKING);
+    assertThat(hasDamage(survivor)).as("the survivor was set aside").isFalse();
+    survivor.ledger.verify(survivor.folder.snapshot().resolve(LEDGER));
     group.assertBackupLacksNothing(root);
   }
 

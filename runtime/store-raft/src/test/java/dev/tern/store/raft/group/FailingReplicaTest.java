@@ -89,6 +89,18 @@ class FailingReplicaTest {
     group.assertNothingLost(group.nodes);
   }
 
+  /** The commit mark and the sightings would hide a lapse here, but they lag by a second. */
+  @Test
+  void aFullDiskStillTellsHowFarItsLogHadCome() {
+    long appliedIndex = failing.ledger.appliedIndex();
+    fill();
+    failing.stop();
+
+    assertThat(ClosedReplicaStatus.read(failing.folder.path()))
+        .isNotNull()
+        .satisfies(it -> assertThat(it.log().index()).isGreaterThanOrEqualTo(appliedIndex));
+  }
+
   @Test
   void aSyncMarkThatCannotBeWrittenIsReportedAndHoldsUpNoOtherMark() throws IOException {
     Path folder = failing.folder.path();
