@@ -8,6 +8,7 @@ import dev.tern.core.shard.HostThresholds;
  * @param memoryBytes for actors and queues; the heap needs about as much again for garbage
  * @param commitIntervalNanos under load, the time between two commits to a store group. A longer
  *     one saves CPU under load, and adds half its length to the average call.
+ * @param longIntervalNanos takes its place while calls keep coming and commits are prompt
  * @param idleS how long an unused actor stays in memory
  * @param leaseMs 0 to check the fence for every read. Otherwise reads trust the last check for this
  *     long, and a new owner waits as long. All of a region's hosts must agree on it.
@@ -16,6 +17,7 @@ import dev.tern.core.shard.HostThresholds;
 public record HostSettings(
     long memoryBytes,
     long commitIntervalNanos,
+    long longIntervalNanos,
     long idleS,
     long leaseMs,
     long leaveS,
@@ -24,23 +26,27 @@ public record HostSettings(
   private static final long SAFE_RUN_MS = 550;
 
   public static HostSettings defaults(long memoryBytes) {
-    return new HostSettings(memoryBytes, 4_000_000, 30 * 60, 0, 30, HostThresholds.DEFAULTS);
+    return new HostSettings(memoryBytes, 4_000_000, 8_000_000, 30 * 60, 0, 30, HostThresholds.DEFAULTS);
   }
 
   public HostSettings withCommitIntervalNanos(long nanos) {
-    return new HostSettings(memoryBytes, nanos, idleS, leaseMs, leaveS, thresholds);
+    return withCommitIntervalsNanos(nanos, nanos);
+  }
+
+  public HostSettings withCommitIntervalsNanos(long nanos, long longNanos) {
+    return new HostSettings(memoryBytes, nanos, longNanos, idleS, leaseMs, leaveS, thresholds);
   }
 
   public HostSettings withIdleS(long seconds) {
-    return new HostSettings(memoryBytes, commitIntervalNanos, seconds, leaseMs, leaveS, thresholds);
+    return new HostSettings(memoryBytes, commitIntervalNanos, longIntervalNanos, seconds, leaseMs, leaveS, thresholds);
   }
 
   public HostSettings withLeaseMs(long ms) {
-    return new HostSettings(memoryBytes, commitIntervalNanos, idleS, ms, leaveS, thresholds);
+    return new HostSettings(memoryBytes, commitIntervalNanos, longIntervalNanos, idleS, ms, leaveS, thresholds);
   }
 
   public HostSettings withLeaveS(long seconds) {
-    return new HostSettings(memoryBytes, commitIntervalNanos, idleS, leaseMs, seconds, thresholds);
+    return new HostSettings(memoryBytes, commitIntervalNanos, longIntervalNanos, idleS, leaseMs, seconds, thresholds);
   }
 
   /**
@@ -52,6 +58,6 @@ public record HostSettings(
   }
 
   public HostSettings withThresholds(HostThresholds sizes) {
-    return new HostSettings(memoryBytes, commitIntervalNanos, idleS, leaseMs, leaveS, sizes);
+    return new HostSettings(memoryBytes, commitIntervalNanos, longIntervalNanos, idleS, leaseMs, leaveS, sizes);
   }
 }

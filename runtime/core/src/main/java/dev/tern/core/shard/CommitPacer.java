@@ -5,6 +5,9 @@ package dev.tern.core.shard;
  * gather nothing, so it leaves at once. Otherwise it leaves on a beat of the wall clock, as do
  * those of the region's other hosts, so that one round of replication and one fsync serve them all.
  * The clocks only save work: no answer depends on them.
+ *
+ * <p>A round costs the same whatever it carries, so the beat is long while calls have time to spare
+ * and waiting gathers more of them. journal/commit-path.md has the figures.
  */
 final class CommitPacer {
   private static final long LONGEST_BEAT_NANOS = 50_000_000;
@@ -24,27 +27,42 @@ final class CommitPacer {
   private static final int QUIET_POINTS = 8;
   private static final int OVERLAP_POINTS = 4;
 
+  /** The long beat ends once this share of commits outlast it by a quarter, and resumes at half. */
+  private static final double MOST_OVERDUE_SHARE = 0.02;
+
+  /**
+   * Callers who wait for their answers send nothing while a commit is in flight, and a long beat
+   * would only slow them. It needs this share of a commit's outputs to come during the one before.
+   */
+  private static final double LEAST_EARLY_SHARE = 0.08;
+
   private final HostContext site;
   private final long intervalNanos;
+  private final long longIntervalNanos;
+  private double overdueShare;
+  private double meanEarlyOutputs;
+  private double meanOutputs;
+  private boolean erratic;
   private int points = MOST_POINTS;
   private long meanCommitNanos;
   private long meanCheckNanos;
   private boolean slow;
   private boolean distant;
 
-  CommitPacer(HostContext site, long intervalNanos) {
+  CommitPacer(HostContext site, long intervalNanos, long longIntervalNanos) {
     this.site = site;
     this.intervalNanos = intervalNanos;
+    this.longIntervalNanos = longIntervalNanos;
   }
 
   /** A time so long ago that a request which follows one made then does not wait. */
   long longAgoNanos() {
-    return site.loop().nanos() - 2 * intervalNanos;
+    return site.loop().nanos() - 2 * longIntervalNanos;
   }
 
   /** Whether a commit is likely to be confirmed before the next beat. */
   boolean confirmsInTime() {
-    return meanCommitNanos < intervalNanos * 5 / 6;
+    return meanCommitNanos < (unhurried() ? longIntervalNanos : intervalNanos) * 5 / 6;
   }
 
   /** Whether a time is past, or so near that only the jitter of timers sets it apart from now. */
@@ -66,7 +84,19 @@ final class CommitPacer {
   void committed(long tookNanos) {
     meanCommitNanos += (Math.min(tookNanos, 4 * intervalNanos) - meanCommitNanos) / 64;
     slow = meanCommitNanos > (slow ? intervalNanos * 5 / 4 : intervalNanos * 3 / 2);
+    overdueShare += ((tookNanos > longIntervalNanos * 5 / 4 ? 1 : 0) - overdueShare) / 256;
+    erratic = overdueShare > (erratic ? MOST_OVERDUE_SHARE / 2 : MOST_OVERDUE_SHARE);
     judgeDistance();
+  }
+
+  /** Notes how many outputs the open commit had when one that carried so many was confirmed. */
+  void gathered(int earlyOutputs, int carriedOutputs) {
+    meanEarlyOutputs += (earlyOutputs - meanEarlyOutputs) / 64;
+    meanOutputs += (carriedOutputs - meanOutputs) / 64;
+  }
+
+  private boolean unhurried() {
+    return !distant && !slow && !erratic && meanEarlyOutputs > LEAST_EARLY_SHARE * meanOutputs;
   }
 
   /**
@@ -111,7 +141,7 @@ final class CommitPacer {
       return Math.max(0, stretchedNanos - sinceNanos);
     }
     // Regions take turns, in case they share a machine or a link.
-    long phaseNanos = site.loop().wallMicros() * 1000 + site.cluster().region() * intervalNanos / 5;
+    long phaseNanos = site.loop().wallMicros() * 1000 + site.cluster().region() * longIntervalNanos / 5;
     long untilNanos = beatNanos - Math.floorMod(phaseNanos, beatNanos);
     return sinceNanos + untilNanos < beatNanos / 4 ? untilNanos + beatNanos : untilNanos;
   }
@@ -119,6 +149,9 @@ final class CommitPacer {
   private long beatNanos() {
     if (distant) {
       return Math.max(intervalNanos / 2, Math.min(intervalNanos, DISTANT_NANOS));
+    }
+    if (unhurried()) {
+      return longIntervalNanos;
     }
     return slow ? intervalNanos * 3 / 2 : intervalNanos;
   }

@@ -64,10 +64,10 @@ public final class CommitPipeline {
 
   private int resendMs = FIRST_RESEND_MS;
 
-  public CommitPipeline(HostContext site, int group, long intervalNanos) {
+  public CommitPipeline(HostContext site, int group, long intervalNanos, long longIntervalNanos) {
     this.site = site;
     this.group = group;
-    this.cadence = new CommitPacer(site, intervalNanos);
+    this.cadence = new CommitPacer(site, intervalNanos, longIntervalNanos);
     this.reads = new ReadGate(site, group, cadence, this::idle, this::sealDue);
     this.lastSealNanos = cadence.longAgoNanos();
   }
@@ -319,6 +319,9 @@ public final class CommitPipeline {
     if (flight.writes && !flight.resent) {
       site.stats().add(HostStats.Event.COMMIT_MICROS, tookNanos / 1000);
       cadence.committed(tookNanos);
+      int carried = flight.gate.size();
+      // After the calls that this turn has read.
+      site.loop().execute(() -> cadence.gathered(gate.size(), carried));
       // Quick to fall and slow to rise, so that one hiccup does not slow the commits after it.
       typicalNanos = Math.min(tookNanos, typicalNanos + typicalNanos / 4 + 100_000);
     }

@@ -16,6 +16,7 @@ public record HostConfig(
     long memoryBytes,
     List<Path> apps,
     long commitIntervalNanos,
+    long longIntervalNanos,
     long lingerNanos,
     long leaseMs,
     long leaveS,
@@ -27,6 +28,7 @@ public record HostConfig(
   private static final int LOOP_MIB = 32;
 
   private static final int LEAST_MEMORY_MIB = 16;
+  private static final int INTERVAL_US = 4000;
 
   static HostConfig read(SettingsReader settings, Path base) {
     // Half of the cores, up to a point: the store needs some, and fewer loops make fuller batches.
@@ -35,11 +37,14 @@ public record HostConfig(
     int loops = settings.number("host.loops", loopsThatFit(byCores, heapMib), 1, 256);
     long fittingMib = Math.min(heapMib * 3 / 5, heapMib - besideMib(loops));
     int memoryMib = Math.clamp(fittingMib, LEAST_MEMORY_MIB, 1 << 24);
+    int intervalUs = settings.number("host.commit_interval_us", INTERVAL_US, 0, 1_000_000);
+    int usualLongUs = intervalUs == INTERVAL_US ? 2 * intervalUs : intervalUs;
     return new HostConfig(
         loops,
         (long) settings.number("host.memory_mib", memoryMib, LEAST_MEMORY_MIB, 1 << 24) << 20,
         settings.list("host.apps", List.of(), path -> base.resolve(ValueParsers.text(path))),
-        settings.number("host.commit_interval_us", 4000, 0, 1_000_000) * 1000L,
+        intervalUs * 1000L,
+        settings.number("host.long_commit_interval_us", usualLongUs, intervalUs, 1_000_000) * 1000L,
         // Packs more messages into a write: in an echo at 130,000 a second, 1 ms cut their CPU from
         // about 3 µs each to 0.67. The gain of a whole node was not measured. Off, since it added
         // 0.5 ms to the median round trip. Turn it on if sending takes much of a busy node's CPU.
