@@ -1,5 +1,6 @@
 package dev.tern.core.witness;
 
+import java.util.BitSet;
 import dev.tern.core.Limits;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.cluster.LocalWitness;
@@ -37,7 +38,7 @@ public final class CommitMarkGossip {
   private final Cluster cluster;
   private final BooleanSupplier ofDatabase;
   private final @Nullable RollbackDetector[] shards = new RollbackDetector[Limits.SHARDS];
-  private final Set<RollbackDetector> unfinished = new LinkedHashSet<>();
+  private final BitSet unfinished = new BitSet(Limits.SHARDS);
   private final Map<Destination, List<CommitMarkMessage>> outgoing = new LinkedHashMap<>();
 
   /** For each shard, the last epoch in which this host has had a write confirmed. */
@@ -113,7 +114,7 @@ public final class CommitMarkGossip {
 
   void add(Shard shard, RollbackDetector witnesses) {
     shards[shard.number()] = witnesses;
-    watch(witnesses);
+    watch(shard.number());
   }
 
   /**
@@ -182,11 +183,12 @@ public final class CommitMarkGossip {
         : "region " + region;
   }
 
-  void watch(RollbackDetector witnesses) {
+  /** Has the next round attend to a shard. */
+  void watch(int shard) {
     if (others().length == 0 && neighbours.isEmpty() && !ofDatabase.getAsBoolean()) {
       return;
     }
-    unfinished.add(witnesses);
+    unfinished.set(shard);
     if (!roundScheduled) {
       roundScheduled = true;
       loop.scheduleMs(ROUND_MS, this::round);
@@ -225,9 +227,13 @@ public final class CommitMarkGossip {
 
   private void round() {
     roundScheduled = false;
-    List<RollbackDetector> due = List.copyOf(unfinished);
+    BitSet due = (BitSet) unfinished.clone();
     unfinished.clear();
-    due.stream().filter(RollbackDetector::attend).forEach(this::watch);
+    for (int shard = due.nextSetBit(0); shard >= 0; shard = due.nextSetBit(shard + 1)) {
+      if (shards[shard] instanceof RollbackDetector witnesses && witnesses.attendInRound()) {
+        watch(shard);
+      }
+    }
   }
 
   private void clusterChanged() {
@@ -242,7 +248,8 @@ public final class CommitMarkGossip {
       nodes = all;
       attendedOthers = now;
       neighbours = near;
-      Arrays.stream(shards).filter(Objects::nonNull).forEach(unfinished::add);
+      Arrays.stream(shards).filter(Objects::nonNull).forEach(RollbackDetector::unsettle);
+      unfinished.set(0, shards.length);
       loop.execute(this::round);
     }
   }

@@ -24,6 +24,9 @@ final class RemoteWitness {
   /** Whether it was trusted itself as it answered. */
   boolean trusted;
 
+  /** Whether it has shown a new mark of its own since it was last sent a note. */
+  boolean movedOn;
+
   long nextNoteMs = Long.MIN_VALUE;
 
   RemoteWitness(int region) {

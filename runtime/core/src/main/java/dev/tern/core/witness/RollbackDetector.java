@@ -45,6 +45,12 @@ public final class RollbackDetector {
   private boolean answeredEnough;
   private boolean trusted;
 
+  /** Whether nothing waits for any witness, so that all there is to do is to pass on new marks. */
+  private boolean settled;
+
+  /** While it is settled, no other region is due a note before this. */
+  private long nextNoteMs;
+
   /**
    * @param coldStart as in {@link Store.Fence}
    */
@@ -144,7 +150,7 @@ public final class RollbackDetector {
     cluster.storeTrust().awaitsNoWord(shard.number());
     local.trust();
     review();
-    exchange.watch(this);
+    exchange.watch(shard.number());
   }
 
   /** The mark is known to cover every handover, so those who hold it may go on vouching. */
@@ -244,7 +250,7 @@ public final class RollbackDetector {
     }
     if (history.confirmed(sequence) || (local.ofDatabase() && trusted)) {
       exchange.remember(shard.number(), history.committed());
-      exchange.watch(this);
+      exchange.watch(shard.number());
     }
   }
 
@@ -287,12 +293,25 @@ public final class RollbackDetector {
 
   private void attendNow() {
     if (attend()) {
-      exchange.watch(this);
+      exchange.watch(shard.number());
     }
   }
 
+  /** Says that the witnesses have changed. */
+  void unsettle() {
+    settled = false;
+  }
+
+  /** As {@link #attend}, which every shard that is written to would need in every round. */
+  boolean attendInRound() {
+    if (!settled || contradicted || shard.closed() || nowMs() >= nextNoteMs) {
+      return attend();
+    }
+    return local.attend() || exchange.others().length > 0;
+  }
+
   /** Sends what is due, and returns whether anything is left to do. */
-  boolean attend() {
+  private boolean attend() {
     local.wakeLane();
     if (shard.closed() || contradicted) {
       return false;
@@ -310,6 +329,8 @@ public final class RollbackDetector {
       review();
     }
     unfinished |= remote.unfinished();
+    settled = trusted && opening == null && !local.ofDatabase() && !remote.unfinished();
+    nextNoteMs = Long.MAX_VALUE;
     for (int region : exchange.others()) {
       RemoteWitness witness = remote.in(region);
       CommitMark toSave = remote.toSave(witness);
@@ -319,6 +340,8 @@ public final class RollbackDetector {
         unfinished = true;
         tell(witness, toSave);
       }
+      settled &= witness.answered;
+      nextNoteMs = Math.min(nextNoteMs, witness.nextNoteMs);
     }
     if (opening instanceof Runnable open && heardEnough(askedAtMs)) {
       opening = null;
@@ -337,9 +360,12 @@ public final class RollbackDetector {
 
   private void tell(RemoteWitness witness, CommitMark toSave) {
     boolean urgent = witness.answered && !toSave.equals(CommitMark.NONE);
+    // One that is being written to says what it holds in its own next note.
+    boolean asks = urgent || !witness.movedOn || !witness.answered || !settled;
     if ((nowMs() >= witness.nextNoteMs || (urgent && toSave.isAfter(witness.askedToSave)))
         && reachable(witness.region)
-        && exchange.send(witness.region, note(witness, run, null, urgent))) {
+        && exchange.send(witness.region, note(witness, asks ? run : 0, null, urgent))) {
+      witness.movedOn = false;
       witness.askedToSave = urgent ? history.committed() : witness.askedToSave;
       witness.nextNoteMs = nowMs() + (witness.answered && !urgent ? MARK_EVERY_MS : ASK_AGAIN_MS);
     }
@@ -353,7 +379,9 @@ public final class RollbackDetector {
     if (region == cluster.region()) {
       judgeRemembered(note.receiver().committed());
       local.heard(note);
-      attendNow();
+      if (!settled) {
+        attendNow();
+      }
       return null;
     }
     if (shard.meta().aheadOf(cluster.topology())) {
@@ -379,6 +407,10 @@ public final class RollbackDetector {
     // If this epoch ends before the save, the next one asks, and is given the mark again.
     if (unsaved) {
       saveSoon();
+    }
+    if (settled && note.question() == 0 && !note.onDisk()) {
+      exchange.watch(shard.number());
+      return null;
     }
     if (note.onDisk() && note.answers() == 0 && !contradicted) {
       saveDue = true;
@@ -440,6 +472,7 @@ public final class RollbackDetector {
     witness.epoch = sender.epoch();
     if (mark.isAfter(witness.mark)) {
       witness.mark = mark;
+      witness.movedOn = true;
       unsaved = true;
     }
     return true;
