@@ -64,7 +64,8 @@ record HostLoop(
     stores.expectRegions(() -> membership.topology().regions().size());
     HostSettings settings =
         HostSettings.defaults(config.host().memoryBytes() / config.host().loops())
-            .withCommitIntervalsNanos(config.host().commitIntervalNanos(), config.host().longIntervalNanos())
+            .withCommitIntervalsNanos(
+                config.host().commitIntervalNanos(), config.host().longIntervalNanos())
             .withRunLimitMs(config.host().runLimitMs())
             .withLeaseMs(config.host().leaseMs())
             .withLeaveS(config.host().leaveS());

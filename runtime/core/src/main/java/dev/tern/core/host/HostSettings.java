@@ -26,7 +26,8 @@ public record HostSettings(
   private static final long SAFE_RUN_MS = 550;
 
   public static HostSettings defaults(long memoryBytes) {
-    return new HostSettings(memoryBytes, 4_000_000, 8_000_000, 30 * 60, 0, 30, HostThresholds.DEFAULTS);
+    return new HostSettings(
+        memoryBytes, 4_000_000, 8_000_000, 30 * 60, 0, 30, HostThresholds.DEFAULTS);
   }
 
   public HostSettings withCommitIntervalNanos(long nanos) {
@@ -38,15 +39,18 @@ public record HostSettings(
   }
 
   public HostSettings withIdleS(long seconds) {
-    return new HostSettings(memoryBytes, commitIntervalNanos, longIntervalNanos, seconds, leaseMs, leaveS, thresholds);
+    return new HostSettings(
+        memoryBytes, commitIntervalNanos, longIntervalNanos, seconds, leaseMs, leaveS, thresholds);
   }
 
   public HostSettings withLeaseMs(long ms) {
-    return new HostSettings(memoryBytes, commitIntervalNanos, longIntervalNanos, idleS, ms, leaveS, thresholds);
+    return new HostSettings(
+        memoryBytes, commitIntervalNanos, longIntervalNanos, idleS, ms, leaveS, thresholds);
   }
 
   public HostSettings withLeaveS(long seconds) {
-    return new HostSettings(memoryBytes, commitIntervalNanos, longIntervalNanos, idleS, leaseMs, seconds, thresholds);
+    return new HostSettings(
+        memoryBytes, commitIntervalNanos, longIntervalNanos, idleS, leaseMs, seconds, thresholds);
   }
 
   /**
@@ -58,6 +62,7 @@ public record HostSettings(
   }
 
   public HostSettings withThresholds(HostThresholds sizes) {
-    return new HostSettings(memoryBytes, commitIntervalNanos, longIntervalNanos, idleS, leaseMs, leaveS, sizes);
+    return new HostSettings(
+        memoryBytes, commitIntervalNanos, longIntervalNanos, idleS, leaseMs, leaveS, sizes);
   }
 }

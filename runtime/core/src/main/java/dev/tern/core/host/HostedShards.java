@@ -41,7 +41,11 @@ final class HostedShards {
     this.landlord = landlord;
     this.doubt = new FenceFailureLatch(site);
     this.lanes = new CommitPipeline[site.store().groups()];
-    Arrays.setAll(lanes, group -> new CommitPipeline(site, group, settings.commitIntervalNanos(), settings.longIntervalNanos()));
+    Arrays.setAll(
+        lanes,
+        group ->
+            new CommitPipeline(
+                site, group, settings.commitIntervalNanos(), settings.longIntervalNanos()));
   }
 
   ShardLifecycle at(int shard) {

@@ -141,7 +141,8 @@ final class CommitPacer {
       return Math.max(0, stretchedNanos - sinceNanos);
     }
     // Regions take turns, in case they share a machine or a link.
-    long phaseNanos = site.loop().wallMicros() * 1000 + site.cluster().region() * longIntervalNanos / 5;
+    long phaseNanos =
+        site.loop().wallMicros() * 1000 + site.cluster().region() * longIntervalNanos / 5;
     long untilNanos = beatNanos - Math.floorMod(phaseNanos, beatNanos);
     return sinceNanos + untilNanos < beatNanos / 4 ? untilNanos + beatNanos : untilNanos;
   }

@@ -321,7 +321,7 @@ public final class CommitPipeline {
       cadence.committed(tookNanos);
       int carried = flight.gate.size();
       // After the calls that this turn has read.
-      site.loop().execute(() -> cadence.gathered(gate.size(), carried));
+      site.loop().schedule(0, () -> cadence.gathered(gate.size(), carried));
       // Quick to fall and slow to rise, so that one hiccup does not slow the commits after it.
       typicalNanos = Math.min(tookNanos, typicalNanos + typicalNanos / 4 + 100_000);
     }

@@ -1,6 +1,5 @@
 package dev.tern.core.witness;
 
-import java.util.BitSet;
 import dev.tern.core.Limits;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.cluster.LocalWitness;
@@ -14,13 +13,12 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,0 +1,98 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Request;
+import dev.tern.core.host.HostSettings;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.Store;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.SingleProbeRef.Requests;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** When a host commits on its long beat, with beats long enough to show in simulated time. */
+final class LongBeatTest {
+  private static final long BEAT_MS = 40;
+
+  private int hostsStarted;
+  private int commits;
+  private int nextEntry = 1;
+  private int stallEvery = Integer.MAX_VALUE;
+  private final Scenario scenario = new Scenario(new Observed());
+
+  @BeforeEach
+  void slowTheStore() {
+    scenario.west.store().slowDown(BEAT_MS / 2);
+  }
+
+  @Test
+  void callsThatKeepComingGetTheLongBeatWhileCommitsArePrompt() {
+    commitsUnderLoad(100);
+    assertThat(commitsUnderLoad(100)).isBetween(49, 51);
+
+    stallEvery = 15;
+    commitsUnderLoad(200);
+    assertThat(commitsUnderLoad(100)).isBetween(99, 101);
+
+    stallEvery = Integer.MAX_VALUE;
+    commitsUnderLoad(700);
+    assertThat(commitsUnderLoad(100)).isBetween(49, 51);
+  }
+
+  @Test
+  void callersWhoWaitForTheirAnswersGetTheShortBeatBack() {
+    commitsUnderLoad(100);
+    for (int i = 0; i < 10; i++) {
+      callForEver();
+    }
+    scenario.world.runForMs(300 * BEAT_MS);
+
+    int before = nextEntry;
+    scenario.world.runForMs(100 * BEAT_MS);
+    assertThat(nextEntry - before).isGreaterThan(950);
+  }
+
+  private void callForEver() {
+    scenario.inWest.caller().call(nextUpdate(), _ -> callForEver());
+  }
+
+  private Request nextUpdate() {
+    nextEntry++;
+    return Requests.append("k" + nextEntry % 40, nextEntry, 0);
+  }
+
+  private int commitsUnderLoad(int beats) {
+    int before = commits;
+    for (int i = 0; i < 10 * beats; i++) {
+      scenario.inWest.caller().call(nextUpdate(), _ -> {});
+      scenario.world.runForMs(BEAT_MS / 10);
+    }
+    return commits - before;
+  }
+
+  private final class Observed implements Wiring {
+    @Override
+    public HostSettings settings(HostSettings defaults) {
+      return defaults.withCommitIntervalsNanos(BEAT_MS * 1_000_000, BEAT_MS * 2_000_000);
+    }
+
+    @Override
+    public Store store(Store store, Loop loop) {
+      if (hostsStarted++ > 0) {
+        return store;
+      }
+      return new ForwardingStore(store) {
+        @Override
+        public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
+          long stallMs = ++commits % stallEvery == 0 ? 3 * BEAT_MS : 0;
+          super.commit(
+              group, commit, result -> loop.scheduleMs(stallMs, () -> done.accept(result)));
+        }
+      };
+    }
+  }
+}
