@@ -13,13 +13,12 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,7 @@ public final class CommitMarkGossip {
   private final Cluster cluster;
   private final BooleanSupplier ofDatabase;
   private final @Nullable RollbackDetector[] shards = new RollbackDetector[Limits.SHARDS];
-  private final Set<RollbackDetector> unfinished = new LinkedHashSet<>();
+  private final BitSet unfinished = new BitSet(Limits.SHARDS);
   private final Map<Destination, List<CommitMarkMessage>> outgoing = new LinkedHashMap<>();
 
   /** For each shard, the last epoch in which this host has had a write confirmed. */
@@ -113,7 +112,7 @@ public final class CommitMarkGossip {
 
   void add(Shard shard, RollbackDetector witnesses) {
     shards[shard.number()] = witnesses;
-    watch(witnesses);
+    watch(shard.number());
   }
 
   /**
@@ -182,11 +181,12 @@ public final class CommitMarkGossip {
         : "region " + region;
   }
 
-  void watch(RollbackDetector witnesses) {
+  /** Has the next round attend to a shard. */
+  void watch(int shard) {
     if (others().length == 0 && neighbours.isEmpty() && !ofDatabase.getAsBoolean()) {
       return;
     }
-    unfinished.add(witnesses);
+    unfinished.set(shard);
     if (!roundScheduled) {
       roundScheduled = true;
       loop.scheduleMs(ROUND_MS, this::round);
@@ -225,9 +225,13 @@ public final class CommitMarkGossip {
 
   private void round() {
     roundScheduled = false;
-    List<RollbackDetector> due = List.copyOf(unfinished);
+    BitSet due = (BitSet) unfinished.clone();
     unfinished.clear();
-    due.stream().filter(RollbackDetector::attend).forEach(this::watch);
+    for (int shard = due.nextSetBit(0); shard >= 0; shard = due.nextSetBit(shard + 1)) {
+      if (shards[shard] instanceof RollbackDetector witnesses && witnesses.attendInRound()) {
+        watch(shard);
+      }
+    }
   }
 
   private void clusterChanged() {
@@ -242,7 +246,8 @@ public final class CommitMarkGossip {
       nodes = all;
       attendedOthers = now;
       neighbours = near;
-      Arrays.stream(shards).filter(Objects::nonNull).forEach(unfinished::add);
+      Arrays.stream(shards).filter(Objects::nonNull).forEach(RollbackDetector::unsettle);
+      unfinished.set(0, shards.length);
       loop.execute(this::round);
     }
   }
