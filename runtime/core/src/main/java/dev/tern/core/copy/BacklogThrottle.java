@@ -58,6 +58,11 @@ final class BacklogThrottle {
         && nowMs - heardAtMs < SILENCE_MS;
   }
 
+  /** Whether {@link #refuses} may change its mind from one update to the next. */
+  boolean engaged() {
+    return oldWhenHeard;
+  }
+
   void accepted() {
     earned = Math.max(0, earned - PRICE);
   }

@@ -139,6 +139,11 @@ final class Journal {
     return shard.backlog();
   }
 
+  /** Whether each update must ask for {@link #refusal}, and not only the first of a run. */
+  boolean throttled() {
+    return throttle.engaged();
+  }
+
   /** Notes that the sequencer is ordering, though no verdict has come of that yet. */
   void sequencerAtWork() {
     throttle.sequencerAtWork(waitedMs(), shard.site().loop().millis());

@@ -52,7 +52,7 @@ final class RunReadings {
       return null;
     }
     Answer refusal = journal.refusal() instanceof Answer it ? it : footprint.refusal();
-    hadRoom = refusal == null;
+    hadRoom = refusal == null && !journal.throttled();
     return refusal;
   }
 
