@@ -87,7 +87,7 @@ public final class JournalMirror {
   private @Nullable List<Peer> neighbours;
 
   private long lastTicket;
-  private boolean looking;
+  private Loop.@Nullable Timer nextLook;
 
   /** {@code mostHeldBytes} bounds what this host holds for others. */
   public JournalMirror(Loop loop, Network network, Cluster cluster, long mostHeldBytes) {
@@ -160,6 +160,11 @@ public final class JournalMirror {
   private void answered(long ticket) {
     List<Updates> waiting =
         unanswered.remove(ticket) instanceof Sent sent ? sent.waiting : overdue.remove(ticket);
+    if (nextLook != null && unanswered.isEmpty()) {
+      // It would only wake the loop.
+      nextLook.cancel();
+      nextLook = null;
+    }
     if (waiting != null) {
 
       waiting.forEach(Updates::held);
@@ -193,14 +198,13 @@ public final class JournalMirror {
   }
 
   private void lookSoon() {
-    if (!looking && !unanswered.isEmpty()) {
-      looking = true;
-      loop.scheduleMs(LOOK_EVERY_MS, this::look);
+    if (nextLook == null && !unanswered.isEmpty()) {
+      nextLook = loop.scheduleMs(LOOK_EVERY_MS, this::look);
     }
   }
 
   private void look() {
-    looking = false;
+    nextLook = null;
     for (Iterator<Sent> all = unanswered.values().iterator(); all.hasNext(); ) {
       Sent sent = all.next();
       if (++sent.looks == LATE_LOOKS) {
