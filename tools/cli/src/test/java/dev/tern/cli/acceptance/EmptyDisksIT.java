@@ -181,10 +181,10 @@ class EmptyDisksIT {
 
   @Test
   void aDirectoryThatWaitsForACutOffRegionSaysSoWhileTheRegionsServe() {
-    up("--regions 3 --nodes 1");
+    up("--regions 3 --nodes 1 --fault-shim");
     append("oregon-1", "at home");
     cluster.run("fault cut frankfurt");
-    cluster.run("fault kill oregon-1");
+    cluster.run("fault power-loss oregon-1");
     cluster.run("fault start oregon-1");
 
     // For all that oregon can tell, its disk is from before the log was handed to frankfurt.

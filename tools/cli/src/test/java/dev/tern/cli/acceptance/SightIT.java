@@ -178,10 +178,10 @@ class SightIT {
     assertThat(metric("oregon", "tern_tentative_backlog")).isEqualTo(3);
     assertThat(metric("virginia", "tern_refusals_total.*region_unreachable")).isPositive();
     assertThat(metric("virginia", "tern_http_responses_total.*\"503\"")).isPositive();
-    until(
-        "a long silence",
-        () -> metric("oregon", "tern_link_silence_seconds.*\"virginia\""),
-        it -> it > 6);
+    String silence = "tern_link_silence_seconds.*\"virginia\"";
+    // The updates must have waited for over a second, however long the statuses took.
+    double longS = Math.max(6, metric("oregon", silence) + 2);
+    until("a long silence", () -> metric("oregon", silence), it -> it > longS);
     cutScrapes = scrapeAll();
 
     cluster.run("fault heal");
