@@ -35,6 +35,12 @@ Their number doubles from 4 to 128, and falls when a step brings over 2 MB. One 
 
 Clients are not told the values of added fields. Had the Java client decoded states without them, it would have shown what the class says today, and not what the actor sees. It asks for them, as an operator.
 
+## Putting one actor back
+
+It is a keyed update with `ifVersion`, so retries, moves and failovers need nothing new. Its argument is a delta from the present state and a checksum of the result, since a state may have 8 MiB and an argument 1.
+To send JSON would let an operator edit a state, but would lose the fields that only another build knows, and which objects are shared.
+A multi-instance actor is refused: its update would have to be journaled and run at copies. So is a deleted one, since much rests on its never coming back.
+
 ## What went wrong
 
 Six classes of tests failed, because they placed an actor by a query. Nine more passed with their actors in other regions than they meant.

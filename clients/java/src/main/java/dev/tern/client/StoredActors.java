@@ -1,5 +1,7 @@
 package dev.tern.client;
 
+import dev.tern.api.spi.Answer;
+import dev.tern.core.state.StateRestore;
 import dev.tern.api.Refused;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
@@ -34,7 +36,27 @@ public final class StoredActors<A> {
   private static final long RETRY_MS = 250;
 
   /** One actor. The state is a copy: changing it changes nothing in the cluster. */
-  public record ActorState<A>(String key, long version, A state) {}
+  public static final class ActorState<A> {
+    private final ActorRow stored;
+    private final A state;
+
+    private ActorState(ActorRow stored, A state) {
+      this.stored = stored;
+      this.state = state;
+    }
+
+    public String key() {
+      return stored.actor().key();
+    }
+
+    public long version() {
+      return stored.version();
+    }
+
+    public A state() {
+      return state;
+    }
+  }
 
   /**
    * A part of a scan.
@@ -66,6 +88,18 @@ public final class StoredActors<A> {
         .get(type, key, true)
         .thenCombineAsync(
             decoder(), (row, decode) -> Optional.of(row).filter(ActorRow::exists).map(decode));
+  }
+
+  /**
+   * Gives a single-instance actor a state that was read earlier, and returns its new version. It is
+   * {@link dev.tern.api.Rejected} unless the actor is at {@code ifVersion}. A repeat is harmless.
+   */
+  public CompletableFuture<Long> restore(ActorState<A> earlier, long ifVersion) {
+    return reader
+        .get(type, earlier.key(), true)
+        .thenApplyAsync(present -> new StateRestore(type).request(present, earlier.stored, ifVersion))
+        .thenCompose(reader::call)
+        .thenApply(Answer.Confirmed::version);
   }
 
   /**
@@ -134,7 +168,7 @@ public final class StoredActors<A> {
                 row -> {
                   Input stored = new Input(row.state());
                   stored.setAddedValues(added.valuesFor(type));
-                  return new ActorState<>(row.actor().key(), row.version(), type.readState(stored));
+                  return new ActorState<>(row, type.readState(stored));
                 });
   }
 }

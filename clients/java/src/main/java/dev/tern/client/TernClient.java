@@ -92,7 +92,7 @@ public final class TernClient implements Tern, AutoCloseable {
     this.routes = routes;
     this.caller = new Caller(endpoint, endpoint, routes, settings);
     this.states =
-        new StateReader((query, then) -> handOver(() -> caller.query(query, 0, then), then));
+        new StateReader((call, then) -> handOver(() -> caller.callOnce(call, false, then), then));
     endpoint.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
     routes.onChange(this::routesChanged);
   }

@@ -34,13 +34,9 @@ final class GetCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    String[] name = target.split("/", 2);
-    if (name.length < 2) {
-      throw new ParameterException(
-          command.commandLine(), "Name a type and a key, as in Player/ana.");
-    }
+    String path = StateRequests.pathOfActor(target, command);
     try (StateRequests requests = new StateRequests(where, authority, Duration.ofSeconds(5))) {
-      var response = requests.get(name[0], !noState, "key=" + CallCommand.escape(name[1]));
+      var response = requests.get(path + "&state=" + !noState);
       if (response.statusCode() != 200) {
         command.commandLine().getErr().println(StateRequests.field(response, "reason"));
         return NO_ACTOR;

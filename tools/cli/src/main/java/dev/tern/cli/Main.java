@@ -41,6 +41,7 @@ import picocli.CommandLine.ScopeType;
       BackupCommand.class,
       LoseCommand.class,
       RestoreCommand.class,
+      RestoreActorCommand.class,
       BenchCommand.class,
       BenchSocketsCommand.class,
       NodeCommand.class,

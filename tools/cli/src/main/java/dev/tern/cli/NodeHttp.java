@@ -35,7 +35,7 @@ record NodeHttp(URI node, @Nullable SSLContext trust, @Nullable String token) {
 
   HttpResponse<byte[]> send(String method, String path) throws IOException, InterruptedException {
     try (HttpClient http = newClient()) {
-      return send(http, method, path);
+      return send(http, method, path, HttpRequest.BodyPublishers.noBody());
     }
   }
 
@@ -47,11 +47,11 @@ record NodeHttp(URI node, @Nullable SSLContext trust, @Nullable String token) {
     return client.build();
   }
 
-  HttpResponse<byte[]> send(HttpClient http, String method, String path)
+  HttpResponse<byte[]> send(HttpClient http, String method, String path, HttpRequest.BodyPublisher body)
       throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(node.resolve(path))
-            .method(method, HttpRequest.BodyPublishers.noBody())
+            .method(method, body)
             .timeout(PATIENCE);
     if (token != null) {
       request.header("Authorization", "Bearer " + token);

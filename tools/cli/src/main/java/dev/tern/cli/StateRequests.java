@@ -1,5 +1,11 @@
 package dev.tern.cli;
 
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.JsonNode;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Model.CommandSpec;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpRequest.BodyPublisher;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tern.local.LocalClusterException;
 import java.io.IOException;
@@ -26,22 +32,44 @@ final class StateRequests implements AutoCloseable {
     this.client = node.newClient();
   }
 
+  static String pathOf(String type, String parameter, String value) {
+    return "/v1/admin/actors/%s?%s=%s".formatted(CallCommand.escape(type), parameter, CallCommand.escape(value));
+  }
+
+  static String pathOfActor(String typeAndKey, CommandSpec command) {
+    String[] name = typeAndKey.split("/", 2);
+    if (name.length < 2) {
+      throw new ParameterException(command.commandLine(), "Name a type and a key, as in Player/ana.");
+    }
+    return pathOf(name[0], "key", name[1]);
+  }
+
   /** Returns a success, or the word that there is no such actor. */
-  HttpResponse<byte[]> get(String type, boolean states, String parameters)
-      throws InterruptedException {
-    String path =
-        "/v1/admin/actors/%s?state=%s&%s".formatted(CallCommand.escape(type), states, parameters);
+  HttpResponse<byte[]> get(String path) throws InterruptedException {
+    return send("GET", path, BodyPublishers.noBody());
+  }
+
+  /** Returns a success or a rejection. The request must be harmless to repeat. */
+  HttpResponse<byte[]> post(String path, byte[] body) throws InterruptedException {
+    try {
+      return send("POST", path, BodyPublishers.ofByteArray(body));
+    } catch (LocalClusterException e) {
+      throw new LocalClusterException(e.getMessage() + "\nSee with --dry-run whether it was applied.", e);
+    }
+  }
+
+  private HttpResponse<byte[]> send(String method, String path, BodyPublisher body) throws InterruptedException {
     long startNanos = System.nanoTime();
     while (true) {
       boolean lastTry = System.nanoTime() - startNanos > patience.toNanos();
       try {
-        HttpResponse<byte[]> response = node.send(client, "GET", path);
+        HttpResponse<byte[]> response = node.send(client, method, path, body);
         everAnswered = true;
         String status = response.statusCode() == 200 ? "found" : field(response, "status");
-        if (status.matches("found|absent|deleted")) {
+        if (status.matches("found|absent|deleted|rejected")) {
           return response;
         }
-        if (lastTry || !status.equals("refused")) {
+        if (lastTry || !status.matches("refused|in_doubt")) {
           throw node.refusal(response);
         }
       } catch (IOException e) {
@@ -65,10 +93,14 @@ final class StateRequests implements AutoCloseable {
 
   /** Empty if the body is no JSON object with that field. */
   static String field(HttpResponse<byte[]> response, String name) {
+    return json(response).path(name).asText();
+  }
+
+  static JsonNode json(HttpResponse<byte[]> response) {
     try {
-      return new ObjectMapper().readTree(response.body()).path(name).asText();
+      return new ObjectMapper().readTree(response.body());
     } catch (IOException _) {
-      return "";
+      return MissingNode.getInstance();
     }
   }
 

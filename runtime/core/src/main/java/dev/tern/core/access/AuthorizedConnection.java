@@ -1,5 +1,6 @@
 package dev.tern.core.access;
 
+import dev.tern.core.state.StateRestore;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
@@ -51,7 +52,7 @@ public final class AuthorizedConnection implements Peer {
 
   private static final Answer NO_ADMIN =
       new Answer.Invalid(
-          Answer.Flaw.FORBIDDEN, "reading stored states needs a token with the role admin");
+          Answer.Flaw.FORBIDDEN, "stored states need a token with the role admin");
 
   private final Loop loop;
   private final AccessPolicy policy;
@@ -193,7 +194,8 @@ public final class AuthorizedConnection implements Peer {
   }
 
   private @Nullable Answer objection(ActorId actor, int methodId, byte[] arguments, boolean moves) {
-    if (StateQuery.of(policy.catalog().type(actor.type()), methodId) != null) {
+    ActorType<?> type = policy.catalog().type(actor.type());
+    if (StateQuery.of(type, methodId) != null || StateRestore.of(type, methodId) != null) {
       return lapsed()
           ? AccessPolicy.LAPSED
           : Role.ADMIN.isHeldBy(pass.identity()) ? null : NO_ADMIN;

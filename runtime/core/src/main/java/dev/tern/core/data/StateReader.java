@@ -34,7 +34,7 @@ public final class StateReader {
   /** By type, a key in each shard. */
   private final Map<Integer, String[]> keysOfShards = new ConcurrentHashMap<>();
 
-  /** {@code caller} makes a query, and gives its one answer. */
+  /** {@code caller} makes a call, and gives its one answer. */
   public StateReader(BiConsumer<Request, Consumer<Answer>> caller) {
     this.caller = caller;
   }
@@ -147,12 +147,17 @@ public final class StateReader {
   }
 
   private CompletableFuture<byte[]> ask(Request query) {
-    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    return call(query).thenApply(it -> Objects.requireNonNull(it.result()));
+  }
+
+  /** Any call that has just one answer. */
+  public CompletableFuture<Answer.Confirmed> call(Request request) {
+    CompletableFuture<Answer.Confirmed> result = new CompletableFuture<>();
     caller.accept(
-        query,
+        request,
         answer -> {
           if (answer instanceof Answer.Confirmed it) {
-            result.complete(Objects.requireNonNull(it.result()));
+            result.complete(it);
           } else {
             result.completeExceptionally(Target.failureOf(answer));
           }

@@ -1,5 +1,6 @@
 package dev.tern.core.host;
 
+import dev.tern.core.state.StateRestore;
 import dev.tern.api.Instances;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
@@ -324,6 +325,9 @@ final class HostDispatcher {
     ActorType<?> type = catalog.type(call.actor().type());
     if (type == null) {
       return null;
+    }
+    if (StateRestore.of(type, call.method()) instanceof StateRestore it) {
+      return it;
     }
     if (StateQuery.of(type, call.method()) instanceof StateQuery it) {
       return it;

@@ -1,5 +1,6 @@
 package dev.tern.core.ownership;
 
+import dev.tern.core.state.StateRestore;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
@@ -362,6 +363,10 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       openAffairs().trade(attempt);
       return;
     }
+    if (attempt.method() instanceof StateRestore) {
+      restore(attempt);
+      return;
+    }
     if (isHeld()) {
       awaitEndOfHold(attempt);
       return;
@@ -397,6 +402,15 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       runQueued();
     } else {
       shard.beforeCommit(home.pinned(this::runQueued));
+    }
+  }
+
+  private void restore(CallAttempt attempt) {
+    runQueued();
+    if (isHeld() || !queued.isEmpty() || shard.batchFull()) {
+      attempt.refuse(Answer.Cause.OVERLOADED, "the actor is busy; try again");
+    } else {
+      RestoreRun.run(this, shard, attempt);
     }
   }
 

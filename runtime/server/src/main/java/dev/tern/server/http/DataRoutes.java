@@ -1,5 +1,9 @@
 package dev.tern.server.http;
 
+import dev.tern.api.InDoubt;
+import dev.tern.api.Rejected;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
 import dev.tern.api.Invalid;
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.Catalog;
@@ -31,7 +35,7 @@ final class DataRoutes {
   DataRoutes(Catalog catalog, Gateway gateway) {
     this.catalog = catalog;
     this.gateway = gateway;
-    this.reader = new StateReader((query, then) -> gateway.caller().query(query, 0, then));
+    this.reader = new StateReader((call, then) -> gateway.caller().callOnce(call, false, then));
   }
 
   static boolean answers(RequestTarget target) {
@@ -39,7 +43,7 @@ final class DataRoutes {
         && target.path().get(2).equals("actors");
   }
 
-  CompletableFuture<Response> get(RequestTarget target) {
+  private ActorType<?> typeIn(RequestTarget target) {
     ActorType<?> type = catalog.type(target.path().get(3));
     if (type == null) {
       List<String> names = catalog.types().stream().map(ActorType::name).toList();
@@ -47,12 +51,18 @@ final class DataRoutes {
           "there is no actor type \"%s\"; use one of %s"
               .formatted(target.path().get(3), String.join(", ", names)));
     }
-    boolean states = target.choice("state", List.of("true", "false")).equals("true");
+    return type;
+  }
+
+  CompletableFuture<Response> get(RequestTarget target) {
+    ActorType<?> type = typeIn(target);
     String key = target.keyAt(4);
     if (key != null) {
       target.allowOnly(target.path().size() > 4 ? List.of("state") : List.of("key", "state"));
-      return within(actors, () -> one(type, key, states));
+      String form = target.choice("state", List.of("true", "false", "stored"));
+      return within(actors, () -> one(type, key, form));
     }
+    boolean states = target.choice("state", List.of("true", "false")).equals("true");
     target.allowOnly(List.of("prefix", "cursor", "state"));
     String prefix = target.parameters().getOrDefault("prefix", "");
     StateJson json = json(type, states);
@@ -64,15 +74,42 @@ final class DataRoutes {
                 .thenApplyAsync(step -> page(step, json)));
   }
 
-  private CompletableFuture<Response> one(ActorType<?> type, String key, boolean state) {
+  private CompletableFuture<Response> one(ActorType<?> type, String key, String form) {
+    boolean state = !form.equals("false");
     StateJson json = json(type, state);
     return reader
         .get(type, key, state)
         .thenApplyAsync(
             row ->
-                row.exists()
-                    ? new Response(200, Response.JSON, json.lines(List.of(row)))
-                    : missing(row));
+{
+  if (!row.exists()) { return missing(row); }
+  return form.equals("stored") ? new Response(200, "application/octet-stream", row.write(new Output()).toBytes()) : new Response(200, Response.JSON, json.lines(List.of(row)));
+});
+  }
+
+  /** The body is what {@code state=stored} gave, or with {@code delta} has a delta for its state. */
+  CompletableFuture<Response> restore(RequestTarget target, byte[] body) {
+    ActorType<?> type = typeIn(target);
+    target.allowOnly(List.of("key", "if_version", "dry_run", "delta"));
+    boolean dryRun = target.choice("dry_run", List.of("false", "true")).equals("true");
+    boolean delta = target.choice("delta", List.of("false", "true")).equals("true");
+    String version = target.parameters().getOrDefault("if_version", "");
+    if (!(target.keyAt(4) instanceof String key) || !version.matches("[0-9]{1,18}")) {
+      throw BadRequest.malformed("name an actor, and give its present version as if_version");
+    }
+    var order = new RestoreOrder(type, body, delta, Long.parseLong(version), json(type, true));
+    return within(
+        pages,
+        () ->
+            reader
+                .get(type, key, true)
+                .thenApplyAsync(order::plan)
+                .thenComposeAsync(
+                    plan ->
+                        dryRun
+                            ? CompletableFuture.completedFuture(plan.response(null))
+                            : reader.call(plan.request()).thenApply(plan::response),
+                    gateway.endpoint()::execute));
   }
 
   private StateJson json(ActorType<?> type, boolean states) {
@@ -110,6 +147,9 @@ final class DataRoutes {
     return switch (failure) {
       case CompletionException e when e.getCause() != null -> failed(e.getCause());
       case Invalid e -> BadRequest.of(e.answer()).response();
+      case Malformed _ -> BadRequest.malformed("the body is not what state=stored gave").response();
+      case Rejected e -> Response.failure(409, "rejected", String.valueOf(e.getMessage()));
+      case InDoubt e -> Response.failure(504, "in_doubt", String.valueOf(e.getMessage()));
       default -> Response.unavailable(String.valueOf(failure.getMessage()));
     };
   }

@@ -122,7 +122,7 @@ final class Router {
       String path = target.pathText();
       var _ =
           (request.method().equals(HttpMethod.POST)
-                  ? post(path, target)
+                  ? post(path, target, body)
                   : get(path, target, request))
               .thenAcceptAsync(respond, gateway.endpoint()::execute);
     }
@@ -158,7 +158,8 @@ final class Router {
     };
   }
 
-  private CompletableFuture<Response> post(String path, RequestTarget target) {
+  private CompletableFuture<Response> post(String path, RequestTarget target, byte[] body) {
+if (DataRoutes.answers(target)) { return data.restore(target, body); }
     if (target.isUnder("admin", 4) && target.path().get(2).equals("letters")) {
       return switch (target.path().get(5)) {
         case "retry" -> operator.deadLetters(target, DeadLetterOrder.Action.RETRY);

@@ -1,5 +1,7 @@
 package dev.tern.testkit.simulation;
 
+import java.util.Objects;
+import dev.tern.core.state.StateRestore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Invalid;
@@ -184,6 +186,50 @@ final class StoredStatesTest {
     assertThat(reader.scan(MULTI, "a", true, cursor).exceptionNow()).isInstanceOf(Invalid.class);
     assertThat(reader.scan(SINGLE, "a", true, "?").exceptionNow()).isInstanceOf(Invalid.class);
     assertThat(reader.scan(SINGLE, "a", true, "").exceptionNow()).isInstanceOf(Invalid.class);
+  }
+
+  @Test
+  void aRestoreGivesAnEarlierStateANewVersionOnce() {
+    version(scenario.inEast, append("a", 0));
+    ActorRow earlier = row("a");
+    version(scenario.inEast, SingleProbeRef.Requests.append("a", 2, 0));
+    StateRestore restore = new StateRestore(SINGLE);
+
+    assertThat(version(scenario.inWest, restore.request(row("a"), earlier, 2))).isEqualTo(3);
+    scenario.deploy(Simulation.PROBES);
+    version(scenario.inWest, SingleProbeRef.Requests.append("a", 4, 0).withMoveHere());
+
+    assertThat(version(scenario.inEast, restore.request(row("a"), earlier, 2))).isEqualTo(3);
+    Answer look = scenario.settled(scenario.inEast, SingleProbeRef.Requests.look("a"));
+    assertThat(Objects.requireNonNull(HistoryRecorder.sight(look)).log()).containsExactly(1L, 4L);
+  }
+
+  @Test
+  void itUndoesNoUpdateThatItsOperatorHadNotSeen() {
+    version(scenario.inEast, append("a", 0));
+    ActorRow earlier = row("a");
+    version(scenario.inEast, append("a", 0));
+    // With nothing to copy from, the delta fits any state.
+    ActorRow seen = row("a").withStateIf(false);
+    version(scenario.inEast, append("a", 0));
+
+    assertThat(scenario.settled(scenario.inWest, new StateRestore(SINGLE).request(seen, earlier, 2)))
+        .isInstanceOf(Answer.Rejected.class);
+    assertThat(row("a").version()).isEqualTo(3);
+  }
+
+  @Test
+  void norDoesItStoreAStateThatCannotBeRead() {
+    version(scenario.inEast, append("a", 0));
+    ActorRow garbage = ActorRow.of(row("a").actor(), 1, false, new byte[] {9, 9, 9});
+
+    assertThat(scenario.settled(scenario.inEast, new StateRestore(SINGLE).request(row("a"), garbage, 1)))
+        .isInstanceOf(Answer.Refused.class);
+    assertThat(version(scenario.inEast, append("a", 0))).isEqualTo(2);
+  }
+
+  private ActorRow row(String key) {
+    return await(reader.get(SINGLE, key, true)).join();
   }
 
   private List<String> create(int count) {

@@ -1,5 +1,9 @@
 package dev.tern.cli.acceptance;
 
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.data.ActorRow;
+import dev.tern.core.state.StateRestore;
 import static dev.tern.cli.acceptance.Patience.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -109,6 +113,33 @@ class ExportIT {
       assertThatThrownBy(() -> barred.get("p1").join()).hasCauseInstanceOf(Invalid.class);
       assertThatThrownBy(() -> barred.page("", null).join()).hasMessageContaining("role admin");
     }
+  }
+
+  @Test
+  void oneActorIsPutBack(@TempDir Path folder) {
+    String backup = folder.resolve("backup").toString();
+    cluster.run("backup --to " + backup);
+    served(() -> player(1, "p3").withIdempotencyKey("dupe").earn(1000));
+    String restore = "restore-actor --from " + backup + " Player/";
+
+    assertThat(printed(restore + "p3 --dry-run")).startsWith(".gold: 1105 -> 105\nNothing was changed.");
+    assertThat(printed(restore + "p3")).isEqualTo(".gold: 1105 -> 105\nThe state of version 1 is now version 3.\n");
+    assertThat(served(() -> player(0, "p3").gold())).isEqualTo(105);
+    assertFails(restore + "closed", 1, "deleted");
+
+    try (TernClient admin = connect(Role.ADMIN);
+        TernClient service = connect(Role.SERVICE)) {
+      StoredActors<Player> players = admin.stored(PlayerType.INSTANCE);
+      var earlier = served(() -> players.get("p3")).orElseThrow();
+      served(() -> player(1, "p3").withIdempotencyKey("again").earn(1));
+      ActorRow row = ActorRow.of(ActorId.of(PlayerType.INSTANCE.id(), "p3"), 4, false, new byte[1]);
+      CompletableFuture<Answer> forged = new CompletableFuture<>();
+      service.call(new StateRestore(PlayerType.INSTANCE).request(row, row, 4), forged::complete);
+      assertThat(forged.join()).asString().contains("role admin");
+
+      assertThat(served(() -> players.restore(earlier, 4))).isEqualTo(5);
+    }
+    assertThat(served(() -> player(0, "p3").gold())).isEqualTo(105);
   }
 
   private String printed(String command) {

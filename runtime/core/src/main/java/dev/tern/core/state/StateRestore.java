@@ -1,0 +1,94 @@
+package dev.tern.core.state;
+
+import dev.tern.api.Instances;
+import dev.tern.api.Invalid;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer.Flaw;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Limits;
+import dev.tern.core.data.ActorRow;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The update by which an operator gives a single-instance actor an earlier state, as a new version.
+ * Its argument is a delta from the present state, so a state may be larger than an argument.
+ */
+public record StateRestore(ActorType<?> type) implements ActorMethod {
+  private static final int METHOD = 19;
+
+  /** Null unless that is the id of this update, and the type has it. */
+  public static @Nullable StateRestore of(@Nullable ActorType<?> type, int id) {
+    return id == METHOD && type != null && type.instances() == Instances.SINGLE && type.method(id) == null
+        ? new StateRestore(type)
+        : null;
+  }
+
+  /**
+   * The same state and version make the same call, so a repeat is told the first outcome.
+   *
+   * @param ifVersion the version at which alone it applies
+   * @throws Invalid if the actor cannot be restored so
+   */
+  public Request request(ActorRow present, ActorRow earlier, long ifVersion) {
+    if (of(type, METHOD) == null) {
+      throw new Invalid(Flaw.MALFORMED, "only a single-instance actor can be restored by itself; mend this one by an update");
+    }
+    if (!earlier.exists() || !earlier.actor().equals(present.actor())) {
+      throw new Invalid(Flaw.MALFORMED, "that is no state of this actor");
+    }
+    if (present.presence() == ActorRow.Presence.ABSENT) {
+      throw new Invalid(Flaw.NOT_FOUND, "there is no such actor");
+    }
+    // At another version this can only be a repeat, which needs no delta.
+    byte[] delta =
+        present.version() == ifVersion
+            ? Delta.between(present.state(), earlier.state(), Limits.ARGUMENT_BYTES - 32)
+            : StoredState.NO_BYTES;
+    if (delta == null) {
+      throw new Invalid(Flaw.TOO_LARGE, "the two states differ in over " + Limits.ARGUMENT_BYTES + " bytes");
+    }
+    int checksum = checksum(earlier.state());
+    return Request.of(this, present.actor().key(), new Output().writeInt(checksum).writeRaw(delta).toBytes())
+        .withIfVersion(ifVersion)
+        .withIdempotencyKey("(restore) " + ifVersion + " " + checksum);
+  }
+
+  /** The state that the arguments lead to, or null unless they were made for the present one. */
+  public static byte @Nullable [] stateAfter(byte[] present, byte[] arguments) {
+    try {
+      Input in = new Input(arguments);
+      int checksum = in.readInt();
+      byte[] state = Delta.apply(present, in);
+      boolean fits = state.length > 0 && state.length <= Limits.STATE_BYTES;
+      return fits && checksum(state) == checksum && !LiveState.isDeleted(state) ? state : null;
+    } catch (Malformed e) {
+      return null;
+    }
+  }
+
+  private static int checksum(byte[] state) {
+    CRC32C sum = new CRC32C();
+    sum.update(state);
+    return (int) sum.getValue();
+  }
+
+  @Override
+  public String name() {
+    return "(restore)";
+  }
+
+  @Override
+  public int id() {
+    return METHOD;
+  }
+
+  @Override
+  public Kind kind() {
+    return Kind.UPDATE;
+  }
+}
