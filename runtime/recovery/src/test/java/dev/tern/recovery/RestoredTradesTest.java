@@ -33,7 +33,7 @@ final class RestoredTradesTest {
   void aBackupTakenAmidTradesConservesGold(long seed, @TempDir Path folder) {
     Drill drill = withMerchants(new Drill(seed, "tern", 0, "west", "east", "south"));
     Random random = new Random(seed);
-    IntStream.range(0, MERCHANTS).forEach(i -> gold(drill, drill.regionNames().get(i % 3), i));
+    IntStream.range(0, MERCHANTS).forEach(i -> place(drill, drill.regionNames().get(i % 3), i));
     BackupFolder backup = new BackupFolder(folder.resolve("backup"));
 
     for (int i = 0; i < 500; i++) {
@@ -62,8 +62,8 @@ final class RestoredTradesTest {
             .filter(i -> idOf(i).shard() == 0)
             .findFirst()
             .orElseThrow();
-    gold(drill, "south", 0);
-    gold(drill, "east", voter);
+    place(drill, "south", 0);
+    place(drill, "east", voter);
     drill
         .client("south")
         .caller()
@@ -108,6 +108,10 @@ final class RestoredTradesTest {
         .caller()
         .call(MerchantRef.Requests.deal("m" + buyer, 0, legs), _ -> {});
     drill.world.runForMs(4);
+  }
+
+  private static void place(Drill drill, String region, int merchant) {
+    drill.call(region, MerchantRef.Requests.holdings("m" + merchant).withMoveHere());
   }
 
   private static long gold(Drill drill, String region, int merchant) {

@@ -34,9 +34,9 @@ final class TradeTest {
   @BeforeEach
   void deploy() {
     scenario.deploy(new Catalog(List.of(MerchantType.INSTANCE)));
-    gold(scenario.inWest, "ana");
-    gold(scenario.inWest, "cy");
-    gold(scenario.inEast, "bo");
+    scenario.confirmed(scenario.inWest, MerchantRef.Requests.holdings("ana").withMoveHere());
+    scenario.confirmed(scenario.inWest, MerchantRef.Requests.holdings("cy").withMoveHere());
+    scenario.confirmed(scenario.inEast, MerchantRef.Requests.holdings("bo").withMoveHere());
   }
 
   @Test
