@@ -1,14 +1,14 @@
 package dev.tern.client;
 
-import dev.tern.api.spi.Answer;
-import dev.tern.core.state.StateRestore;
 import dev.tern.api.Refused;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.StateReader;
 import dev.tern.core.schema.AddedFields;
 import dev.tern.core.schema.SchemaHistory;
+import dev.tern.core.state.StateRestore;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -97,7 +97,8 @@ public final class StoredActors<A> {
   public CompletableFuture<Long> restore(ActorState<A> earlier, long ifVersion) {
     return reader
         .get(type, earlier.key(), true)
-        .thenApplyAsync(present -> new StateRestore(type).request(present, earlier.stored, ifVersion))
+        .thenApplyAsync(
+            present -> new StateRestore(type).request(present, earlier.stored, ifVersion))
         .thenCompose(reader::call)
         .thenApply(Answer.Confirmed::version);
   }

@@ -86,7 +86,9 @@ final class ExportCommand implements Callable<Integer> {
       String next = cursor;
       do {
         String from = next == null ? "" : "&cursor=" + CallCommand.escape(next);
-        var page = requests.get(StateRequests.pathOf(typeName, "prefix", prefix) + "&state=" + !noState + from);
+        var page =
+            requests.get(
+                StateRequests.pathOf(typeName, "prefix", prefix) + "&state=" + !noState + from);
         next = page.headers().firstValue("Tern-Cursor").orElse(null);
         String progress =
             page.headers()

@@ -47,12 +47,11 @@ record NodeHttp(URI node, @Nullable SSLContext trust, @Nullable String token) {
     return client.build();
   }
 
-  HttpResponse<byte[]> send(HttpClient http, String method, String path, HttpRequest.BodyPublisher body)
+  HttpResponse<byte[]> send(
+      HttpClient http, String method, String path, HttpRequest.BodyPublisher body)
       throws IOException, InterruptedException {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(node.resolve(path))
-            .method(method, body)
-            .timeout(PATIENCE);
+        HttpRequest.newBuilder(node.resolve(path)).method(method, body).timeout(PATIENCE);
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }

@@ -29,7 +29,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "restore-actor",
-    description = "Give one actor its state from a backup, as a new version, and print the difference.",
+    description =
+        "Give one actor its state from a backup, as a new version, and print the difference.",
     sortOptions = false)
 final class RestoreActorCommand implements Callable<Integer> {
   private static final int TRIES = 5;
@@ -39,7 +40,11 @@ final class RestoreActorCommand implements Callable<Integer> {
 
   @Mixin AuthorityOption authority;
 
-  @Option(names = "--from", required = true, paramLabel = "BACKUP", description = "The backup's folder.")
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "BACKUP",
+      description = "The backup's folder.")
   Path backup;
 
   @Option(names = "--dry-run", description = "Only print the difference.")
@@ -66,7 +71,8 @@ final class RestoreActorCommand implements Callable<Integer> {
         }
       }
     }
-    throw new LocalClusterException("The actor keeps changing, and was not restored. Stop its callers first.");
+    throw new LocalClusterException(
+        "The actor keeps changing, and was not restored. Stop its callers first.");
   }
 
   private void report(JsonNode answer, ActorRow earlier) {
@@ -77,14 +83,18 @@ final class RestoreActorCommand implements Callable<Integer> {
     text.append(
         dryRun
             ? "Nothing was changed. The backup has version %s.\n".formatted(earlier.version())
-            : "The state of version %s is now version %s.\n".formatted(earlier.version(), answer.path("version")));
+            : "The state of version %s is now version %s.\n"
+                .formatted(earlier.version(), answer.path("version")));
     ExportCommand.print(text.toString().getBytes(UTF_8));
   }
 
   private static ActorRow present(StateRequests requests, String path) throws InterruptedException {
     HttpResponse<byte[]> response = requests.get(path + "&state=stored");
     if (response.statusCode() != 200) {
-      throw new LocalClusterException("Only an actor that exists can be restored, and " + StateRequests.field(response, "reason") + ".");
+      throw new LocalClusterException(
+          "Only an actor that exists can be restored, and "
+              + StateRequests.field(response, "reason")
+              + ".");
     }
     return ActorRow.read(new Input(response.body()));
   }
@@ -102,7 +112,9 @@ final class RestoreActorCommand implements Callable<Integer> {
     if (delta == null) {
       throw new LocalClusterException("The two states differ in over 1 MiB. Use a later backup.");
     }
-    return ActorRow.of(earlier.actor(), earlier.version(), false, delta).write(new Output()).toBytes();
+    return ActorRow.of(earlier.actor(), earlier.version(), false, delta)
+        .write(new Output())
+        .toBytes();
   }
 
   private static void compare(String path, JsonNode before, JsonNode after, StringBuilder out) {
@@ -116,7 +128,8 @@ final class RestoreActorCommand implements Callable<Integer> {
         compare(path + "[" + i + "]", before.path(i), after.path(i), out);
       }
     } else if (!before.equals(after)) {
-      out.append(LettersCommand.printable(path + ": " + show(before) + " -> " + show(after))).append('\n');
+      out.append(LettersCommand.printable(path + ": " + show(before) + " -> " + show(after)))
+          .append('\n');
     }
   }
 

@@ -1,17 +1,17 @@
 package dev.tern.cli;
 
-import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.JsonNode;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Model.CommandSpec;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpRequest.BodyPublisher;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.tern.local.LocalClusterException;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
 
 /** Asks a cluster for stored states, through failovers. In a local one it may change nodes. */
 final class StateRequests implements AutoCloseable {
@@ -33,13 +33,15 @@ final class StateRequests implements AutoCloseable {
   }
 
   static String pathOf(String type, String parameter, String value) {
-    return "/v1/admin/actors/%s?%s=%s".formatted(CallCommand.escape(type), parameter, CallCommand.escape(value));
+    return "/v1/admin/actors/%s?%s=%s"
+        .formatted(CallCommand.escape(type), parameter, CallCommand.escape(value));
   }
 
   static String pathOfActor(String typeAndKey, CommandSpec command) {
     String[] name = typeAndKey.split("/", 2);
     if (name.length < 2) {
-      throw new ParameterException(command.commandLine(), "Name a type and a key, as in Player/ana.");
+      throw new ParameterException(
+          command.commandLine(), "Name a type and a key, as in Player/ana.");
     }
     return pathOf(name[0], "key", name[1]);
   }
@@ -54,11 +56,13 @@ final class StateRequests implements AutoCloseable {
     try {
       return send("POST", path, BodyPublishers.ofByteArray(body));
     } catch (LocalClusterException e) {
-      throw new LocalClusterException(e.getMessage() + "\nSee with --dry-run whether it was applied.", e);
+      throw new LocalClusterException(
+          e.getMessage() + "\nSee with --dry-run whether it was applied.", e);
     }
   }
 
-  private HttpResponse<byte[]> send(String method, String path, BodyPublisher body) throws InterruptedException {
+  private HttpResponse<byte[]> send(String method, String path, BodyPublisher body)
+      throws InterruptedException {
     long startNanos = System.nanoTime();
     while (true) {
       boolean lastTry = System.nanoTime() - startNanos > patience.toNanos();

@@ -1,6 +1,5 @@
 package dev.tern.core.access;
 
-import dev.tern.core.state.StateRestore;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
@@ -25,6 +24,7 @@ import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.quarantine.CallerNames;
+import dev.tern.core.state.StateRestore;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -51,8 +51,7 @@ public final class AuthorizedConnection implements Peer {
       new Answer.Invalid(Answer.Flaw.FORBIDDEN, "no rule lets this subject update the actor");
 
   private static final Answer NO_ADMIN =
-      new Answer.Invalid(
-          Answer.Flaw.FORBIDDEN, "stored states need a token with the role admin");
+      new Answer.Invalid(Answer.Flaw.FORBIDDEN, "stored states need a token with the role admin");
 
   private final Loop loop;
   private final AccessPolicy policy;

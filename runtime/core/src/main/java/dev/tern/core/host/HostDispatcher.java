@@ -1,6 +1,5 @@
 package dev.tern.core.host;
 
-import dev.tern.core.state.StateRestore;
 import dev.tern.api.Instances;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
@@ -28,6 +27,7 @@ import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.OpenAttempts;
 import dev.tern.core.shard.RunReplies;
 import dev.tern.core.sight.CallMeters;
+import dev.tern.core.state.StateRestore;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.watch.StandingQueries;
 import dev.tern.core.witness.RollbackDetector;

@@ -1,6 +1,5 @@
 package dev.tern.core.ownership;
 
-import dev.tern.core.state.StateRestore;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
@@ -27,6 +26,7 @@ import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.shard.StoredOutcome.Term;
 import dev.tern.core.state.LiveState;
+import dev.tern.core.state.StateRestore;
 import dev.tern.core.state.StopCause;
 import dev.tern.core.state.StoredState;
 import java.util.ArrayList;

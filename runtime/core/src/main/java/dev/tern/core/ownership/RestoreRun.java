@@ -17,7 +17,8 @@ final class RestoreRun {
   static void run(OwnedActor resident, Shard shard, CallAttempt attempt) {
     CallMessage.Call call = attempt.call();
     if (!call.id().named()) {
-      attempt.answer(new Answer.Invalid(Answer.Flaw.MALFORMED, "a restore needs an idempotency key"));
+      attempt.answer(
+          new Answer.Invalid(Answer.Flaw.MALFORMED, "a restore needs an idempotency key"));
       return;
     }
     if (shard.forgotten().mayInclude(call.bornMs())) {

@@ -23,7 +23,10 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
 
   /** Null unless that is the id of this update, and the type has it. */
   public static @Nullable StateRestore of(@Nullable ActorType<?> type, int id) {
-    return id == METHOD && type != null && type.instances() == Instances.SINGLE && type.method(id) == null
+    return id == METHOD
+            && type != null
+            && type.instances() == Instances.SINGLE
+            && type.method(id) == null
         ? new StateRestore(type)
         : null;
   }
@@ -36,7 +39,9 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
    */
   public Request request(ActorRow present, ActorRow earlier, long ifVersion) {
     if (of(type, METHOD) == null) {
-      throw new Invalid(Flaw.MALFORMED, "only a single-instance actor can be restored by itself; mend this one by an update");
+      throw new Invalid(
+          Flaw.MALFORMED,
+          "only a single-instance actor can be restored by itself; mend this one by an update");
     }
     if (!earlier.exists() || !earlier.actor().equals(present.actor())) {
       throw new Invalid(Flaw.MALFORMED, "that is no state of this actor");
@@ -50,10 +55,12 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
             ? Delta.between(present.state(), earlier.state(), Limits.ARGUMENT_BYTES - 32)
             : StoredState.NO_BYTES;
     if (delta == null) {
-      throw new Invalid(Flaw.TOO_LARGE, "the two states differ in over " + Limits.ARGUMENT_BYTES + " bytes");
+      throw new Invalid(
+          Flaw.TOO_LARGE, "the two states differ in over " + Limits.ARGUMENT_BYTES + " bytes");
     }
     int checksum = checksum(earlier.state());
-    return Request.of(this, present.actor().key(), new Output().writeInt(checksum).writeRaw(delta).toBytes())
+    return Request.of(
+            this, present.actor().key(), new Output().writeInt(checksum).writeRaw(delta).toBytes())
         .withIfVersion(ifVersion)
         .withIdempotencyKey("(restore) " + ifVersion + " " + checksum);
   }

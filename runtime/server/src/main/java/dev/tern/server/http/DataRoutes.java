@@ -1,11 +1,11 @@
 package dev.tern.server.http;
 
 import dev.tern.api.InDoubt;
+import dev.tern.api.Invalid;
 import dev.tern.api.Rejected;
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
-import dev.tern.api.Invalid;
-import dev.tern.api.spi.ActorType;
 import dev.tern.core.Catalog;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.StateReader;
@@ -80,14 +80,19 @@ final class DataRoutes {
     return reader
         .get(type, key, state)
         .thenApplyAsync(
-            row ->
-{
-  if (!row.exists()) { return missing(row); }
-  return form.equals("stored") ? new Response(200, "application/octet-stream", row.write(new Output()).toBytes()) : new Response(200, Response.JSON, json.lines(List.of(row)));
-});
+            row -> {
+              if (!row.exists()) {
+                return missing(row);
+              }
+              return form.equals("stored")
+                  ? new Response(200, "application/octet-stream", row.write(new Output()).toBytes())
+                  : new Response(200, Response.JSON, json.lines(List.of(row)));
+            });
   }
 
-  /** The body is what {@code state=stored} gave, or with {@code delta} has a delta for its state. */
+  /**
+   * The body is what {@code state=stored} gave, or with {@code delta} has a delta for its state.
+   */
   CompletableFuture<Response> restore(RequestTarget target, byte[] body) {
     ActorType<?> type = typeIn(target);
     target.allowOnly(List.of("key", "if_version", "dry_run", "delta"));

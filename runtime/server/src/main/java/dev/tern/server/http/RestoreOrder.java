@@ -1,6 +1,5 @@
 package dev.tern.server.http;
 
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tern.api.Rejected;
@@ -13,6 +12,7 @@ import dev.tern.core.state.Delta;
 import dev.tern.core.state.StateRestore;
 import dev.tern.server.json.StateJson;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's request to give one actor an earlier state. */
@@ -30,7 +30,8 @@ record RestoreOrder(ActorType<?> type, byte[] body, boolean delta, long ifVersio
           200,
           out -> {
             out.writeStringField("status", outcome == null ? "dry_run" : "confirmed");
-            out.writeNumberField("version", outcome == null ? request.ifVersion() : outcome.version());
+            out.writeNumberField(
+                "version", outcome == null ? request.ifVersion() : outcome.version());
             for (int i = 0; i < lines.size(); i++) {
               out.writeFieldName(i == 0 ? "before" : "after");
               out.writeRawValue(lines.get(i));
@@ -46,9 +47,11 @@ record RestoreOrder(ActorType<?> type, byte[] body, boolean delta, long ifVersio
       byte[] state = Delta.apply(present.state(), new Input(earlier.state()));
       earlier = new ActorRow(earlier.actor(), earlier.presence(), earlier.version(), state);
     }
-    Request request = new StateRestore(type).request(present, earlier, ifVersion)
-// A repeat cannot apply its delta again, so the body names the call.
-.withIdempotencyKey("(restore) " + ifVersion + " " + UUID.nameUUIDFromBytes(body));
+    Request request =
+        new StateRestore(type)
+            .request(present, earlier, ifVersion)
+            // A repeat cannot apply its delta again, so the body names the call.
+            .withIdempotencyKey("(restore) " + ifVersion + " " + UUID.nameUUIDFromBytes(body));
     List<ActorRow> shown = current ? List.of(present, earlier) : List.of();
     return new PlannedRestore(request, new String(json.lines(shown), UTF_8).lines().toList());
   }

@@ -159,7 +159,9 @@ final class Router {
   }
 
   private CompletableFuture<Response> post(String path, RequestTarget target, byte[] body) {
-if (DataRoutes.answers(target)) { return data.restore(target, body); }
+    if (DataRoutes.answers(target)) {
+      return data.restore(target, body);
+    }
     if (target.isUnder("admin", 4) && target.path().get(2).equals("letters")) {
       return switch (target.path().get(5)) {
         case "retry" -> operator.deadLetters(target, DeadLetterOrder.Action.RETRY);

@@ -1,7 +1,5 @@
 package dev.tern.testkit.simulation;
 
-import java.util.Objects;
-import dev.tern.core.state.StateRestore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Invalid;
@@ -14,6 +12,7 @@ import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.StateReader;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.shard.HostStats;
+import dev.tern.core.state.StateRestore;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
@@ -23,6 +22,7 @@ import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -213,7 +213,8 @@ final class StoredStatesTest {
     ActorRow seen = row("a").withStateIf(false);
     version(scenario.inEast, append("a", 0));
 
-    assertThat(scenario.settled(scenario.inWest, new StateRestore(SINGLE).request(seen, earlier, 2)))
+    assertThat(
+            scenario.settled(scenario.inWest, new StateRestore(SINGLE).request(seen, earlier, 2)))
         .isInstanceOf(Answer.Rejected.class);
     assertThat(row("a").version()).isEqualTo(3);
   }
@@ -223,7 +224,9 @@ final class StoredStatesTest {
     version(scenario.inEast, append("a", 0));
     ActorRow garbage = ActorRow.of(row("a").actor(), 1, false, new byte[] {9, 9, 9});
 
-    assertThat(scenario.settled(scenario.inEast, new StateRestore(SINGLE).request(row("a"), garbage, 1)))
+    assertThat(
+            scenario.settled(
+                scenario.inEast, new StateRestore(SINGLE).request(row("a"), garbage, 1)))
         .isInstanceOf(Answer.Refused.class);
     assertThat(version(scenario.inEast, append("a", 0))).isEqualTo(2);
   }

@@ -1,17 +1,17 @@
 package dev.tern.cli.acceptance;
 
-import dev.tern.api.spi.Answer;
-import dev.tern.core.ActorId;
-import dev.tern.core.data.ActorRow;
-import dev.tern.core.state.StateRestore;
 import static dev.tern.cli.acceptance.Patience.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.Invalid;
+import dev.tern.api.spi.Answer;
 import dev.tern.client.StoredActors;
 import dev.tern.client.TernClient;
+import dev.tern.core.ActorId;
 import dev.tern.core.access.Role;
+import dev.tern.core.data.ActorRow;
+import dev.tern.core.state.StateRestore;
 import dev.tern.lanternfall.Player;
 import dev.tern.lanternfall.PlayerRef;
 import dev.tern.lanternfall.PlayerType;
@@ -122,8 +122,10 @@ class ExportIT {
     served(() -> player(1, "p3").withIdempotencyKey("dupe").earn(1000));
     String restore = "restore-actor --from " + backup + " Player/";
 
-    assertThat(printed(restore + "p3 --dry-run")).startsWith(".gold: 1105 -> 105\nNothing was changed.");
-    assertThat(printed(restore + "p3")).isEqualTo(".gold: 1105 -> 105\nThe state of version 1 is now version 3.\n");
+    assertThat(printed(restore + "p3 --dry-run"))
+        .startsWith(".gold: 1105 -> 105\nNothing was changed.");
+    assertThat(printed(restore + "p3"))
+        .isEqualTo(".gold: 1105 -> 105\nThe state of version 1 is now version 3.\n");
     assertThat(served(() -> player(0, "p3").gold())).isEqualTo(105);
     assertFails(restore + "closed", 1, "deleted");
 
