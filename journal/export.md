@@ -35,6 +35,14 @@ Their number doubles from 4 to 128, and falls when a step brings over 2 MB. One 
 
 Clients are not told the values of added fields. Had the Java client decoded states without them, it would have shown what the class says today, and not what the actor sees. It asks for them, as an operator.
 
+## Speed
+
+[The figures](../docs/operating/data.md#speed) for small actors pass the aim of 200,000 a second by two to five times, so nothing was tuned.
+In five regions, an export of 100,000 through the kill and restart of a region's only node took 11 s, and gave each actor once.
+
+Large actors are the gap, and it is open: 25 MB a second, where `get` of a loaded actor gives 450. Every interface is as slow, and in a profile the store's readers lead, copying from files.
+The guess, not tested, is that each shard's seek reads whole blocks of 4 MB at several levels, even if the shard is empty. Keeping large values apart from the keys would end that.
+
 ## Putting one actor back
 
 It is a keyed update with `ifVersion`, so retries, moves and failovers need nothing new. Its argument is a delta from the present state and a checksum of the result, since a state may have 8 MiB and an argument 1.
