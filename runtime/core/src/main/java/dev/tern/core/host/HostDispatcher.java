@@ -27,6 +27,7 @@ import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.OpenAttempts;
 import dev.tern.core.shard.RunReplies;
 import dev.tern.core.sight.CallMeters;
+import dev.tern.core.state.StateRestore;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.watch.StandingQueries;
 import dev.tern.core.witness.RollbackDetector;
@@ -324,6 +325,9 @@ final class HostDispatcher {
     ActorType<?> type = catalog.type(call.actor().type());
     if (type == null) {
       return null;
+    }
+    if (StateRestore.of(type, call.method()) instanceof StateRestore it) {
+      return it;
     }
     if (StateQuery.of(type, call.method()) instanceof StateQuery it) {
       return it;

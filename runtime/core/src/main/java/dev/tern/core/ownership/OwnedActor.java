@@ -26,6 +26,7 @@ import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.shard.StoredOutcome.Term;
 import dev.tern.core.state.LiveState;
+import dev.tern.core.state.StateRestore;
 import dev.tern.core.state.StopCause;
 import dev.tern.core.state.StoredState;
 import java.util.ArrayList;
@@ -362,6 +363,10 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       openAffairs().trade(attempt);
       return;
     }
+    if (attempt.method() instanceof StateRestore) {
+      restore(attempt);
+      return;
+    }
     if (isHeld()) {
       awaitEndOfHold(attempt);
       return;
@@ -397,6 +402,15 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       runQueued();
     } else {
       shard.beforeCommit(home.pinned(this::runQueued));
+    }
+  }
+
+  private void restore(CallAttempt attempt) {
+    runQueued();
+    if (isHeld() || !queued.isEmpty() || shard.batchFull()) {
+      attempt.refuse(Answer.Cause.OVERLOADED, "the actor is busy; try again");
+    } else {
+      RestoreRun.run(this, shard, attempt);
     }
   }
 
