@@ -112,6 +112,17 @@ final class CostlyOrderingTest {
   }
 
   @Test
+  void aBacklogShrinksThoughItsUpdatesComeInLongRuns() {
+    offerInRuns(20);
+    int backlog = accepted - decided;
+    int decidedBefore = decided;
+    offerInRuns(60);
+
+    // A fifth is due. A tenth leaves room for the updates that one push has yet to let in.
+    assertThat(accepted - decided).isLessThan(backlog - (decided - decidedBefore) / 10);
+  }
+
+  @Test
   void aRegionThatWasBeingSlowedAcceptsEverythingOnceItIsCutOff() {
     offer(10);
     assertThat(accepted).isLessThan(10 * 200);
@@ -154,6 +165,15 @@ final class CostlyOrderingTest {
     offer(90);
 
     assertThat(accepted - decided).as("seven seconds' worth at most").isLessThanOrEqualTo(1400);
+  }
+
+  private void offerInRuns(int seconds) {
+    for (int burst = 0; burst < 10 * seconds; burst++) {
+      for (int i = 0; i < 250; i++) {
+        submit(ponder(2));
+      }
+      world.runForMs(100);
+    }
   }
 
   private void offerCheaply(int seconds) {
