@@ -26,3 +26,5 @@ Each is one run of 5 to 7 s. At 450,000 the four cores were full, and answers we
 Our first measurement, 4.2 µs, was of the wrong compiler: `tern up` gives nodes only C1 when they outnumber the cores.
 
 With runs alone, the loop's time at 250,000 a second was 22% the update itself, 15% clock readings, 7% sending and 6% growing buffers. The second change was made for the clocks and the buffers.
+
+That change first asked the throttle once for a run too. One update's earnings then let 250 in, and an old backlog no longer shrank. While the throttle is engaged, it is now asked for each.

@@ -41,3 +41,6 @@ After a shard has moved, its first such update waits for a round trip to the far
 **Checked by another** By reading. The three changed cases of `RepeatedKeyTest` and `ReceiptRecordTest` needed it, since a repeat that meets its note is now rightly rejected. They lose the note by a restart, and keep every assertion, so they are as strict; the case that was marked lost only its mark.
 
 **Found by** The reviewers of `675720e5`, among the limits that its documents admitted.
+
+**Since then** every keyed update is [answered ahead of its journal](../neighbour-memory.md), and outlives its host. Its notes are dropped once it is journaled. The case that is left no longer needs a slow store:
+it is enough that the whole region loses power within a commit's time of the answer, while no other region is in reach.

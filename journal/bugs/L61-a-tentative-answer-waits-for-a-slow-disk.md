@@ -26,3 +26,5 @@ With a commit interval of 400 ms and a store that was well, four crashes lost no
 Promise 5 allows such a loss, but `./tern promises` excuses one only while the store is stalled or most of it is down. So a single slow commit just before a kill can now break its line R5.d.
 
 **Found by** A developer, in runs of the lobby workload.
+
+**Since then** an answer [waits for a neighbour's memory](../neighbour-memory.md), and for the disk only in a region of one node, or when no neighbour answers. What is left above applies only there.

@@ -133,7 +133,7 @@ final class Rebase {
   /** Picks the next closed batches to {@link #lend}, and returns how many updates are at hand. */
   long gather() {
     long last = gatheredThrough();
-    for (int bytes = 0;
+    for (int bytes = gathered.stream().mapToInt(it -> it.bytes().length).sum();
         bytes < MOST_LENT_BYTES
             && last < journal.closedThrough()
             && batchOf(entryAfter(last)) instanceof UpdateBatch next;

@@ -10,7 +10,6 @@ import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.StopCause;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
@@ -36,27 +35,12 @@ final class TentativeView {
           "this host is still applying the updates that await their verdicts; try again shortly, or read the confirmed view");
 
   private static final int SHORT_QUEUE = 128;
-  private static final long SLICE_NANOS = 300_000;
-  private static final int SLICE_BATCHES = 16;
-
-  /** The slice that runs in a call's own turn. For a short queue it is nearly always enough. */
-  private static final long DEMANDED_SLICE_NANOS = 5_000_000;
-
-  /** A slice is longer by twice what new updates took since the last, so that it gains on them. */
-  private static final int GAIN_FACTOR = 2;
-
-  private static final long LONGEST_SLICE_NANOS = 50_000_000;
 
   /** Rebasing takes at most one part in this many of the loop's time. */
   private static final int REST_FACTOR = 10;
 
   /** Work on another thread is followed by as long a rest, up to this. Verdicts wait for it. */
   private static final long LONGEST_REST_BESIDE_MS = 100;
-
-  /** A rebase with so many updates left reads spilled batches in large pages. */
-  private static final int MANY_UPDATES = 100_000;
-
-  private static final int LARGE_PAGE_BYTES = 2 << 20;
 
   private static final int LEAST_REST_MS = 50;
   private static final int LONGEST_REST_MS = 1000;
@@ -89,7 +73,7 @@ final class TentativeView {
   private long behindSinceMs = NOT_BEHIND;
 
   private long rebaseBehindSinceMs = NOT_BEHIND;
-  private @Nullable Rebase rebase;
+  private @Nullable RebaseRunner running;
   private long restUntilMs = Long.MIN_VALUE;
   private long begunAtMs;
 
@@ -98,20 +82,6 @@ final class TentativeView {
 
   private long viewNews;
   private long rebaseNews;
-
-  /** What new updates have taken since the last slice. */
-  private long acceptingNanos;
-
-  /** What the rebase has taken of the loop's time. */
-  private long onLoopNanos;
-
-  /** How many updates it had left when it was last lent, and the journal's end at that time. */
-  private long leftWhenLent;
-
-  private long acceptedWhenLent;
-
-  /** The rebase for which spilled batches are being read, if any. */
-  private @Nullable Rebase reader;
 
   /** Why the queue could not be applied to the present prefix, if it could not. */
   private Answer.@Nullable Refused obstacle;
@@ -181,7 +151,7 @@ final class TentativeView {
       return false;
     }
     rebaseOnDemand();
-    return rebase != null && loop.millis() - Math.min(arrivedMs, begunAtMs) <= STALE_AFTER_MS;
+    return running != null && loop.millis() - Math.min(arrivedMs, begunAtMs) <= STALE_AFTER_MS;
   }
 
   /** Whether no view that may yet be shown has an update up to this position as tentative. */
@@ -193,7 +163,7 @@ final class TentativeView {
   }
 
   private boolean isBeneath(long position) {
-    TentativeState oldest = view == null && rebase != null ? rebase.draft() : view;
+    TentativeState oldest = view == null && running != null ? running.rebase().draft() : view;
     return oldest == null || oldest.basePosition() >= Math.min(position, journal.contained());
   }
 
@@ -219,9 +189,8 @@ final class TentativeView {
   }
 
   long weightBytes() {
-    long readBytes = journal.spilled() ? pageBytes() : 0;
-    return (view == null ? 0 : view.weightBytes())
-        + (rebase == null ? 0 : rebase.weightBytes() + readBytes);
+
+    return (view == null ? 0 : view.weightBytes()) + (running == null ? 0 : running.weightBytes());
   }
 
   /** Applies an update to a readable view. If it is confirmed there, it must be journaled next. */
@@ -233,7 +202,9 @@ final class TentativeView {
     Answer answer = draft.apply(update, batch, batch.count());
     long nanos = loop.nanos() - startNanos;
     draft.took(nanos);
-    acceptingNanos += nanos;
+    if (running != null) {
+      running.accepted(nanos);
+    }
     return answer;
   }
 
@@ -274,7 +245,7 @@ final class TentativeView {
     } else if (!stops.isEmpty()) {
       stops.keySet().removeIf(position -> position <= journal.resolved());
     }
-    if (rebase != null && (rebase.overtaken() || freesNoVerdict(rebase))) {
+    if (running != null && (running.rebase().overtaken() || freesNoVerdict(running.rebase()))) {
       dropRebase();
     }
   }
@@ -298,17 +269,17 @@ final class TentativeView {
     if (outdated
         && !journal.isEmpty()
         && (view != null || setBack() || !shard.site().copyMemory().crowded())
-        && rebase == null
+        && running == null
         && nowMs >= restUntilMs
         && (view == null || journal.contains(unfinishable))) {
       shard.site().stats().add(HostStats.Event.SHADOW_REBASE);
-      proceed(begin());
+      begin().proceed();
     }
   }
 
   private void rebaseOnDemand() {
-    if (outdated && rebase == null && !setBack() && (view == null || shortQueue())) {
-      goOn(begin(), DEMANDED_SLICE_NANOS, Integer.MAX_VALUE);
+    if (outdated && running == null && !setBack() && (view == null || shortQueue())) {
+      begin().startAtOnce();
     }
   }
 
@@ -321,23 +292,17 @@ final class TentativeView {
     return journal.accepted() - journal.resolved() <= SHORT_QUEUE && !journal.spilled();
   }
 
-  private Rebase begin() {
+  private RebaseRunner begin() {
     begunAtMs = loop.millis();
     rebaseNews = news;
     outdated = false;
     rebaseBehindSinceMs = NOT_BEHIND;
-    acceptingNanos = 0;
-    onLoopNanos = 0;
-    rebase =
-        snapshot == null
-            ? new Rebase(
-                loop,
-                journal,
-                new TentativeState(prefix.get(), journal.contained()),
-                journal.contained(),
-                givenUp())
-            : new Rebase(loop, journal, snapshot.state().get(), snapshot.position(), givenUp());
-    return rebase;
+    long position = snapshot == null ? journal.contained() : snapshot.position();
+    TentativeState draft =
+        snapshot == null ? new TentativeState(prefix.get(), position) : snapshot.state().get();
+    Rebase next = new Rebase(loop, journal, draft, position, givenUp());
+    running = new RebaseRunner(shard, activation, journal, next, !checkpointStopped, this::ended);
+    return running;
   }
 
   /** Any thread may use the result. */
@@ -346,93 +311,15 @@ final class TentativeView {
     return position -> !known.isEmpty() && known.getOrDefault(position, 0) >= MOST_STOPS;
   }
 
-  /** Goes on beside the loop if much is at hand, and otherwise in a slice. */
-  private void proceed(Rebase own) {
-    if (rebase != own || own.lent() || reader == own) {
-      return;
-    }
-    leftWhenLent = own.left();
-    acceptedWhenLent = journal.accepted();
-    if (own.gather() < shard.site().thresholds().offloadedUpdates()) {
-      sliceSoon(own);
-      return;
-    }
-    shard.site().stats().add(HostStats.Event.REBASE_OFFLOADED);
-    acceptingNanos = 0;
-    own.lend(!checkpointStopped, activation.<Supplier<Rebase.Halt>>pinned(it -> back(own, it)));
-    if (own.willWantSpilled()) {
-      read(own);
-    }
-  }
-
-  /** Only the loop can end a rebase, and it has a slice whenever the other thread gains little. */
-  private void back(Rebase own, Supplier<Rebase.Halt> outcome) {
-    if (rebase != own) {
-      return;
-    }
-    Rebase.Halt halt = outcome.get();
-    long arrived = journal.accepted() - acceptedWhenLent;
-    if (halt != Rebase.Halt.PAUSED) {
-      halted(own, halt);
-    } else if (leftWhenLent - own.left() < arrived / 2 && reader != own) {
-      sliceSoon(own);
-    } else {
-      proceed(own);
-    }
-  }
-
-  private void read(Rebase own) {
-    reader = own;
-    journal.read(own.wanted(), pageBytes(), batches -> readBack(own, batches));
-  }
-
-  private int pageBytes() {
-    return journal.accepted() - journal.contained() > MANY_UPDATES
-        ? LARGE_PAGE_BYTES
-        : Journal.REFILL_BYTES;
-  }
-
-  private void sliceSoon(Rebase own) {
-    Runnable slice = activation.pinned(() -> slice(own));
-    shard.site().chores().addSlice(() -> shard.run(slice));
-  }
-
-  private void slice(Rebase own) {
-    if (rebase != own) {
-      return;
-    }
-    long forNanos = Math.min(SLICE_NANOS + GAIN_FACTOR * acceptingNanos, LONGEST_SLICE_NANOS);
-    acceptingNanos = 0;
-    if (goOn(own, forNanos, SLICE_BATCHES)) {
-      rebased.run();
-      activation.changed();
-      restUntilMs =
-          loop.millis()
-              + Math.clamp(
-                  REST_FACTOR * onLoopNanos / 1_000_000
-                      + Math.min(loop.millis() - begunAtMs, LONGEST_REST_BESIDE_MS),
-                  LEAST_REST_MS,
-                  LONGEST_REST_MS);
-    }
-  }
-
-  /** Runs one slice, and returns whether the rebase has become the view. */
-  private boolean goOn(Rebase own, long forNanos, int batches) {
-    long beganNanos = loop.nanos();
-    Rebase.Halt halt = own.advance(forNanos, batches, !checkpointStopped);
-    onLoopNanos += shard.site().slowCalls().spend(beganNanos);
-    halted(own, halt);
-    return halt == Rebase.Halt.DONE;
-  }
-
-  private void halted(Rebase own, Rebase.Halt halt) {
+  private void ended(RebaseRunner runner, Rebase.Halt halt, boolean inBackground) {
+    Rebase own = runner.rebase();
     switch (halt) {
       case DONE -> takeOver(own);
-      case PAUSED -> proceed(own);
-      case SPILLED -> read(own);
+      // There is a newer prefix to start from.
+      case PAUSED, SPILLED -> abandon();
       case STOPPED -> stopped(own);
       case OVERFULL -> {
-        rebase = null;
+        running = null;
         obstacle = own.objection();
       }
       case UNFIT -> {
@@ -443,26 +330,20 @@ final class TentativeView {
         abandon();
       }
     }
-  }
-
-  private void readBack(Rebase own, List<UpdateBatch> batches) {
-    reader = reader == own ? null : reader;
-    if (rebase != own) {
-      return;
-    }
-    if (own.takeReadBack(batches)) {
-      shard.site().stats().add(HostStats.Event.SPILLED_BATCH_REBASED, batches.size());
-      proceed(own);
-    } else {
-      // It has been resolved and deleted meanwhile, so there is a newer prefix to start from.
-      abandon();
+    if (halt == Rebase.Halt.DONE && inBackground) {
+      long restMs =
+          REST_FACTOR * runner.onLoopNanos() / 1_000_000
+              + Math.min(loop.millis() - begunAtMs, LONGEST_REST_BESIDE_MS);
+      rebased.run();
+      activation.changed();
+      restUntilMs = loop.millis() + Math.clamp(restMs, LEAST_REST_MS, LONGEST_REST_MS);
     }
   }
 
   private void takeOver(Rebase done) {
     view = done.draft();
     viewNews = rebaseNews;
-    rebase = null;
+    running = null;
     obstacle = null;
     behindSinceMs = rebaseBehindSinceMs;
     stoppedRebases = 0;
@@ -494,9 +375,9 @@ final class TentativeView {
   }
 
   private void dropRebase() {
-    if (rebase != null) {
-      rebase.drop();
-      rebase = null;
+    if (running != null) {
+      running.drop();
+      running = null;
     }
   }
 }
