@@ -35,3 +35,8 @@ Killed with 3.1 million queued, the copy gave no answer for 0.7 s, and none of t
 
 **Left.** A stored view is deleted with the first news, because it would show decided updates as tentative. So a failover while a backlog drains still runs all that is left.
 To cover that, each new view would have to be stored before it is shown.
+
+## A state of 4 MiB
+
+At 60,000 updates a second, on a machine whose load was 160: killed with 1.3 million queued, the copy gave no answer for 0.8 s. The first verdict came 3.8 s after the heal, with 1.8 million queued.
+All 3.7 million answered updates were confirmed, in order. In the 10 s of the drain only 88% of the calls to the region's other shared actors were within 20 ms.

@@ -38,3 +38,15 @@ The build had [runs](runs.md) too, which at this rate are nearly all of one upda
 
 The machine was busy, and the first row was still being compiled, so the CPU figures are rough. The three host loops alone took 197 µs before and 226 after, at 10 ms.
 A node that was killed at 60 ms lost none of 24,000 answered updates.
+
+## What it costs
+
+The same load, with 1 ms added to each sync, in a later build whose mirror was switched on and off every 10 s.
+
+| | CPU of the three host loops for a call | of all Tern's threads | median |
+| --- | --- | --- | --- |
+| off, three periods | 186 to 217 µs | 303 to 357 µs | 5.3 to 5.7 ms |
+| on, four periods | 228 to 277 µs | 343 to 419 µs | 0.4 to 0.7 ms |
+
+So an update that is alone in its turn costs about 40 µs more, or a tenth, since it wakes two loops. All the updates of a turn share that.
+Asking a neighbour only when a commit is late would save it on quick disks, and bring back the old median there. That was not built.
