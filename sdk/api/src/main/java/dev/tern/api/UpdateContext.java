@@ -17,9 +17,16 @@ public interface UpdateContext extends Context {
 
   /**
    * Has a letter delivered once the delay has passed, even if its actor has since crashed, moved or
-   * gone dormant. It replaces any reminder or timer of this name. To repeat, ask again each time.
+   * gone dormant. It replaces any reminder or timer of this name.
    */
   void remind(String name, Duration delay, Letter letter);
+
+  /**
+   * As {@link #remind}, but again and again until it is cancelled or replaced. The letter must be
+   * to this actor, and have no fallback. Of the times that pass while the actor has no host, one is
+   * made up for.
+   */
+  void repeat(String name, Recurrence schedule, Letter letter);
 
   /**
    * As {@link #remind}, but cheaper, more punctual and only in memory: a crash or a move forgets

@@ -2,12 +2,14 @@ package dev.tern.codegen;
 
 import com.palantir.javapoet.ClassName;
 import dev.tern.api.Instances;
+import dev.tern.api.Presence;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.codec.Names;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import javax.lang.model.element.TypeElement;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An actor class in which no mistake was found.
@@ -33,11 +35,16 @@ record ActorModel(
       boolean takesContext,
       boolean hasEffects,
       boolean isInternal,
+      @Nullable Presence presence,
       List<Parameter> parameters,
       ValueType result,
       String javadoc) {
     int id() {
       return Names.hash(storedName);
+    }
+
+    List<ValueType> parameterTypes() {
+      return parameters.stream().map(Parameter::type).toList();
     }
 
     /** The name of the constant that describes it. */

@@ -8,6 +8,7 @@ import dev.tern.api.Internal;
 import dev.tern.api.OnCreate;
 import dev.tern.api.OnDelete;
 import dev.tern.api.OnLoad;
+import dev.tern.api.Presence;
 import dev.tern.api.Query;
 import dev.tern.api.Task;
 import dev.tern.api.TaskContext;
@@ -114,13 +115,15 @@ final class ActorReader {
         ActorModel.Method method = method(element, kinds.getFirst());
         methods.forEach(earlier -> checkDistinct(earlier, method, element));
         methods.add(method);
-      } else if (element.getAnnotation(Internal.class) != null) {
+      } else if (element.getAnnotation(Internal.class) != null
+          || element.getAnnotation(Presence.class) != null) {
         mistakes.report(
             element,
             "Nothing can call " + element.getSimpleName(),
             "Mark it @Update, @Query or @Task as well");
       }
     }
+    methods.forEach(it -> checkPresence(it, methods));
     if (!mistakes.any()) {
       trees().ifPresent(this::checkBodies);
     }
@@ -225,6 +228,7 @@ final class ActorReader {
         takesContext,
         hasEffects,
         method.getAnnotation(Internal.class) != null,
+        method.getAnnotation(Presence.class),
         parameters,
         result(method, kind),
         javadoc == null ? "" : javadoc);
@@ -282,6 +286,29 @@ final class ActorReader {
     if (RESERVED.contains(name) || Names.hash(StoredNames.of(method)) < FIRST_METHOD_ID) {
       mistakes.report(
           method, "Generated code needs the name '" + name + "' for itself", "Rename the method");
+    }
+  }
+
+  private void checkPresence(ActorModel.Method query, List<ActorModel.Method> all) {
+    if (!(query.presence() instanceof Presence hooks)) {
+      return;
+    }
+    if (query.kind() != Kind.QUERY) {
+      mistakes.report(
+          actor, "Nobody can watch " + query.name() + ", which has @Presence", "Make it a @Query");
+    }
+    for (String name : List.of(hooks.joined(), hooks.left())) {
+      if (all.stream()
+          .noneMatch(
+              it ->
+                  it.name().equals(name)
+                      && it.kind() == Kind.UPDATE
+                      && it.parameterTypes().equals(query.parameterTypes()))) {
+        mistakes.report(
+            actor,
+            "The @Presence of %s names %s".formatted(query.name(), name),
+            "Give the actor an @Internal @Update of that name, with the query's parameters");
+      }
     }
   }
 

@@ -87,9 +87,10 @@ final class KnownFields {
 
   private boolean staysPlain(StructModel.Member member) {
     TypeElement owner = elements.getTypeElement(member.owner().canonicalName());
-    return ElementFilter.fieldsIn(owner.getEnclosedElements()).stream()
-        .filter(it -> it.getSimpleName().contentEquals(member.name()))
-        .anyMatch(this::staysPlain);
+    return StructModel.isOfTern(owner)
+        || ElementFilter.fieldsIn(owner.getEnclosedElements()).stream()
+            .filter(it -> it.getSimpleName().contentEquals(member.name()))
+            .anyMatch(this::staysPlain);
   }
 
   /** It takes a third argument to make a map that is in order of access. */

@@ -215,7 +215,9 @@ final class QueryProof {
             : Stream.empty());
   }
 
+  /** Tern's own classes count as the JDK's. */
   private boolean isOfJdk(Element element) {
-    return elements.getPackageOf(element).getQualifiedName().toString().startsWith("java.");
+    return elements.getPackageOf(element).getQualifiedName().toString().startsWith("java.")
+        || StructModel.isOfTern(element);
   }
 }

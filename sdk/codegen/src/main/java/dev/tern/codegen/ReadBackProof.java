@@ -36,8 +36,8 @@ final class ReadBackProof {
     StructModel struct =
         structs.stream().filter(it -> it.name().equals(name)).findFirst().orElseThrow();
     return !visited.add(name)
-        || (trees.getTree(struct.element()) != null
-            && constructible(struct)
+        || ((StructModel.isOfTern(struct.element())
+                || (trees.getTree(struct.element()) != null && constructible(struct)))
             && struct.members().stream().allMatch(member -> readable(member, struct)));
   }
 

@@ -19,6 +19,7 @@ import com.sun.source.tree.TypeCastTree;
 import com.sun.source.tree.UnaryTree;
 import com.sun.source.tree.VariableTree;
 import com.sun.source.util.TreeScanner;
+import dev.tern.api.EventLog;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,7 +56,9 @@ final class ReadingBody extends TreeScanner<Void, Void> {
           comparing comparingInt comparingLong comparingByKey comparingByValue thenComparing
           naturalOrder reverseOrder length charAt substring startsWith endsWith join format
           formatted valueOf abs clamp floorMod equals hashCode toString compareTo compare name
-          ordinal key now isBefore isAfter toEpochMilli clone""");
+          ordinal key now isBefore isAfter toEpochMilli clone after cardinality nextSetBit signum
+          multiply subtract divide negate setScale longValue intValue doubleValue toPlainString
+          plus minus plusDays minusDays atZone toLocalDate toInstant""");
 
   private static final Set<String> COLLECTIONS =
       words("ArrayList ArrayDeque LinkedHashMap LinkedHashSet TreeMap TreeSet");
@@ -79,6 +82,7 @@ final class ReadingBody extends TreeScanner<Void, Void> {
               TreeMap.class,
               TreeSet.class,
               Map.Entry.class,
+              EventLog.class,
               BitSet.class,
               Arrays.class,
               String.class,

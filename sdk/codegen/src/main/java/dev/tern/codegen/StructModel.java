@@ -2,9 +2,12 @@ package dev.tern.codegen;
 
 import com.palantir.javapoet.ClassName;
 import com.palantir.javapoet.TypeName;
+import dev.tern.api.Actor;
 import java.util.Comparator;
 import java.util.List;
+import javax.lang.model.element.Element;
 import javax.lang.model.element.ElementKind;
+import javax.lang.model.element.PackageElement;
 import javax.lang.model.element.TypeElement;
 
 /**
@@ -38,6 +41,13 @@ record StructModel(TypeElement element, TypeName name, List<Member> members) {
     return ClassName.get(element);
   }
 
+  /** Whether it is one of Tern's own, such as an event log, whose code needs no proof. */
+  static boolean isOfTern(Element element) {
+    return element instanceof PackageElement it
+        ? it.getQualifiedName().contentEquals(Actor.class.getPackageName())
+        : isOfTern(element.getEnclosingElement());
+  }
+
   boolean isRecord() {
     return element.getKind() == ElementKind.RECORD;
   }
@@ -53,6 +63,8 @@ record StructModel(TypeElement element, TypeName name, List<Member> members) {
 
   /** Only of its own final field, and from its source, is that known. */
   boolean keepsClassOf(Member member) {
-    return member.refilled() && member.owner().equals(rawName()) && member.inSource();
+    return member.refilled()
+        && member.owner().equals(rawName())
+        && (member.inSource() || isOfTern(element));
   }
 }

@@ -13,6 +13,7 @@ import com.palantir.javapoet.TypeName;
 import com.palantir.javapoet.TypeSpec;
 import dev.tern.api.Context;
 import dev.tern.api.Instances;
+import dev.tern.api.Presence;
 import dev.tern.api.TaskContext;
 import dev.tern.api.UpdateContext;
 import dev.tern.api.spi.ActorMethod;
@@ -76,6 +77,7 @@ final class TypeWriter {
             .addMethod(trueOf("onlyReads", it -> model.onlyReading().contains(it.name())))
             .addMethod(trueOf("hasEffects", this::mayHaveEffects))
             .addMethod(trueOf("isInternal", Method::isInternal))
+            .addMethod(presenceOf())
             .addMethod(invoke())
             .addMethod(checkArguments())
             .addMethod(start());
@@ -188,6 +190,31 @@ final class TypeWriter {
         .addParameter(int.class, "methodId")
         .addStatement("return $L", any.isEmpty() ? CodeBlock.of("false") : any)
         .build();
+  }
+
+  private MethodSpec presenceOf() {
+    MethodSpec.Builder lookup =
+        override("presenceOf", TypeName.get(ActorType.PresenceHooks.class))
+            .addParameter(int.class, "queryId");
+    for (Method query : model.methods()) {
+      if (query.presence() instanceof Presence hooks) {
+        lookup.addStatement(
+            "if (queryId == $L) return new $T($L, $L)",
+            query.id(),
+            ActorType.PresenceHooks.class,
+            idOf(hooks.joined()),
+            idOf(hooks.left()));
+      }
+    }
+    return lookup.addStatement("return null").build();
+  }
+
+  private int idOf(String method) {
+    return model.methods().stream()
+        .filter(it -> it.name().equals(method))
+        .findFirst()
+        .orElseThrow()
+        .id();
   }
 
   private boolean mayHaveEffects(ActorModel.Method method) {

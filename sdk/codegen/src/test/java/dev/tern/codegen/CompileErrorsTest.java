@@ -19,6 +19,7 @@ class CompileErrorsTest {
       delimiter = '|',
       textBlock =
           """
+          @Query @Presence(joined = "a", left = "b") void q(int n) {} @Update void a(int n) {} @Update void b() {} | an @Internal @Update of that name
           Object thing;                                       | Use a primitive or its box
           java.net.URI home;                                    | cannot encode java.net.URI, used by home
           Object[] things;                                      | list an Adapter

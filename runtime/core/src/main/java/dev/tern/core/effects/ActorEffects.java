@@ -18,7 +18,6 @@ import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.LetterBudgetCharges;
 import dev.tern.core.state.LiveState;
-import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.StopCause;
 import dev.tern.core.trade.TradeMessage;
 import java.util.List;
@@ -73,13 +72,9 @@ public final class ActorEffects {
   private static final int LETTERS_ROOM_BYTES = 2 * ROOM_BYTES;
 
   /** For the actor's own reminders and timers, and the letters of an actor that is fuller. */
-  private static final int UTMOST_ROOM_BYTES = 8 * ROOM_BYTES;
-
-  private static final int FIRINGS_A_TURN = 16;
-  private static final int TRY_AGAIN_MS = 5000;
+  static final int UTMOST_ROOM_BYTES = 8 * ROOM_BYTES;
 
   private final Shard shard;
-  private final ActorId id;
   private final Activation activation;
   private final Seat seat;
   private final DeadLetters dead;
@@ -89,6 +84,12 @@ public final class ActorEffects {
   private final Reminders agenda;
   private final ActorExpiry expiry;
   private final ActorTimers timers;
+  private final OwnLetters own;
+  private final ActorPresence presence;
+
+  /** Whether this build has the type. If not, it could not save what comes of a turn. */
+  private final boolean isHosted;
+
   private final Supplier<ActorTrades> newTrades;
 
   /** Null until the actor takes part in a trade. */
@@ -97,21 +98,24 @@ public final class ActorEffects {
   private long beganNanos;
   private boolean wanted;
   private boolean rung;
+  private long rungAtMs;
   private boolean retired;
 
   public ActorEffects(
       EffectsContext post, ActorType<?> type, ActorId id, Activation activation, Seat seat) {
     this.shard = post.shard();
-    this.id = id;
+    this.isHosted = post.catalog().type(id.type()) != null;
     this.activation = activation;
     this.seat = seat;
     this.dead = new DeadLetters(post, id);
     this.mailbag = new OutgoingLetters(post, id, activation, seat, dead, this::want);
     this.letterbox = new IncomingLetters(shard, type);
     this.turns = new LetterRunner(shard, id, seat);
-    this.agenda = new Reminders(post, id);
+    this.agenda = new Reminders(post, id, this::remindersAreDue);
     this.expiry = new ActorExpiry(shard, type, id, agenda);
     this.timers = new ActorTimers(shard, activation, this::want);
+    this.own = new OwnLetters(shard, id, seat, this, agenda, expiry, mailbag, letterbox, dead);
+    this.presence = new ActorPresence(shard, id, seat, agenda, own);
     this.newTrades = () -> new ActorTrades(post, type, activation, seat, this);
   }
 
@@ -219,6 +223,8 @@ public final class ActorEffects {
     }
     if (DeadLetterOrder.isOne(attempt.call().arguments())) {
       dead.ask(attempt);
+    } else if (PresenceReport.isOne(attempt.call().arguments())) {
+      presence.add(attempt);
     } else {
       letterbox.add(attempt);
     }
@@ -235,16 +241,22 @@ public final class ActorEffects {
     if (!agenda.hasAlarmAt(alarmMs)) {
       return false;
     }
-    rung = true;
-    want();
+    remindersAreDue();
     return true;
   }
 
+  private void remindersAreDue() {
+    rung = true;
+    rungAtMs = wallMs();
+    want();
+  }
+
   /**
-   * Whether letters or trades are under way, so that {@link #pursue} should be called now and then.
+   * Whether letters, ticks or trades are under way, so that {@link #pursue} should be called now
+   * and then.
    */
   public boolean unfinished() {
-    return !mailbag.isEmpty() || (trades != null && trades.unfinished());
+    return !mailbag.isEmpty() || agenda.hasTick() || (trades != null && trades.unfinished());
   }
 
   public DeliveryProgress departures(long returnedAtMs) {
@@ -254,6 +266,10 @@ public final class ActorEffects {
   /** Sends what is due to leave. */
   public void pursue() {
     dispatch();
+    if (!isHosted) {
+      return;
+    }
+    agenda.keepTicking();
     if (trades != null) {
       trades.pursue();
     }
@@ -265,7 +281,7 @@ public final class ActorEffects {
 
   /** Whether the shard's next owner must wake the actor at once, even if it has no letters. */
   private boolean mustBeWoken() {
-    return storesTrades();
+    return storesTrades() || agenda.hasTick();
   }
 
   private ActorTrades trades() {
@@ -297,13 +313,7 @@ public final class ActorEffects {
   public void doubt() {
     mailbag.doubt();
     dead.doubt();
-    long nowMs = wallMs();
-    for (Reminder it = agenda.dueAfter(null, nowMs); it != null; it = agenda.dueAfter(it, nowMs)) {
-      if (it.letter().method() != RecordedUpdate.DELETE) {
-        agenda.cancel(it.name());
-        mailbag.rejected(it.letter(), DeadLetter.Cause.RESTORED);
-      }
-    }
+    own.doubtOverdue();
     agenda.resetAlarm(1);
     pursue();
   }
@@ -318,6 +328,7 @@ public final class ActorEffects {
     retired = true;
     var moving = new Answer.Refused(Answer.Cause.TIMED_OUT, "the actor is moving; try again");
     letterbox.refuseAll(moving);
+    presence.refuseAll(moving);
     dead.leave(moving);
     if (trades != null) {
       trades.retire(moving);
@@ -354,7 +365,7 @@ public final class ActorEffects {
   }
 
   private void runDue() {
-    boolean due = rung || timers.anyDue() || !letterbox.isEmpty();
+    boolean due = rung || timers.anyDue() || !letterbox.isEmpty() || !presence.isEmpty();
     Answer.Refused unwritable = due && pauseMs() == 0 ? seat.live().unwritable() : null;
     if (due && (seat.decodingStopped() || pauseMs() > 0)) {
       letterbox.refuseAll(StopCause.REFUSAL);
@@ -366,23 +377,17 @@ public final class ActorEffects {
     unsaved |= dead.obeyOrders(mailbag::add);
     if (unwritable != null) {
       letterbox.refuseAll(unwritable);
+      presence.refuseAll(unwritable);
       timers.clear();
     }
     if (rung && unwritable != null) {
-      agenda.resetAlarm(wallMs() + TRY_AGAIN_MS);
+      own.putOffReminders();
+      rung = false;
     } else if (rung) {
-      fireReminders();
+      rung = own.fireReminders(rungAtMs);
     }
-    rung = false;
-    for (int fired = 0; fired < FIRINGS_A_TURN && timers.anyDue() && mayFire(fired == 0); fired++) {
-      Effect.Timer timer = timers.takeDue();
-      if (fire(timer.letter())) {
-        shard.site().stats().add(HostStats.Event.TIMER_FIRED);
-      } else {
-        timers.start(new Effect.Timer(timer.name(), TRY_AGAIN_MS, timer.letter()));
-      }
-      unsaved = true;
-    }
+    unsaved |= own.fireTimers(timers);
+    unsaved |= presence.admit();
     if (!letterbox.isEmpty()) {
       letterbox.open(turns, this::roomBytesFor);
       unsaved = true;
@@ -391,20 +396,20 @@ public final class ActorEffects {
       save();
       pursue();
     }
-    if (timers.anyDue()) {
+    if (rung || timers.anyDue() || !presence.isEmpty()) {
       shard.afterCommit(activation.pinned(this::want));
     }
   }
 
   /** The first of its kind is never put off for lack of time, so that no kind starves another. */
-  private boolean mayFire(boolean first) {
+  boolean mayFire(boolean first) {
     return !shard.batchFull()
         && pauseMs() == 0
         && (first || shard.site().loop().nanos() - beganNanos < EffectTimeSlice.SLICE_NANOS);
   }
 
   private long pauseMs() {
-    return shard.stoppedRuns().pauseMs(id, false);
+    return shard.stoppedRuns().pauseMs(activation.id(), false);
   }
 
   void want() {
@@ -412,82 +417,6 @@ public final class ActorEffects {
       wanted = true;
       seat.requestAttention();
     }
-  }
-
-  /**
-   * One at a time, because each may cancel the next. The rest ring again. One that cannot run yet
-   * keeps its place, and those after it go on.
-   */
-  private void fireReminders() {
-    Reminder waiting = null;
-    int fired = 0;
-    while (fired < FIRINGS_A_TURN
-        && mayFire(waiting == null && fired == 0)
-        && agenda.dueAfter(waiting, wallMs()) instanceof Reminder due) {
-      agenda.cancel(due.name());
-      if (agenda.putOffIfEarly(due, wallMs())) {
-        fired++;
-      } else if (due.letter().method() == RecordedUpdate.DELETE) {
-        expire(due);
-        fired++;
-      } else if (fire(due.letter())) {
-        shard.site().stats().add(HostStats.Event.REMINDER_FIRED);
-        fired++;
-      } else {
-        agenda.add(due);
-        waiting = due;
-      }
-    }
-    agenda.resetAlarm(waiting == null ? 1 : nextTryMs(waiting, fired > 0));
-  }
-
-  /** Actors that wait for one thing try again at different times, or one would take each chance. */
-  private long nextTryMs(Reminder waiting, boolean progressed) {
-    long nowMs = wallMs();
-    long retryMs = nowMs + shard.site().loop().random().nextInt(TRY_AGAIN_MS / 10, TRY_AGAIN_MS);
-    return agenda.firstAfter(waiting) instanceof Reminder next
-            && (progressed || next.dueMs() > nowMs)
-        ? Math.min(retryMs, next.dueMs())
-        : retryMs;
-  }
-
-  /** A deletion has no fallback and cannot be a dead letter, so one that fails is tried again. */
-  private void expire(Reminder due) {
-    if (expiry.ripe(due, seat.live().version())
-        && LetterRunner.failure(run(due.letter())) != null) {
-      expiry.tryAgain(due);
-    }
-  }
-
-  /**
-   * Returns false if the actor's own letter cannot have its turn yet. It must then go back under
-   * its name, where it can still be cancelled or replaced.
-   */
-  private boolean fire(Send letter) {
-    if (!letter.to().equals(id)) {
-      mailbag.add(letter);
-      return true;
-    }
-    Answer answer = letterbox.canOpen(letter.method()) && !dead.holds(letter) ? run(letter) : null;
-    if (answer == null || answer instanceof Answer.Refused) {
-      return false;
-    }
-    if (!(answer instanceof Answer.Confirmed)) {
-      mailbag.rejected(letter, LetterRunner.failure(answer));
-    }
-    return true;
-  }
-
-  private Answer run(Send own) {
-    long roomBytes = UTMOST_ROOM_BYTES - weightBytes();
-    LetterRunner.Turn turn =
-        new LetterRunner.Turn(
-            id, seat.live().version(), own.method(), own.arguments(), own.player(), roomBytes);
-    Answer answer = turns.run(List.of(turn)).getFirst();
-    if (answer instanceof Answer.Confirmed) {
-      save();
-    }
-    return answer;
   }
 
   /**

@@ -164,11 +164,8 @@ final class ActorTrades implements TradingActor {
   }
 
   void pursue() {
-    // A build that lacks the actor's type could not save what comes of it.
-    if (post.catalog().type(id().type()) != null) {
-      participant.pursue();
-      coordinator.pursue();
-    }
+    participant.pursue();
+    coordinator.pursue();
   }
 
   void retire(Answer.Refused moving) {

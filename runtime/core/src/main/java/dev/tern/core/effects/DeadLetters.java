@@ -58,6 +58,10 @@ final class DeadLetters {
     return letters.isEmpty();
   }
 
+  boolean hasOneOf(int method) {
+    return letters.stream().anyMatch(it -> it.letter().method() == method);
+  }
+
   /** What they take of the room that all the actor's effects share. */
   long sharedBytes() {
     return weightBytes - byMethod().misaddressedBytes();

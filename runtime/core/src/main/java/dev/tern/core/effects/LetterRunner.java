@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Runs letters as updates of one actor. */
@@ -56,14 +57,17 @@ final class LetterRunner {
   }
 
   /**
-   * Starts from the saved state, and leaves a running state that can be saved. A refused letter has
-   * not had its turn, so those behind it from the same sender are refused as well.
+   * Starts from a running state that can be saved and has no effects, and leaves one that can be
+   * saved. A refused letter has not had its turn, so those behind it from the same sender are
+   * refused as well.
    */
   List<Answer> run(List<Turn> turns) {
     ReplayingRunner passes = new ReplayingRunner(shard, id, EffectTimeSlice.SLICE_NANOS);
+    byte[] start = Objects.requireNonNull(seat.live().encode());
+    long startVersion = seat.live().version();
     List<Answer> answers = run(turns, passes);
     while (passes.again(seat.live(), i -> callerOf(turns.get(i)))) {
-      seat.revert();
+      seat.resetLive(start, startVersion);
       answers = run(turns, passes);
     }
     if (passes.culprit() >= 0) {

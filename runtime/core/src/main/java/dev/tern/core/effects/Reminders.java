@@ -3,10 +3,12 @@ package dev.tern.core.effects;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.port.Loop;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.Effect.Reminder;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -16,9 +18,15 @@ import org.jspecify.annotations.Nullable;
  * One actor's reminders, and its one entry among the shard's {@link ReminderIndex}. The alarm may
  * be early but never late, so putting a reminder off, as every update of an expiring actor does,
  * writes no key.
+ *
+ * <p>An actor that has a tick has no alarm. It stays in memory, where a timer stands in for that,
+ * and its mark in the outbox has the next owner of its shard wake it at once.
  */
 final class Reminders {
   private static final long NO_ALARM = 0;
+
+  /** A tick waits out a step back of the clock that is smaller than this. */
+  private static final long CLOCK_SLACK_MS = 100;
 
   private final Shard shard;
   private final ReminderIndex alarms;
@@ -26,13 +34,19 @@ final class Reminders {
   private final Map<String, Reminder> byName = new HashMap<>();
   private final TreeSet<Reminder> byTime =
       new TreeSet<>(Comparator.comparingLong(Reminder::dueMs).thenComparing(Reminder::name));
+  private final Map<String, Reminder> ticks = new LinkedHashMap<>(0);
+  private final Runnable onDue;
+  private Loop.@Nullable Timer timer;
+  private long timerMs = NO_ALARM;
   private long alarmMs = NO_ALARM;
   private long weightBytes;
 
   /** Of those added since the alarm was set. Older ones may be overdue, and wait for the alarm. */
   private long earliestAddedMs = Long.MAX_VALUE;
 
-  Reminders(EffectsContext post, ActorId id) {
+  /** {@code onDue} is to the timer what its ringing is to an alarm. */
+  Reminders(EffectsContext post, ActorId id, Runnable onDue) {
+    this.onDue = onDue;
     this.shard = post.shard();
     this.alarms = post.alarms();
     this.id = id;
@@ -48,7 +62,7 @@ final class Reminders {
 
   /** Adds what an update asked for. If the clock may be behind, the delay is also counted down. */
   void set(Reminder asked) {
-    if (shard.site().regionClock().inDoubt()) {
+    if (asked.schedule() == null && shard.site().regionClock().inDoubt()) {
       add(asked.withTermEnd(shard.clock().nowMs() + asked.termEndMs()));
       // Or the next host's clock would start from long before the term began.
       shard.meta().saveClockIfAheadS(1);
@@ -82,6 +96,9 @@ final class Reminders {
     cancel(reminder.name());
     byName.put(reminder.name(), reminder);
     byTime.add(reminder);
+    if (reminder.isTick()) {
+      ticks.put(reminder.name(), reminder);
+    }
     earliestAddedMs = Math.min(earliestAddedMs, reminder.dueMs());
     weightBytes += reminder.weightBytes();
   }
@@ -90,6 +107,7 @@ final class Reminders {
     Reminder reminder = byName.remove(name);
     if (reminder != null) {
       byTime.remove(reminder);
+      ticks.remove(name);
       weightBytes -= reminder.weightBytes();
     }
   }
@@ -97,6 +115,7 @@ final class Reminders {
   void clear() {
     byName.clear();
     byTime.clear();
+    ticks.clear();
     weightBytes = 0;
   }
 
@@ -115,7 +134,8 @@ final class Reminders {
 
   /** Sees to it that the alarm rings in time. The header must be saved in the same turn. */
   void keepAlarm() {
-    if (byTime.isEmpty() || alarmMs == NO_ALARM || earliestAddedMs < alarmMs) {
+    long ringsMs = hasTick() ? timerMs : alarmMs;
+    if (byTime.isEmpty() || ringsMs == NO_ALARM || earliestAddedMs < ringsMs) {
       resetAlarm(1);
     }
   }
@@ -124,13 +144,56 @@ final class Reminders {
   void resetAlarm(long notBeforeMs) {
     clearAlarm();
     earliestAddedMs = Long.MAX_VALUE;
-    if (!byTime.isEmpty()) {
+    if (hasTick()) {
+      startTimer(Math.max(byTime.first().dueMs(), notBeforeMs));
+    } else if (!byTime.isEmpty()) {
       alarmMs = Math.max(byTime.first().dueMs(), notBeforeMs);
       alarms.set(id, alarmMs);
     }
   }
 
+  boolean hasTick() {
+    return !ticks.isEmpty();
+  }
+
+  /** Starts the timer of an actor that has just been read, if it needs one. */
+  void keepTicking() {
+    if (hasTick() && timerMs == NO_ALARM) {
+      startTimer(byTime.first().dueMs());
+    }
+  }
+
+  /** If the clock has gone back, as it may in a move, ticks go on from where it now is. */
+  private void startTimer(long atMs) {
+    long nowMs = shard.site().regionClock().nowMs();
+    timerMs = atMs;
+    for (Reminder tick : List.copyOf(ticks.values())) {
+      if (tick.nextAfter(nowMs + CLOCK_SLACK_MS).dueMs() < tick.dueMs()) {
+        add(tick.nextAfter(nowMs));
+        timerMs = byTime.first().dueMs();
+      }
+    }
+    timer =
+        shard
+            .site()
+            .loop()
+            .scheduleMs(Math.max(0, timerMs - nowMs), () -> shard.run(this::timerRanOut));
+  }
+
+  private void timerRanOut() {
+    if (shard.site().regionClock().nowMs() < timerMs) {
+      startTimer(timerMs);
+    } else {
+      onDue.run();
+    }
+  }
+
   void clearAlarm() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+      timerMs = NO_ALARM;
+    }
     if (alarmMs != NO_ALARM) {
       alarms.clear(id, alarmMs);
       alarmMs = NO_ALARM;

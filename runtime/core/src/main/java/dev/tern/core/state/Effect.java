@@ -1,10 +1,14 @@
 package dev.tern.core.state;
 
+import dev.tern.api.Recurrence;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Something that an update asked for beyond its change of state. */
@@ -99,8 +103,11 @@ public sealed interface Effect {
    *
    * @param termEndMs when its delay is over: counted from the update that asks for it, and once it
    *     is set, on the shard's clock. Only one that a doubtful clock has set keeps its term.
+   * @param schedule null unless it repeats
    */
-  record Reminder(String name, long dueMs, long termEndMs, Send letter) implements Effect {
+  record Reminder(
+      String name, long dueMs, long termEndMs, Send letter, @Nullable Recurrence schedule)
+      implements Effect {
     /** Starts the names that the runtime keeps for itself. */
     public static final String RESERVED = "tern:";
 
@@ -109,6 +116,16 @@ public sealed interface Effect {
     /** Stands where the time would. */
     private static final long TERM_FOLLOWS = 0;
 
+    /** So does this, which is beyond any time. */
+    private static final long SCHEDULE_FOLLOWS = 1L << 62;
+
+    /** A shorter period than this makes a tick, which keeps its actor in memory. */
+    private static final long SHORTEST_SLEEP_MS = 10_000;
+
+    public Reminder(String name, long dueMs, long termEndMs, Send letter) {
+      this(name, dueMs, termEndMs, letter, null);
+    }
+
     public Reminder(String name, long dueMs, Send letter) {
       this(name, dueMs, NO_TERM, letter);
     }
@@ -116,17 +133,39 @@ public sealed interface Effect {
     public static Reminder read(Input in) {
       String name = in.readString();
       long dueMs = in.readVarLong();
+      if (dueMs == SCHEDULE_FOLLOWS) {
+        return new Reminder(
+            name, in.readVarLong(), NO_TERM, Send.read(in), RecurrenceCodec.read(in));
+      }
       return dueMs == TERM_FOLLOWS
           ? new Reminder(name, in.readVarLong(), in.readLong(), Send.read(in))
           : new Reminder(name, dueMs, Send.read(in));
     }
 
     public Reminder withTermEnd(long atMs) {
-      return new Reminder(name, dueMs, atMs, letter);
+      return new Reminder(name, dueMs, atMs, letter, schedule);
+    }
+
+    public boolean isTick() {
+      return schedule instanceof Recurrence.FixedRate(Duration period)
+          && period.toMillis() < SHORTEST_SLEEP_MS;
+    }
+
+    /** This reminder, which repeats, at the first of its times after one. */
+    public Reminder nextAfter(long wallMs) {
+      Instant next =
+          Objects.requireNonNull(schedule)
+              .next(Instant.ofEpochMilli(dueMs), Instant.ofEpochMilli(wallMs));
+      return new Reminder(name, next.toEpochMilli(), NO_TERM, letter.causedBy(""), schedule);
     }
 
     public void write(Output out) {
       out.writeString(name);
+      if (schedule != null) {
+        letter.write(out.writeVarLong(SCHEDULE_FOLLOWS).writeVarLong(dueMs));
+        RecurrenceCodec.write(schedule, out);
+        return;
+      }
       if (termEndMs != NO_TERM || dueMs == TERM_FOLLOWS) {
         out.writeVarLong(TERM_FOLLOWS).writeVarLong(dueMs).writeLong(termEndMs);
       } else {
@@ -137,7 +176,7 @@ public sealed interface Effect {
 
     @Override
     public Reminder causedBy(String player) {
-      return new Reminder(name, dueMs, termEndMs, letter.causedBy(player));
+      return new Reminder(name, dueMs, termEndMs, letter.causedBy(player), schedule);
     }
 
     @Override

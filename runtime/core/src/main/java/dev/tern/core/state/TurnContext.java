@@ -1,6 +1,7 @@
 package dev.tern.core.state;
 
 import dev.tern.api.Letter;
+import dev.tern.api.Recurrence;
 import dev.tern.api.UpdateContext;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Utf8;
@@ -122,6 +123,21 @@ final class TurnContext implements UpdateContext {
   public void remind(String name, Duration delay, Letter letter) {
     long dueMs = dueMs(delay);
     note(new Effect.Reminder(checked(name), dueMs, dueMs - wallMs, addressed(letter, 0)));
+  }
+
+  @Override
+  public void repeat(String name, Recurrence schedule, Letter letter) {
+    Effect.Send own = addressed(letter, 0);
+    require(
+        own.to().equals(id) && own.otherwise() == null,
+        "what repeats must be a letter to self() with no orElse; let its update send others");
+    note(
+        new Effect.Reminder(
+            checked(name),
+            schedule.next(now(), now()).toEpochMilli(),
+            Effect.Reminder.NO_TERM,
+            own,
+            schedule));
   }
 
   @Override

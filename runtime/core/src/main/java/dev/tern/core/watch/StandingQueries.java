@@ -3,6 +3,7 @@ package dev.tern.core.watch;
 import dev.tern.api.Instances;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
@@ -76,6 +77,10 @@ public final class StandingQueries {
 
   /** Sends at most one change to the watcher, now or when there is one. */
   public void await(Await await, Consumer<Change> watcher) {
+    await(await, true, watcher);
+  }
+
+  private void await(Await await, boolean ofClient, Consumer<Change> watcher) {
     WatchKey question = await.question();
     Map<WatchKey, StandingQuery> ofActor = byActor.getOrDefault(question.actor(), Map.of());
     StandingQuery topic = ofActor.get(question);
@@ -102,6 +107,11 @@ public final class StandingQueries {
       byActor.computeIfAbsent(question.actor(), _ -> new LinkedHashMap<>(2)).put(question, topic);
     }
     topic.await(await, watcher);
+    if (ofClient
+        && desk.catalog.type(question.actor().type()) instanceof ActorType<?> type
+        && type.presenceOf(question.method()) != null) {
+      topic.reportPresence();
+    }
   }
 
   /** Takes a message from this shard's topics in another region. */
@@ -109,7 +119,9 @@ public final class StandingQueries {
     switch (watching.message()) {
       case Await it ->
           await(
-              it, change -> shard.send(from, new ShardMessage.Watching(watching.actor(), change)));
+              it,
+              false,
+              change -> shard.send(from, new ShardMessage.Watching(watching.actor(), change)));
       case Change it -> {
         for (StandingQuery topic :
             List.copyOf(byActor.getOrDefault(watching.actor(), Map.of()).values())) {

@@ -86,6 +86,7 @@ final class StandingQuery {
 
   private int relayRegion;
   private @Nullable Peer relayHost;
+  private @Nullable PresenceReporter presence;
 
   StandingQuery(StandingQueries topics, WatchKey question, boolean ofHome) {
     this.topics = topics;
@@ -113,6 +114,14 @@ final class StandingQuery {
       offer(await.watch(), watcher);
     }
     evaluateIfDue();
+  }
+
+  /** Has the actor told that a client of this region watches. */
+  void reportPresence() {
+    if (presence == null) {
+      presence = new PresenceReporter(topics, question, failure -> inNextTurn(() -> end(failure)));
+    }
+    presence.heard();
   }
 
   /** Says that the actor may have changed. This is all that its turns pay for being watched. */

@@ -261,4 +261,9 @@ public final class GuardedType<A> implements ActorType<A> {
   public boolean isInternal(int methodId) {
     return type.isInternal(methodId);
   }
+
+  @Override
+  public @Nullable PresenceHooks presenceOf(int queryId) {
+    return type.presenceOf(queryId);
+  }
 }

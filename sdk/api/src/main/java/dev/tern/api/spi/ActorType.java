@@ -148,4 +148,12 @@ public interface ActorType<A> {
   default boolean isInternal(int methodId) {
     return false;
   }
+
+  /** The updates that a query's {@link dev.tern.api.Presence} names. */
+  record PresenceHooks(int joinedId, int leftId) {}
+
+  /** Null unless the query is marked {@link dev.tern.api.Presence}. */
+  default @Nullable PresenceHooks presenceOf(int queryId) {
+    return null;
+  }
 }

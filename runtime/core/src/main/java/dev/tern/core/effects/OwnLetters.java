@@ -1,0 +1,189 @@
+package dev.tern.core.effects;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.state.Effect;
+import dev.tern.core.state.Effect.Reminder;
+import dev.tern.core.state.Effect.Send;
+import dev.tern.core.state.RecordedUpdate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fires one actor's reminders and timers. They run one at a time, because each may cancel the next.
+ * The actor must be saved in the same turn, once for them all.
+ */
+record OwnLetters(
+    Shard shard,
+    ActorId id,
+    ActorEffects.Seat seat,
+    ActorEffects effects,
+    Reminders agenda,
+    ActorExpiry expiry,
+    OutgoingLetters mailbag,
+    IncomingLetters letterbox,
+    DeadLetters dead) {
+  /** It keeps a chain of reminders with no delay from spinning. */
+  private static final int FIRINGS_A_TURN = 16;
+
+  /** The same, for those that were due when the alarm rang. */
+  private static final int OVERDUE_FIRINGS_A_TURN = 1024;
+
+  private static final int TRY_AGAIN_MS = 5000;
+
+  /**
+   * Returns whether some that were due when the alarm rang are left for the next turn. Any others
+   * ring again. One that cannot run yet keeps its place, and those after it go on.
+   */
+  boolean fireReminders(long rungAtMs) {
+    long overdueBeforeMs = Math.min(rungAtMs + 1, wallMs());
+    Reminder waiting = null;
+    int fired = 0;
+    while (agenda.dueAfter(waiting, wallMs()) instanceof Reminder due) {
+      boolean overdue = due.dueMs() < overdueBeforeMs;
+      if (fired >= (overdue ? OVERDUE_FIRINGS_A_TURN : FIRINGS_A_TURN)
+          || !effects.mayFire(waiting == null && fired == 0)) {
+        if (overdue && fired > 0) {
+          return true;
+        }
+        break;
+      }
+      if (fire(due)) {
+        fired++;
+      } else {
+        agenda.add(due);
+        waiting = due;
+      }
+    }
+    agenda.resetAlarm(waiting == null ? 1 : nextTryMs(waiting, fired > 0));
+    return false;
+  }
+
+  void putOffReminders() {
+    agenda.resetAlarm(wallMs() + TRY_AGAIN_MS);
+  }
+
+  /** Returns whether there were any. */
+  boolean fireTimers(ActorTimers timers) {
+    int fired = 0;
+    for (; fired < FIRINGS_A_TURN && timers.anyDue() && effects.mayFire(fired == 0); fired++) {
+      Effect.Timer timer = timers.takeDue();
+      if (fire(timer.letter(), false)) {
+        shard.site().stats().add(HostStats.Event.TIMER_FIRED);
+      } else {
+        timers.start(new Effect.Timer(timer.name(), TRY_AGAIN_MS, timer.letter()));
+      }
+    }
+    return fired > 0;
+  }
+
+  /** See {@link ActorEffects#doubt}. What repeats goes on from its next time. */
+  void doubtOverdue() {
+    long nowMs = wallMs();
+    for (Reminder it = agenda.dueAfter(null, nowMs); it != null; it = agenda.dueAfter(it, nowMs)) {
+      if (it.letter().method() != RecordedUpdate.DELETE
+          && !it.isTick()
+          && !ActorPresence.isLease(it)) {
+        useUp(it);
+        mailbag.rejected(it.letter(), DeadLetter.Cause.RESTORED);
+      }
+    }
+  }
+
+  /** Runs a letter of the actor to itself for a caller. Null if it cannot have its turn yet. */
+  @Nullable Answer runForCaller(Send own) {
+    return canRun(own)
+        ? withEffects(new LetterRunner(shard, id, seat).runForCaller(turnOf(own)))
+        : null;
+  }
+
+  private boolean fire(Reminder due) {
+    useUp(due);
+    if (agenda.putOffIfEarly(due, wallMs())) {
+      return true;
+    }
+    if (due.letter().method() == RecordedUpdate.DELETE) {
+      expire(due);
+      return true;
+    }
+    boolean fired = fire(due.letter(), due.schedule() != null);
+    shard.site().stats().add(HostStats.Event.REMINDER_FIRED, fired ? 1 : 0);
+    return fired;
+  }
+
+  /** One that repeats is set again before it runs, so that it can cancel itself. */
+  private void useUp(Reminder due) {
+    if (due.schedule() == null) {
+      agenda.cancel(due.name());
+    } else {
+      agenda.add(due.nextAfter(wallMs()));
+    }
+  }
+
+  /** Actors that wait for one thing try again at different times, or one would take each chance. */
+  private long nextTryMs(Reminder waiting, boolean progressed) {
+    long nowMs = wallMs();
+    long retryMs = nowMs + shard.site().loop().random().nextInt(TRY_AGAIN_MS / 10, TRY_AGAIN_MS);
+    return agenda.firstAfter(waiting) instanceof Reminder next
+            && (progressed || next.dueMs() > nowMs)
+        ? Math.min(retryMs, next.dueMs())
+        : retryMs;
+  }
+
+  /** A deletion has no fallback and cannot be a dead letter, so one that fails is tried again. */
+  private void expire(Reminder due) {
+    if (expiry.ripe(due, seat.live().version())
+        && LetterRunner.failure(run(due.letter())) != null) {
+      expiry.tryAgain(due);
+    }
+  }
+
+  /**
+   * Returns false if the actor's own letter cannot have its turn yet. It must then go back under
+   * its name, where it can still be cancelled or replaced.
+   */
+  private boolean fire(Send letter, boolean repeats) {
+    if (!letter.to().equals(id)) {
+      mailbag.add(letter);
+      return true;
+    }
+    Answer answer = canRun(letter) ? run(letter) : null;
+    if (answer == null || answer instanceof Answer.Refused) {
+      return false;
+    }
+    DeadLetter.Cause cause = LetterRunner.failure(answer);
+    // A tick that keeps failing would fill the actor with dead letters, or the log with lines.
+    boolean isNews = !repeats || (cause != null && !dead.hasOneOf(letter.method()));
+    if (!(answer instanceof Answer.Confirmed) && isNews) {
+      mailbag.rejected(letter, cause);
+    }
+    return true;
+  }
+
+  private boolean canRun(Send own) {
+    return letterbox.canOpen(own.method()) && !dead.holds(own);
+  }
+
+  private Answer run(Send own) {
+    return withEffects(new LetterRunner(shard, id, seat).run(List.of(turnOf(own))).getFirst());
+  }
+
+  private LetterRunner.Turn turnOf(Send own) {
+    long roomBytes = ActorEffects.UTMOST_ROOM_BYTES - effects.weightBytes();
+    return new LetterRunner.Turn(
+        id, seat.live().version(), own.method(), own.arguments(), own.player(), roomBytes);
+  }
+
+  private Answer withEffects(Answer answer) {
+    if (answer instanceof Answer.Confirmed) {
+      effects.take(seat.live().takeEffects(), seat.live());
+    }
+    return answer;
+  }
+
+  private long wallMs() {
+    return shard.site().regionClock().nowMs();
+  }
+}

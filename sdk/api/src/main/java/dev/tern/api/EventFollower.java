@@ -1,0 +1,100 @@
+package dev.tern.api;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Watches the recent events of a log, and asks for those that a push has skipped. */
+final class EventFollower<E> implements Watch {
+  /** The client has tried each of them again until its deadline. */
+  private static final int MOST_REFUSALS = 30;
+
+  private final LongFunction<CompletableFuture<Events<E>>> query;
+  private final ObjLongConsumer<E> listener;
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private long seen;
+  private long announced;
+  private boolean asking;
+
+  EventFollower(
+      LongFunction<CompletableFuture<Events<E>>> query, long after, ObjLongConsumer<E> listener) {
+    this.query = query;
+    this.seen = after;
+    this.listener = listener;
+  }
+
+  Watch start(BiFunction<Long, Consumer<Reading<Events<E>>>, Watch> watching) {
+    Watch watch = watching.apply(Events.RECENT, this::pushed);
+    var _ = watch.ended().whenComplete((_, failure) -> end(failure));
+    var _ = ended.whenComplete((_, _) -> watch.close());
+    return this;
+  }
+
+  @Override
+  public CompletableFuture<Void> ended() {
+    return ended;
+  }
+
+  @Override
+  public void close() {
+    end(null);
+  }
+
+  private synchronized void pushed(Reading<Events<E>> reading) {
+    if (reading.tentative()) {
+      throw new IllegalStateException(
+          "tentative events may change their numbers; follow withView(View.CONFIRMED)");
+    }
+    Events<E> recent = reading.result();
+    announced = recent.last();
+    if (seen < 0 || recent.last() - recent.events().size() <= seen) {
+      tell(recent);
+    } else if (!asking) {
+      ask(0);
+    }
+  }
+
+  private void ask(int refusals) {
+    asking = true;
+    var _ =
+        query.apply(seen).whenComplete((missed, failure) -> answered(missed, failure, refusals));
+  }
+
+  private synchronized void answered(
+      @Nullable Events<E> missed, @Nullable Throwable failure, int refusals) {
+    asking = false;
+    if (missed != null) {
+      tell(missed);
+    } else if (!(failure instanceof Refused) || refusals == MOST_REFUSALS) {
+      end(failure);
+    }
+    if (seen < announced && !ended.isDone()) {
+      ask(missed == null ? refusals + 1 : 0);
+    }
+  }
+
+  private void tell(Events<E> some) {
+    long number = some.last() - some.events().size();
+    try {
+      for (E event : some.events()) {
+        if (++number > seen && !ended.isDone()) {
+          listener.accept(event, number);
+        }
+      }
+    } catch (RuntimeException | AssertionError failure) {
+      end(failure);
+    }
+    seen = Math.max(seen, some.last());
+  }
+
+  private void end(@Nullable Throwable failure) {
+    if (failure == null) {
+      ended.complete(null);
+    } else {
+      ended.completeExceptionally(failure);
+    }
+  }
+}
