@@ -7,6 +7,7 @@ In a trial of a game, a deploy stopped every match for good, since timers die wi
 2,000 of one actor took 14 s. Sixteen fired for each ringing of the alarm, the index rests for 100 ms between sweeps, and each firing wrote the whole header.
 Now those that were due at the ringing go on after the next commit, with no alarm, and a turn saves once. For that, a letter that is run again starts from the state before it, and no longer from the saved one.
 A chain with no delay keeps the old pace, or one actor could spin for ever.
+The last of the 2,000 is now 79 ms late, in one run on three nodes that shared three cores. The two changes were not measured apart.
 
 ## Ticks
 
@@ -16,6 +17,8 @@ A chain with no delay keeps the old pace, or one actor could spin for ever.
 | A reminder that repeats by alarms | Each tick would write two keys and scan, and be up to 100 ms late. A new host first looks after 0.5 to 1 s. Kept for periods from 10 s. |
 | `@Every` on a method | Every match that ever was would tick. |
 | A stored reminder, run from a timer, with a mark in the outbox | Chosen. The mark is the one that letters use, so a new host wakes the actor as it opens the shard. |
+
+Twelve matches ticked at 20 Hz on three nodes, and one node was killed. A TypeScript watcher saw gaps of at most 331 ms, while the slowest plain update took 246 ms. That is one run.
 
 ## Events
 
