@@ -325,7 +325,7 @@ public final class RollbackDetector {
     boolean unfinished = opening == null && !trusted();
     unfinished |= local.attend();
     remote.release();
-    if (trusted) {
+    if (trusted && !settled) {
       review();
     }
     unfinished |= remote.unfinished();
