@@ -90,6 +90,8 @@ would hide short stalls. They could share one thread. Each sync wakes the log's 
 
 ## The beat went back to 4 ms
 
+It has since come to [double while commits are prompt](commit-path.md).
+
 With the longer beat, [players over WebSocket](sockets-again.md) missed the latency target in five runs of five, where they had mostly met it, and rolling restarts were no better.
 So we ran `players.toml` at 4 with each beat in turn, on 32 cores that were also compiling now and then. Every run passed.
 
