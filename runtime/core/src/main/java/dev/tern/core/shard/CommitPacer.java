@@ -46,6 +46,7 @@ final class CommitPacer {
   private int points = MOST_POINTS;
   private long meanCommitNanos;
   private long meanCheckNanos;
+  private long committedAtNanos;
   private boolean slow;
   private boolean distant;
 
@@ -82,6 +83,7 @@ final class CommitPacer {
    * of a group stay on one beat.
    */
   void committed(long tookNanos) {
+    committedAtNanos = site.loop().nanos();
     meanCommitNanos += (Math.min(tookNanos, 4 * intervalNanos) - meanCommitNanos) / 64;
     slow = meanCommitNanos > (slow ? intervalNanos * 5 / 4 : intervalNanos * 3 / 2);
     overdueShare += ((tookNanos > longIntervalNanos * 5 / 4 ? 1 : 0) - overdueShare) / 256;
@@ -96,7 +98,11 @@ final class CommitPacer {
   }
 
   private boolean unhurried() {
-    return !distant && !slow && !erratic && meanEarlyOutputs > LEAST_EARLY_SHARE * meanOutputs;
+    // Few calls come during a very quick commit, however they are sent.
+    double leastShare = Math.min(LEAST_EARLY_SHARE, meanCommitNanos / 4.0 / longIntervalNanos);
+    // Only commits are measured, so what they showed says nothing of later callers who only read.
+    boolean writing = site.loop().nanos() - committedAtNanos < 4 * longIntervalNanos;
+    return writing && !distant && !slow && !erratic && meanEarlyOutputs > leastShare * meanOutputs;
   }
 
   /**

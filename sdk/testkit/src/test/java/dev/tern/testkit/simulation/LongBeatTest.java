@@ -20,6 +20,7 @@ final class LongBeatTest {
 
   private int hostsStarted;
   private int commits;
+  private int reads;
   private int nextEntry = 1;
   private int stallEvery = Integer.MAX_VALUE;
   private final Scenario scenario = new Scenario(new Observed());
@@ -54,6 +55,24 @@ final class LongBeatTest {
     int before = nextEntry;
     scenario.world.runForMs(100 * BEAT_MS);
     assertThat(nextEntry - before).isGreaterThan(950);
+  }
+
+  @Test
+  void soDoCallersWhoOnlyRead() {
+    commitsUnderLoad(100);
+    for (int i = 0; i < 10; i++) {
+      readForEver("k" + i);
+    }
+    scenario.world.runForMs(100 * BEAT_MS);
+
+    int before = reads;
+    scenario.world.runForMs(100 * BEAT_MS);
+    assertThat(reads - before).isGreaterThan(950);
+  }
+
+  private void readForEver(String key) {
+    reads++;
+    scenario.inWest.caller().call(Requests.look(key), _ -> readForEver(key));
   }
 
   private void callForEver() {
