@@ -34,7 +34,18 @@ Reads gain too. They ride on a commit only if it is likely to be confirmed withi
 | 4 ms | 12,534 | 6,625 | 48 | 6.4 / 14.1 | 99.86% |
 | long beat | 8,216 | 3,627 | 29 | 8.6 / 15.0 | 99.96% |
 
-SIDEBYSIDE
+These took 1.54 and 0.92 cores. But the first was profiled, and threads that had not changed were also a third cheaper in the second, so **the gain in CPU is not established**. By the profile it is about a fifth.
+
+**On a starved machine it gains next to nothing.** These pairs ran side by side at 6,000 calls a second each, with two clusters on the four cores and a disk whose control had a p99 of 9 to 11 ms. All missed rule 7.
+
+| pair | cores | updates on time |
+| --- | --- | --- |
+| 4 ms; long beat, with other changes of the same day | 1.10; 1.07 | 66%; 63% |
+| a fixed 8 ms; long beat | 1.06; 1.08 | 67%; 72% |
+| a fixed 8 ms; the same with [a leader that waits 3 ms for late hosts](commit-path-patience.diff), which is not in use | 1.05; 1.06 | 86%; 86% |
+
+Even with a fixed 8 ms the logs woke 3,000 times a second, so hosts that are kept waiting probably miss each other's rounds. One cluster alone on that disk made 250 rounds a second, as at 4 ms.
+With its data in memory it made 167 for ten seconds and then up to 240, where the long beat needs 125. We did not find what makes the extra rounds. A host that has been idle for two beats commits at once, which is one suspect.
 
 It costs the average call 2 ms for each commit that it waits for in turn. On a machine with a load average of 60 to 120, the logs woke 2,569 times a second where the long beat alone needs 1,900, so part of the gain goes when cores are short.
 
