@@ -14,7 +14,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
-import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -66,6 +65,7 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   private final Transport transport;
   private final int id;
   private final TurnLoop loop;
+  private final BusyMeter busy = new BusyMeter();
   private final RandomGenerator random = new SecretRandom(newSeed());
   private final AtomicReferenceArray<Receiver> receivers =
       new AtomicReferenceArray<>(Protocol.values().length);
@@ -147,8 +147,8 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   }
 
   @Override
-  public long busyNanos() {
-    return Math.max(0, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+  public double takeBusyShare() {
+    return busy.takeShare();
   }
 
   @Override

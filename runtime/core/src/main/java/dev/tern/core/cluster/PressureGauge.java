@@ -18,7 +18,6 @@ final class PressureGauge {
   private final Loop loop;
   private final ShardHost tenant;
   private long sampledAtMs;
-  private long busyNanos;
   private long evictions;
   private double busyShare;
   private boolean busy;
@@ -28,16 +27,13 @@ final class PressureGauge {
     this.loop = loop;
     this.tenant = tenant;
     sampledAtMs = loop.millis();
-    busyNanos = loop.busyNanos();
   }
 
   /** Call it about once a second. */
   void sample() {
     long elapsedMs = Math.max(1, loop.millis() - sampledAtMs);
-    long workedNanos = loop.busyNanos() - busyNanos;
     sampledAtMs += elapsedMs;
-    busyNanos += workedNanos;
-    double share = workedNanos / 1e6 / elapsedMs;
+    double share = loop.takeBusyShare();
     busyShare += (share - busyShare) * Math.min(1, elapsedMs / SMOOTHING_MS);
     busy = busyShare > (busy ? PRESSED_DOWN_TO_SHARE : PRESSED_FROM_SHARE);
     crowded = tenant.evictionsForRoom() > evictions;

@@ -22,10 +22,10 @@ public interface Loop {
   }
 
   /**
-   * How long this loop has been at work in all, or 0 if that is not known. Call it on the loop, and
-   * seldom. It decides only where shards go.
+   * The share of its time that this loop has been at work since it was last asked. Call it on the
+   * loop, and seldom. It decides only where shards go.
    */
-  default long busyNanos() {
+  default double takeBusyShare() {
     return 0;
   }
 

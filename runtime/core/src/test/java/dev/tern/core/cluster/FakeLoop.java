@@ -43,8 +43,6 @@ final class FakeLoop implements Loop, Network {
     }
   }
 
-  private long busyNanos;
-  private long busyAtMs;
 
   FakeLoop(World world, Address address) {
     this.world = world;
@@ -112,15 +110,13 @@ final class FakeLoop implements Loop, Network {
 
   /** It leaps by days at each reading, since membership passes it on and must not rely on it. */
   @Override
-  public long busyNanos() {
-    busyNanos += (long) ((world.nowMs - busyAtMs) * 1e6 * busyShare.getAsDouble());
-    busyAtMs = world.nowMs;
-    return busyNanos;
+  public long wallMs() {
+    return wallClock.nextLong(1_700_000_000_000L, 1_900_000_000_000L);
   }
 
   @Override
-  public long wallMs() {
-    return wallClock.nextLong(1_700_000_000_000L, 1_900_000_000_000L);
+  public double takeBusyShare() {
+    return busyShare.getAsDouble();
   }
 
   @Override
