@@ -17,7 +17,7 @@ import picocli.CommandLine.Spec;
     name = "train",
     description = {
       "Make the JVM's cache, with which nodes start and warm up sooner.",
-      "Run it once after installing Tern or Java. It takes about a minute and 3 GB."
+      "Run it once after installing Tern or Java. It takes about a minute."
     })
 final class TrainCommand implements Callable<Integer> {
   @Option(names = "--large-heap", description = "For nodes with a heap of 32 GiB or more.")
