@@ -22,7 +22,9 @@ HTTP and WebSockets are now served by a loop of their own beside each host loop,
 - With loops for HTTP alone, `restarts` had none in one run, where the last two had 151 and 40. The restart under 4,000 players is **not mended**: on a busy machine, four restarts had 6,250, 0, 227 and 5,871 late answers,
   up to 3.1 s and nearly all refusals. Beside them, one restart without such loops had 1,858, up to 2.3 s.
   On a quiet machine, side by side, nine restarts with such loops and twelve without had no late answer. The slowest took 1.6 s and 1.9 s. So that case is neither better nor worse, as far as we can tell.
-- With [the AOT cache](../jit.md), on four cores of a busy machine, the first restart had 12,110 late answers, up to 3.2 s and nearly all refusals. So loading classes is not the cause.
+- After [`tern train`](../jit.md), on four cores of a busy machine, the first restart had 12,110 late answers, up to 3.2 s and nearly all refusals.
+- [A slow start](../jit-slow-start.diff), which lets a waiting crowd in only as the HTTP loop keeps up, had 9,015 in its one run, and was not kept. It still let in 13,000 calls,
+  so it may never have engaged: it needs 1,000 calls to be refused during the warm-up. Nearly all the late answers came after the warm-up, so a better trigger is worth a trial.
 
 **Left** A request on an open connection is late if the HTTP loop itself is starved, as when thousands of connections share a part of one core with cold code. `LateCallsTest.aCallOnAnOpenConnectionIsAnsweredInTimeThoughItsLoopGetsNoTurn` is expected to fail, and does so every time. `./tern bugs L9` shows it with real nodes in some restarts.
 Answering from another thread is not safe, since the loop may close the descriptor meanwhile. Under TLS the accepting thread refuses nothing.

@@ -43,7 +43,6 @@ final class FakeLoop implements Loop, Network {
     }
   }
 
-
   FakeLoop(World world, Address address) {
     this.world = world;
     this.address = address;
