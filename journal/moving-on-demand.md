@@ -38,7 +38,7 @@ would not have that fault, since they share their compiled code. It was not trie
 ## A lost coordinator's copies
 
 They waited 950 ms, of which 200 allow for heartbeats that deputies relay. A region of up to 16 hosts has no deputies, so its hosts now say so, and the wait is 750 ms.
-`StaleLeaseHoldersTest` shows that in virtual time. On real nodes, three kills of a coordinator had longest waits of 954, 1,020 and 1,024 ms before. Three kills since had 766 to 782 ms.
+`StaleLeaseHoldersTest` shows that in virtual time. On real nodes, three kills of a coordinator had longest waits of 954, 1,020 and 1,024 ms before. No like run since happened to kill the coordinator, so the gain is not shown there. Kills of other nodes had 766 to 799 ms.
 
 We left the lease at 750 ms. A shorter one would end sooner on every host when the coordinator pauses, and so stop all of the region's copies and not a third.
 
