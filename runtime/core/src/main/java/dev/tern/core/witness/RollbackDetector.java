@@ -144,6 +144,11 @@ public final class RollbackDetector {
     return trusted && !local.tooFew();
   }
 
+  /** Reads what {@link #trusted} will. The result means nothing. */
+  public int prefetch() {
+    return Boolean.hashCode(local.tooFew());
+  }
+
   private void trust() {
     trusted = true;
     passOnMark();
