@@ -49,6 +49,12 @@ public abstract class Activation implements PendingWork.Chore {
   private @Nullable List<Runnable> deferred;
   private StoredState image = StoredState.ABSENT;
   private boolean imageChanged;
+
+  /**
+   * Whether this is the turn for which it was woken, so that its resting bytes are in the cache.
+   */
+  private boolean justWoken;
+
   private int unconfirmedSaves;
 
   /** How many turns and callbacks still refer to this object. */
@@ -125,6 +131,7 @@ public abstract class Activation implements PendingWork.Chore {
       usedLately = true;
       pins++;
       turn.run();
+      justWoken = false;
       unpin();
       return;
     }
@@ -192,6 +199,10 @@ public abstract class Activation implements PendingWork.Chore {
       shard.write(
           whole ? Commit.Operation.PUT : Commit.Operation.APPEND, key, value.array(), value.size());
     }
+    if (justWoken) {
+      among.overwrite(this, image);
+      imageChanged = false;
+    }
     // Only what is confirmed may rest, because what rests may be evicted and read again.
     pins++;
     unconfirmedSaves++;
@@ -239,6 +250,7 @@ public abstract class Activation implements PendingWork.Chore {
 
   final void wake(StoredState resting) {
     image = resting;
+    justWoken = true;
     phase = Phase.READY;
     restore(resting);
   }

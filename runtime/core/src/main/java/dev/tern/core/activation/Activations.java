@@ -161,7 +161,7 @@ public final class Activations<A extends Activation> {
     resting.clear();
   }
 
-  Shard shard() {
+  public Shard shard() {
     return shard;
   }
 
@@ -191,7 +191,12 @@ public final class Activations<A extends Activation> {
     Check.that(
         removed == activation || shard.closed(), "an actor had two activations in one shard");
     if (changed != null) {
-      resting.put(activation.id, changed, shard.clockS());
+      overwrite(activation, changed);
     }
+  }
+
+  /** An actor's entry in the table is not read for as long as it has an activation. */
+  void overwrite(Activation activation, StoredState image) {
+    resting.put(activation.id, image, shard.clockS());
   }
 }
