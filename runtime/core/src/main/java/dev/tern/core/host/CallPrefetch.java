@@ -6,6 +6,7 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
 import dev.tern.core.shard.IdleActorArena;
+import dev.tern.core.shard.Shard;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +97,9 @@ final class CallPrefetch {
       sum += tables[i] instanceof Activations<?> it ? it.prefetch(calls[i].actor()) : 0;
     }
     for (int i = 0; i < count; i++) {
+      sum += tables[i] instanceof Activations<?> it ? prefetch(it.shard(), calls[i].actor()) : 0;
+    }
+    for (int i = 0; i < count; i++) {
       items[i] =
           tables[i] instanceof Activations<?> it
               ? it.likelyItem(calls[i].actor())
@@ -103,5 +107,16 @@ final class CallPrefetch {
       tables[i] = null;
     }
     touched = sum + shelf.prefetch(items, count);
+  }
+
+  /** Asks what every call will ask of its shard. Each answer lies in an object of its own. */
+  private static int prefetch(Shard shard, ActorId actor) {
+    return (int)
+            (shard.stoppedRuns().pauseMs(actor, false)
+                + shard.meta().forgottenThroughMs()
+                + shard.clock().receiptTimeS(0)
+                + shard.witnesses().prefetch())
+        + Boolean.hashCode(shard.batchFull())
+        + Boolean.hashCode(shard.tenure().ending());
   }
 }

@@ -6,9 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +38,8 @@ public final class IdleActorArena {
 
   private static final int ARRAY_HEADER_BYTES = 16;
   private static final int CACHE_LINE_BYTES = 64;
-  private static final int PREFETCHED_LINES = 6;
+  private static final int PREFETCHED_BYTES = 1024;
+  private static final byte[] NO_PAGE = {};
 
   /** What the tables that find an item spend on it, at their usual fullness. */
   private static final int INDEX_BYTES = 32;
@@ -103,14 +102,18 @@ public final class IdleActorArena {
       sum += cellOf(items[i]);
     }
     for (int i = 0; i < count; i++) {
+      sum += items[i] == NONE ? 0 : rackOf(items[i]).page(cellOf(items[i])).length;
+    }
+    for (int i = 0; i < count; i++) {
       if (items[i] != NONE) {
         Rack rack = rackOf(items[i]);
         byte[] page = rack.page(cellOf(items[i]));
         int first = rack.offset(cellOf(items[i]));
-        int last = first + rack.cellBytes - 1;
-        for (int line = 0; line < PREFETCHED_LINES; line++) {
-          sum += page[Math.min(first + line * CACHE_LINE_BYTES, last)];
+        int end = first + Math.min(rack.cellBytes, PREFETCHED_BYTES);
+        for (int at = first; at < end; at += CACHE_LINE_BYTES) {
+          sum += page[at];
         }
+        sum += page[end - 1];
       }
     }
     return sum;
@@ -200,7 +203,8 @@ public final class IdleActorArena {
     private final int heapBytes;
     private final int number;
     private final int pageBits;
-    private final List<byte[]> pages = new ArrayList<>(1);
+    private byte[][] pages = new byte[1][];
+    private int pageCount;
     private int count;
 
     Rack(int number, int cellBytes) {
@@ -212,8 +216,9 @@ public final class IdleActorArena {
     }
 
     void add(int item) {
-      if (count >> pageBits == pages.size()) {
-        pages.add(new byte[cellBytes << pageBits]);
+      if (count >> pageBits == pageCount) {
+        pages = pageCount < pages.length ? pages : Arrays.copyOf(pages, 2 * pageCount);
+        pages[pageCount++] = new byte[cellBytes << pageBits];
       }
       INT.set(page(count), offset(count), item);
       place(item, count++);
@@ -228,13 +233,13 @@ public final class IdleActorArena {
       }
       usedBytes -= heapBytes;
       // A page is kept until the one before it is half empty, so that none comes and goes.
-      if (count + (1 << pageBits) / 2 <= (pages.size() - 1) << pageBits) {
-        pages.removeLast();
+      if (count + (1 << pageBits) / 2 <= (pageCount - 1) << pageBits) {
+        pages[--pageCount] = NO_PAGE;
       }
     }
 
     byte[] page(int cell) {
-      return pages.get(cell >> pageBits);
+      return pages[cell >> pageBits];
     }
 
     int offset(int cell) {

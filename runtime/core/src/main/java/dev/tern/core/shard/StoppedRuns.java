@@ -32,6 +32,9 @@ public final class StoppedRuns {
   private final Map<Key, Pause> pauses = new HashMap<>();
   private final Set<ActorId> stoppedSaves = new HashSet<>();
 
+  /** Spares every call of a healthy shard three cache misses. */
+  private boolean anyEver;
+
   StoppedRuns(Shard shard) {
     this.shard = shard;
   }
@@ -81,6 +84,7 @@ public final class StoppedRuns {
             : Math.min(8 * last.lengthMs(), LONGEST_PAUSE_MS);
     Pause next = new Pause(lengthMs, shard.site().loop().millis() + lengthMs, false);
     pauses.put(key, next);
+    anyEver = true;
     shard
         .site()
         .stats()
@@ -93,16 +97,17 @@ public final class StoppedRuns {
   /** Has the actor's next updates saved one by one, to find the one that is to blame. */
   void noteStoppedSave(ActorId actor) {
     stoppedSaves.add(actor);
+    anyEver = true;
     shard.schedule(STOPPED_SAVE_KEPT_MS, () -> stoppedSaves.remove(actor));
   }
 
   boolean takeStoppedSave(ActorId actor) {
-    return !stoppedSaves.isEmpty() && stoppedSaves.remove(actor);
+    return anyEver && stoppedSaves.remove(actor);
   }
 
   /** For how much longer an actor, or its copy, must not run; or 0. */
   public long pauseMs(ActorId actor, boolean copy) {
-    Pause pause = pauses.isEmpty() ? null : pauses.get(new Key(actor, copy));
+    Pause pause = !anyEver || pauses.isEmpty() ? null : pauses.get(new Key(actor, copy));
     return pause == null || pause.over()
         ? 0
         : Math.max(1, pause.untilMs() - shard.site().loop().millis());
