@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
-import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoEvent;
@@ -47,48 +46,16 @@ final class ClosePacer {
   }
 
   /** Netty's own, but for what it registers. */
-  private final class Poller implements IoHandler {
-    private final IoHandler inner;
-
+  private final class Poller extends ForwardingPoller {
     Poller(IoHandler inner) {
-      this.inner = inner;
+      super(inner);
     }
 
     @Override
     public IoRegistration register(IoHandle handle) throws Exception {
       return handle instanceof EpollIoHandle it
-          ? new LastingRegistration(inner.register(new Socket(it)))
-          : inner.register(handle);
-    }
-
-    @Override
-    public void initialize() {
-      inner.initialize();
-    }
-
-    @Override
-    public int run(IoHandlerContext context) {
-      return inner.run(context);
-    }
-
-    @Override
-    public void prepareToDestroy() {
-      inner.prepareToDestroy();
-    }
-
-    @Override
-    public void destroy() {
-      inner.destroy();
-    }
-
-    @Override
-    public void wakeup() {
-      inner.wakeup();
-    }
-
-    @Override
-    public boolean isCompatible(Class<? extends IoHandle> type) {
-      return inner.isCompatible(type);
+          ? new LastingRegistration(super.register(new Socket(it)))
+          : super.register(handle);
     }
   }
 

@@ -220,6 +220,14 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   }
 
   @Override
+  public void doze(long nanos) {
+    loop.poller().doze(nanos);
+  }
+
+/** When the loop last stopped dozing. Until then, loose timers were late by design. */
+public long dozedUntilNanos() { return loop.poller().dozedUntilNanos(); }
+
+  @Override
   public Peer peer(Address address) {
     RemotePeer known = remotePeers.get(address);
     if (known != null) {
@@ -292,6 +300,8 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
     return transport;
   }
 
+DozingPoller poller() { return loop.poller(); }
+
   EventLoop eventLoop() {
     return loop;
   }
@@ -327,6 +337,13 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
 
   void sendAtLeisure(PackingPeer peer) {
     farAndPatient.add(peer);
+  }
+
+  /** Has a node's channel end any doze, unless that node is far away. */
+  void wakeFor(Channel channel, String region) {
+    if (!transport.settings().isFar(region)) {
+      loop.poller().wakeFor(channel);
+    }
   }
 
   /** Sweeps a connection until it closes. */

@@ -11,6 +11,7 @@ final class InboundPeer extends PackingPeer implements Connection.Owner {
     super(endpoint, endpoint.transport().settings().isFar(region));
     this.name = region + channel.remoteAddress();
     this.connection = Connection.open(endpoint, channel, this, region);
+    endpoint.wakeFor(channel, region);
   }
 
   @Override

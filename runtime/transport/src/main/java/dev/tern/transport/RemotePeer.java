@@ -179,6 +179,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
       routes.reachedThrough(relayedBy, address, endpoint.millis());
     }
     Connection fresh = Connection.open(endpoint, channel, this, address.region());
+    endpoint.wakeFor(channel, address.region());
     connection = fresh;
     backoffMs = LEAST_BACKOFF_MS;
     lastRefusal = "";

@@ -2,6 +2,7 @@ package dev.tern.transport;
 
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
@@ -26,7 +27,9 @@ final class TurnLoop extends SingleThreadIoEventLoop {
     super(
         null,
         daemon(name),
-        ioHandlers,
+        loop ->
+            new DozingPoller(
+                ioHandlers.newHandler(loop), () -> EpollIoHandler.newFactory().newHandler(loop)),
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_SLICE_MS);
@@ -43,6 +46,10 @@ final class TurnLoop extends SingleThreadIoEventLoop {
 
   boolean hasChannels() {
     return getNumOfRegisteredChannels() > 0;
+  }
+
+  DozingPoller poller() {
+    return (DozingPoller) ioHandler();
   }
 
   /** Netty would only try to log what ends a loop, and leave the process running without it. */
@@ -79,7 +86,7 @@ final class TurnLoop extends SingleThreadIoEventLoop {
     return handled;
   }
 
-  /** As {@link #schedule}, which may oversleep by {@link TimerSlack#SLACK_NANOS}, but does not. */
+  /** As {@link #schedule}, which may oversleep by {@link TimerSlack#SLACK_NANOS} or a doze, but does not. */
   Future<?> scheduleExactly(Runnable task, long delayNanos) {
     long dueNanos = ticker().nanoTime() + delayNanos;
     Future<?> timer = schedule(task, delayNanos, TimeUnit.NANOSECONDS);
@@ -94,19 +101,20 @@ final class TurnLoop extends SingleThreadIoEventLoop {
   @Override
   protected long deadlineNanos() {
     long dueNanos = super.deadlineNanos();
-    return dueNanos == NO_TIMER ? NO_TIMER : dueNanos + slack.afterNanos(dueNanos);
+    return dueNanos == NO_TIMER ? NO_TIMER : dueNanos + slack.afterNanos(dueNanos, 0);
   }
 
   @Override
   protected long delayNanos(long nowNanos) {
     long delayNanos = super.delayNanos(nowNanos);
-    return delayNanos == 0 ? 0 : delayNanos + slack.afterNanos(super.deadlineNanos());
+    return delayNanos == 0 ? 0 : delayNanos + slack.afterNanos(super.deadlineNanos(), poller().dozeLeftNanos(nowNanos + delayNanos));
   }
 
   @Override
   protected void afterRunningAllTasks() {
     super.afterRunningAllTasks();
     turnEnded.run();
+    poller().turnEnded();
   }
 
   /** Closes the loop's channels, and waits for its thread to end unless called on it. */

@@ -37,6 +37,13 @@ public interface Loop {
   /** Runs the task after the delay. Even with no delay, the network is read in between. */
   Timer schedule(long delayNanos, Runnable task);
 
+  /**
+   * Says that what clients and other regions send need not have been handled before this time is
+   * over. The loop may then read it all in one turn, shortly before. Its own region's nodes, its
+   * tasks and its timers are served as ever.
+   */
+  default void doze(long nanos) {}
+
   /** Starts work that may block on another thread, and returns false if there is no room for it. */
   default boolean offload(Runnable work) {
     return false;
