@@ -121,12 +121,12 @@ record NodeComponents(
     loop.execute(() -> stalls.watchLoop("store", loop::schedule));
     for (HostLoop host : hosts) {
       Endpoint own = host.endpoint();
-      own.execute(() -> stalls.watchLoop("host " + own.id(), own::schedule));
+      own.execute(() -> stalls.watchLoop("host " + own.id(), new LoopTimers(own, true)));
       stalls.watchHost(host.host().stats());
     }
     for (Gateway gateway : httpLoops) {
       Endpoint own = gateway.endpoint();
-      own.execute(() -> stalls.watchLoop("http " + own.id(), own::schedule, own::hasChannels));
+      own.execute(() -> stalls.watchLoop("http " + own.id(), new LoopTimers(own, false)));
     }
     return new NodeComponents(hosts, identity, store, gateways, httpLoops, loop);
   }

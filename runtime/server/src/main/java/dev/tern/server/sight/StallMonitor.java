@@ -53,17 +53,22 @@ public final class StallMonitor implements AutoCloseable {
   /** Runs a task on a loop after so many nanoseconds. */
   public interface Timers {
     void schedule(long delayNanos, Runnable task);
+
+    /** A loop that has no use is seldom woken. */
+    default boolean inUse() { return true; }
+
+    /** For how long the loop itself chose to put off a timer that was due then. */
+    default long putOffNanos(long dueNanos) { return 0; }
   }
 
   /** A timer that sees how late it is. Waking the loop from outside would cost more. */
   private final class LoopProbe implements Runnable {
     private final String name;
     private final Timers loop;
-    private final BooleanSupplier inUse;
+    
     private long dueNanos = System.nanoTime();
 
-    LoopProbe(String name, Timers loop, BooleanSupplier inUse) {
-      this.inUse = inUse;
+    LoopProbe(String name, Timers loop) {
       this.name = name;
       this.loop = loop;
     }
@@ -71,8 +76,8 @@ public final class StallMonitor implements AutoCloseable {
     @Override
     public void run() {
       long nowNanos = System.nanoTime();
-      long lateMs = (nowNanos - dueNanos) / MS;
-      long gapNanos = (inUse.getAsBoolean() ? TICK_MS : UNUSED_LOOP_TICK_MS) * MS;
+      long lateMs = (nowNanos - dueNanos - loop.putOffNanos(dueNanos)) / MS;
+      long gapNanos = (loop.inUse() ? TICK_MS : UNUSED_LOOP_TICK_MS) * MS;
       dueNanos = nowNanos + gapNanos;
       if (!closed) {
         loop.schedule(gapNanos, this);
@@ -134,13 +139,9 @@ public final class StallMonitor implements AutoCloseable {
 
   /** Call it on the loop. */
   public void watchLoop(String name, Timers loop) {
-    watchLoop(name, loop, () -> true);
+    new LoopProbe(name, loop).run();
   }
 
-  /** The same for a loop that may have no use, and is then seldom woken. */
-  public void watchLoop(String name, Timers loop, BooleanSupplier inUse) {
-    new LoopProbe(name, loop, inUse).run();
-  }
 
   public void watchHost(HostStats stats) {
     hosts.add(stats);
