@@ -71,16 +71,11 @@ final class DozingPoller extends ForwardingPoller {
   }
 
   /** No doze is prolonged, so all sockets are read between any two. */
-  void doze(long nanos) {
-    if (dozing || !epoll) {
-      return;
-    }
+  boolean doze(long nanos) { if (dozing || !epoll) { return dozing; }
     catchUpNanos -= catchUpNanos / 8;
     long lengthNanos = nanos - catchUpNanos * 3 / 2;
     long nowNanos = System.nanoTime();
-    if (readBytes > MOST_READ_BYTES) { alertUntilNanos = nowNanos + Math.max(nanos, alertUntilNanos - nowNanos); } readBytes = 0; if (lengthNanos <= 0 || alertUntilNanos - nowNanos > 0) {
-      return;
-    }
+    if (readBytes > MOST_READ_BYTES) { alertUntilNanos = nowNanos + Math.max(nanos, alertUntilNanos - nowNanos); } readBytes = 0; if (lengthNanos <= 0 || alertUntilNanos - nowNanos > 0) { return false; }
     if (urgentSet == null) {
       IoHandler set = sets.get();
       set.initialize();
@@ -88,7 +83,7 @@ final class DozingPoller extends ForwardingPoller {
       sockets.values().forEach(KnownSocket::joinUrgentSet);
     }
     dozing = true;
-    dozeUntilNanos = nowNanos + lengthNanos;
+    dozeUntilNanos = nowNanos + lengthNanos; return true;
   }
 
 void read(int bytes) { readBytes += bytes; }

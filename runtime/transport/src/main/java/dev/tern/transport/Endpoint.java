@@ -220,8 +220,7 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   }
 
   @Override
-  public void doze(long nanos) {
-    loop.poller().doze(nanos);
+  public boolean doze(long nanos) { return loop.poller().doze(nanos);
   }
 
 /** When the loop last stopped dozing. Until then, loose timers were late by design. */
