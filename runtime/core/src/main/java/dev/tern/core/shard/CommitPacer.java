@@ -36,13 +36,23 @@ final class CommitPacer {
    */
   private static final double LEAST_EARLY_SHARE = 0.08;
 
-  private final HostContext site;
+  /** Under a lighter load a doze would save little, and might slow a lone caller. */
+    private static final int LEAST_SHARDS_TO_DOZE = 3;
+
+    /** A loop that dozes cannot tell when calls came, so it stays awake for one beat in so many. */
+    private static final int AWAKE_ONE_IN = 8;
+
+    private final HostContext site;
   private final long intervalNanos;
   private final long longIntervalNanos;
   private double overdueShare;
   private double meanEarlyOutputs;
   private double meanOutputs;
   private boolean erratic;
+
+/** The beat for which the loop last dozed. */
+private long dozedForNanos;
+
   private int points = MOST_POINTS;
   private long meanCommitNanos;
   private long meanCheckNanos;
@@ -53,7 +63,7 @@ final class CommitPacer {
   CommitPacer(HostContext site, long intervalNanos, long longIntervalNanos) {
     this.site = site;
     this.intervalNanos = intervalNanos;
-    this.longIntervalNanos = longIntervalNanos;
+    this.longIntervalNanos = longIntervalNanos; this.dozedForNanos = longAgoNanos();
   }
 
   /** A time so long ago that a request which follows one made then does not wait. */
@@ -93,9 +103,19 @@ final class CommitPacer {
 
   /** Notes how many outputs the open commit had when one that carried so many was confirmed. */
   void gathered(int earlyOutputs, int carriedOutputs) {
-    meanEarlyOutputs += (earlyOutputs - meanEarlyOutputs) / 64;
-    meanOutputs += (carriedOutputs - meanOutputs) / 64;
+    meanEarlyOutputs += (earlyOutputs - meanEarlyOutputs) * AWAKE_ONE_IN / 64;
+    meanOutputs += (carriedOutputs - meanOutputs) * AWAKE_ONE_IN / 64;
   }
+
+/** Whether a commit that left at this time is one to tell {@link #gathered} of. */
+    boolean staysAwakeAfter(long sealedNanos) { return Math.floorDiv(sealedNanos, Math.max(1, longIntervalNanos)) % AWAKE_ONE_IN == 0; }
+
+    /** Notes that a commit has left. Later calls wait for the next beat anyway, and cost less together. */
+    void sealed(long sealedNanos, int shards) {
+      if (shards < LEAST_SHARDS_TO_DOZE || site.leaseMs() > 0 || staysAwakeAfter(sealedNanos)) { return; }
+      long nowNanos = site.loop().nanos();
+      long waitNanos = waitNanos(sealedNanos, false, 0);
+      if (site.loop().doze(waitNanos - intervalNanos / 32)) { dozedForNanos = nowNanos + waitNanos; } }
 
   private boolean unhurried() {
     // Few calls come during a very quick commit, however they are sent.
@@ -143,7 +163,9 @@ final class CommitPacer {
     long sinceNanos = site.loop().nanos() - lastNanos;
     long stretchedNanos = Math.min(typicalNanos / 4, LONGEST_BEAT_NANOS);
     long beatNanos = beatNanos();
-    if (stretchedNanos > beatNanos || sinceNanos >= 2 * beatNanos) {
+    long dozeNanos = dozedForNanos - lastNanos;
+    boolean overslept = dozeNanos > beatNanos / 8 && sinceNanos >= dozeNanos;
+    if (stretchedNanos > beatNanos || sinceNanos >= 2 * beatNanos || overslept) {
       return Math.max(0, stretchedNanos - sinceNanos);
     }
     // Regions take turns, in case they share a machine or a link.
