@@ -88,7 +88,7 @@ final class OwnedTaskStorage implements TaskStorage {
 
   @Override
   public void delete(CallId id) {
-    shard.delete(resident.outcomeKey(id));
+    shard.memories().delete(resident.outcomeKey(id));
   }
 
   @Override

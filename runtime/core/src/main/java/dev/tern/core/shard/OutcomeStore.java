@@ -36,7 +36,7 @@ public final class OutcomeStore {
 
   private final Shard shard;
   private final Map<Name, StoredOutcome> unconfirmed = new HashMap<>();
-  private final Map<Name, Lookup> lookups = new HashMap<>();
+  private final Map<Name, Lookup> lookups = new HashMap<>(); private final UnreleasedOutcomes unreleased = new UnreleasedOutcomes();
 
   /** Null until the first sweep of the epoch has ended. */
   private @Nullable KeyFilter filter;
@@ -132,6 +132,7 @@ public final class OutcomeStore {
   /** The same, for a memory whose term may have begun earlier, or that has an era. */
   public void keep(byte[] key, StoredOutcome memory) {
     Name name = new Name(key);
+    unreleased.written(key, memory);
     shard.meta().markHasMemories();
     shard.put(key, memory.toBytes());
     unconfirmed.put(name, memory);
@@ -152,22 +153,19 @@ public final class OutcomeStore {
     storedKeys++;
   }
 
+/** Deletes a memory that will not be recalled again. */
+  public void delete(byte[] key) { unreleased.forget(key); shard.delete(key); }
+
   /** Starts the usual term of what was kept for a task, which will not ask for it again. */
   public void release(byte[] key) {
-    recall(
-        key,
-        it -> {
-          if (it != null && it.term() != StoredOutcome.Term.USUAL && !shard.batchFull()) {
-            shard.site().stats().add(HostStats.Event.OUTCOME_RELEASED);
-            // Each run of the task dated its attempts anew, and all have left by now.
-            long bornMs = Math.max(it.bornMs(), shard.forgotten().dateMs());
-            keep(
-                key,
-                new StoredOutcome(shard.clockS(), it.method(), it.answer(), it.era())
-                    .bornAt(bornMs));
-          }
-        });
-  }
+    if (unreleased.find(key) instanceof StoredOutcome known) { release(key, known); } else { recall(key, it -> release(key, it)); } }
+
+  private void release(byte[] key, @Nullable StoredOutcome it) {
+    if (it != null && it.term() != StoredOutcome.Term.USUAL && !shard.batchFull()) {
+      shard.site().stats().add(HostStats.Event.OUTCOME_RELEASED);
+      // Each run of the task dated its attempts anew, and all have left by now.
+      long bornMs = Math.max(it.bornMs(), shard.forgotten().dateMs());
+      keep(key, new StoredOutcome(shard.clockS(), it.method(), it.answer(), it.era()).bornAt(bornMs)); } }
 
   private void scheduleSweep(long sinceLastBeganMs) {
     long restMs = Math.max(0, SWEEP_EVERY_MS - sinceLastBeganMs);
@@ -322,12 +320,12 @@ public final class OutcomeStore {
             && !holds.hold(entry.key())
             && !held.test(entry.key(), memory)
             && shard.forgotten().tryForget(memory.bornMs())) {
-          shard.delete(entry.key());
+          delete(entry.key());
         } else if (mayChange
             && memory.abandoned(shard.clockS())
             && ExpiredTaskDays.mayInclude(entry.key(), shard.site().regionClock().nowMs())) {
           shard.meta().forget(ExpiredTaskDays.NONE.withDayOf(entry.key()));
-          shard.delete(entry.key());
+          delete(entry.key());
         } else if (mayChange && memory.uncollected(shard.clockS())) {
           keep(entry.key(), memory.stub());
         } else {

@@ -83,7 +83,7 @@ public interface TaskStorage {
 
       @Override
       public void delete(CallId id) {
-        shard.delete(StoreKeys.memory(actor, region, id));
+        shard.memories().delete(StoreKeys.memory(actor, region, id));
       }
 
       @Override

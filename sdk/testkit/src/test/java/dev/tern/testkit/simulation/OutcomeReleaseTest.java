@@ -1,0 +1,23 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.shard.HostStats;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.SingleProbeRef.Requests;
+import org.junit.jupiter.api.Test;
+
+final class OutcomeReleaseTest {
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+
+  @Test
+  void theUpdatesOfAPromptTaskAreReleasedWithoutARead() {
+    Answer answer = scenario.call(scenario.inWest, Requests.relay("match", 1, "player", "guild"));
+    scenario.world.runForMs(2000);
+
+    assertThat(answer).isInstanceOf(Answer.Confirmed.class);
+    assertThat(scenario.cluster.count(HostStats.Event.OUTCOME_RELEASED)).isEqualTo(3);
+    assertThat(scenario.cluster.count(HostStats.Event.OUTCOME_READ)).isZero();
+  }
+}
