@@ -121,8 +121,15 @@ final class Mischief {
     return 1 + descend(depth + 1);
   }
 
+  /** The nearer frame decides, since a copy may call its own region's sequencer, and the reverse. */
   private static boolean atACopy() {
     return StackWalker.getInstance()
-        .walk(frames -> frames.anyMatch(it -> it.getClassName().startsWith("dev.tern.core.copy.")));
+        .walk(
+            frames ->
+                frames
+                    .map(StackWalker.StackFrame::getClassName)
+                    .filter(it -> it.contains(".core.copy.") || it.contains(".core.sequencer."))
+                    .limit(1)
+                    .anyMatch(it -> it.contains(".core.copy.")));
   }
 }
