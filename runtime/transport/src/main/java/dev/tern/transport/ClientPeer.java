@@ -22,10 +22,10 @@ final class ClientPeer extends PackingPeer implements Connection.Owner {
 
   private static final long TRIM_AFTER_MS = 1000;
 
-    /** A client that sends this often gathers nothing, and may be waiting for each answer. */
-    private static final int EAGER_READS = 6;
+  /** A client that sends this often gathers nothing, and may be waiting for each answer. */
+  private static final int EAGER_READS = 6;
 
-    private static final long EAGER_WITHIN_NANOS = 4_000_000;
+  private static final long EAGER_WITHIN_NANOS = 4_000_000;
 
   private final String name;
   private final ClientAuthenticator doorman;
@@ -35,7 +35,9 @@ final class ClientPeer extends PackingPeer implements Connection.Owner {
   private final Identity caller;
   private final @Nullable ClientThrottle throttle;
   private final Runnable pace;
-  private long lapsedMs; private long countingSinceNanos = System.nanoTime(); private int reads;
+  private long lapsedMs;
+  private long countingSinceNanos = System.nanoTime();
+  private int reads;
 
   ClientPeer(
       Endpoint endpoint,
@@ -96,16 +98,24 @@ final class ClientPeer extends PackingPeer implements Connection.Owner {
   }
 
   @Override
-  public void readEnded(int bytes) { noticeEagerness();
+  public void readEnded(int bytes) {
+    noticeEagerness();
     if (throttle != null) {
       throttle.spend(caller, 0, bytes, pace);
     }
     share.grew();
   }
 
-private void noticeEagerness() { long nowNanos = System.nanoTime();
-      if (nowNanos - countingSinceNanos > EAGER_WITHIN_NANOS) { countingSinceNanos = nowNanos; reads = 0; }
-      if (++reads == EAGER_READS) { endpoint.poller().stayAlert(); } }
+  private void noticeEagerness() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - countingSinceNanos > EAGER_WITHIN_NANOS) {
+      countingSinceNanos = nowNanos;
+      reads = 0;
+    }
+    if (++reads == EAGER_READS) {
+      endpoint.poller().stayAlert();
+    }
+  }
 
   @Override
   public boolean disconnected() {

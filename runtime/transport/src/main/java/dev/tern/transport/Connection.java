@@ -41,7 +41,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private final Channel channel;
-  private final Owner owner; private final DozingPoller poller;
+  private final Owner owner;
+  private final DozingPoller poller;
   private final FrameReader reader;
   private final TrafficCounters.Totals totals;
   private boolean unanswered;
@@ -54,7 +55,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private Connection(Endpoint endpoint, Channel channel, Owner owner, String region) {
     this.channel = channel;
-    this.owner = owner; this.poller = endpoint.poller();
+    this.owner = owner;
+    this.poller = endpoint.poller();
     this.reader =
         new FrameReader(
             owner.largestFrameBytes(), (protocol, in) -> owner.receive(endpoint, protocol, in));
@@ -161,7 +163,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     sweepsSinceRead = 0;
     if (channel.isOpen()) {
       int count = bytes.readableBytes();
-      poller.read(count); reader.feed(bytes);
+      poller.read(count);
+      reader.feed(bytes);
       owner.readEnded(count);
     }
   }

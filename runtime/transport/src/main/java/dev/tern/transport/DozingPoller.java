@@ -28,11 +28,11 @@ final class DozingPoller extends ForwardingPoller {
   private static final long LONGEST_TURN_NANOS = 10_000_000;
 
   /** Any more between two dozes might fill a socket's buffer, and so slow its sender. */
-    private static final int MOST_READ_BYTES = 60 << 10;
+  private static final int MOST_READ_BYTES = 60 << 10;
 
-    private static final long ALERT_NANOS = 1_000_000_000;
+  private static final long ALERT_NANOS = 1_000_000_000;
 
-    private final Supplier<IoHandler> sets;
+  private final Supplier<IoHandler> sets;
   private final boolean epoll;
 
   /** By file descriptor. */
@@ -44,7 +44,10 @@ final class DozingPoller extends ForwardingPoller {
   /** How many were left when the closed ones were last forgotten. */
   private int openSockets;
 
-  private long readBytes; private long alertUntilNanos = System.nanoTime(); private long dozedUntilNanos = alertUntilNanos; private boolean dozing;
+  private long readBytes;
+  private long alertUntilNanos = System.nanoTime();
+  private long dozedUntilNanos = alertUntilNanos;
+  private boolean dozing;
   private long dozeUntilNanos;
   private boolean catchingUp;
   private long wokeNanos;
@@ -71,11 +74,20 @@ final class DozingPoller extends ForwardingPoller {
   }
 
   /** No doze is prolonged, so all sockets are read between any two. */
-  boolean doze(long nanos) { if (dozing || !epoll) { return dozing; }
+  boolean doze(long nanos) {
+    if (dozing || !epoll) {
+      return dozing;
+    }
     catchUpNanos -= catchUpNanos / 8;
     long lengthNanos = nanos - catchUpNanos * 3 / 2;
     long nowNanos = System.nanoTime();
-    if (readBytes > MOST_READ_BYTES) { alertUntilNanos = nowNanos + Math.max(nanos, alertUntilNanos - nowNanos); } readBytes = 0; if (lengthNanos <= 0 || alertUntilNanos - nowNanos > 0) { return false; }
+    if (readBytes > MOST_READ_BYTES) {
+      alertUntilNanos = nowNanos + Math.max(nanos, alertUntilNanos - nowNanos);
+    }
+    readBytes = 0;
+    if (lengthNanos <= 0 || alertUntilNanos - nowNanos > 0) {
+      return false;
+    }
     if (urgentSet == null) {
       IoHandler set = sets.get();
       set.initialize();
@@ -83,17 +95,26 @@ final class DozingPoller extends ForwardingPoller {
       sockets.values().forEach(KnownSocket::joinUrgentSet);
     }
     dozing = true;
-    dozeUntilNanos = nowNanos + lengthNanos; return true;
+    dozeUntilNanos = nowNanos + lengthNanos;
+    return true;
   }
 
-void read(int bytes) { readBytes += bytes; }
+  void read(int bytes) {
+    readBytes += bytes;
+  }
 
-    /** Ignores requests to doze for a while. */
-    void stayAlert() { alertUntilNanos = System.nanoTime() + ALERT_NANOS; }
+  /** Ignores requests to doze for a while. */
+  void stayAlert() {
+    alertUntilNanos = System.nanoTime() + ALERT_NANOS;
+  }
 
-    long dozeLeftNanos(long atNanos) { return dozing ? dozeUntilNanos - atNanos : 0; }
+  long dozeLeftNanos(long atNanos) {
+    return dozing ? dozeUntilNanos - atNanos : 0;
+  }
 
-    long dozedUntilNanos() { return dozedUntilNanos; }
+  long dozedUntilNanos() {
+    return dozedUntilNanos;
+  }
 
   void turnEnded() {
     if (catchingUp) {
@@ -127,7 +148,8 @@ void read(int bytes) { readBytes += bytes; }
             ? set.run(new ShortWait(loop, true, dozeUntilNanos))
             : 0;
     wokeNanos = System.nanoTime();
-    dozedUntilNanos = wokeNanos + Math.min(0, dozeUntilNanos - wokeNanos); if (dozeUntilNanos - wokeNanos > 0) {
+    dozedUntilNanos = wokeNanos + Math.min(0, dozeUntilNanos - wokeNanos);
+    if (dozeUntilNanos - wokeNanos > 0) {
       return handled;
     }
     dozing = false;

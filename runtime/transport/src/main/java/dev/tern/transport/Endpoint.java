@@ -220,11 +220,14 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   }
 
   @Override
-  public boolean doze(long nanos) { return loop.poller().doze(nanos);
+  public boolean doze(long nanos) {
+    return loop.poller().doze(nanos);
   }
 
-/** When the loop last stopped dozing. Until then, loose timers were late by design. */
-public long dozedUntilNanos() { return loop.poller().dozedUntilNanos(); }
+  /** When the loop last stopped dozing. Until then, loose timers were late by design. */
+  public long dozedUntilNanos() {
+    return loop.poller().dozedUntilNanos();
+  }
 
   @Override
   public Peer peer(Address address) {
@@ -299,7 +302,9 @@ public long dozedUntilNanos() { return loop.poller().dozedUntilNanos(); }
     return transport;
   }
 
-DozingPoller poller() { return loop.poller(); }
+  DozingPoller poller() {
+    return loop.poller();
+  }
 
   EventLoop eventLoop() {
     return loop;

@@ -24,11 +24,16 @@ final class TimerSlack {
     exact.add(new Exact(dueNanos, timer));
   }
 
-  /** How much longer the loop may sleep than until its first timer is due, when so much of a doze is left. */
-  long afterNanos(long firstDueNanos, long dozeLeftNanos) { long mostNanos = Math.max(SLACK_NANOS, dozeLeftNanos);
+  /**
+   * How much longer the loop may sleep than until its first timer is due, when so much of a doze is
+   * left.
+   */
+  long afterNanos(long firstDueNanos, long dozeLeftNanos) {
+    long mostNanos = Math.max(SLACK_NANOS, dozeLeftNanos);
     forgetEnded();
     return exact.peek() instanceof Exact next
-        ? Math.clamp(next.dueNanos() - firstDueNanos, 0, mostNanos) : mostNanos;
+        ? Math.clamp(next.dueNanos() - firstDueNanos, 0, mostNanos)
+        : mostNanos;
   }
 
   private void forgetEnded() {

@@ -86,7 +86,10 @@ final class TurnLoop extends SingleThreadIoEventLoop {
     return handled;
   }
 
-  /** As {@link #schedule}, which may oversleep by {@link TimerSlack#SLACK_NANOS} or a doze, but does not. */
+  /**
+   * As {@link #schedule}, which may oversleep by {@link TimerSlack#SLACK_NANOS} or a doze, but does
+   * not.
+   */
   Future<?> scheduleExactly(Runnable task, long delayNanos) {
     long dueNanos = ticker().nanoTime() + delayNanos;
     Future<?> timer = schedule(task, delayNanos, TimeUnit.NANOSECONDS);
@@ -107,7 +110,11 @@ final class TurnLoop extends SingleThreadIoEventLoop {
   @Override
   protected long delayNanos(long nowNanos) {
     long delayNanos = super.delayNanos(nowNanos);
-    return delayNanos == 0 ? 0 : delayNanos + slack.afterNanos(super.deadlineNanos(), poller().dozeLeftNanos(nowNanos + delayNanos));
+    return delayNanos == 0
+        ? 0
+        : delayNanos
+            + slack.afterNanos(
+                super.deadlineNanos(), poller().dozeLeftNanos(nowNanos + delayNanos));
   }
 
   @Override

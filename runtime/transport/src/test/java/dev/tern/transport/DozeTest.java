@@ -64,7 +64,9 @@ class DozeTest {
 
   @Test
   void noRequestProlongsADoze() throws InterruptedException {
-    host.endpoint.submit(() -> host.endpoint.doze(100_000_000) && host.endpoint.doze(FOR_EVER_NANOS)).join();
+    host.endpoint
+        .submit(() -> host.endpoint.doze(100_000_000) && host.endpoint.doze(FOR_EVER_NANOS))
+        .join();
 
     far.send(address, "first", "second");
 

@@ -40,9 +40,12 @@ public interface Loop {
   /**
    * Says that what clients and other regions send need not have been handled before this time is
    * over. The loop may then read it all in one turn, shortly before. Its own region's nodes, its
-   * tasks and its timers are served as ever, though a timer of 10 ms or more may wait too. Returns whether it will.
+   * tasks and its timers are served as ever, though a timer of 10 ms or more may wait too. Returns
+   * whether it will.
    */
-  default boolean doze(long nanos) { return false; }
+  default boolean doze(long nanos) {
+    return false;
+  }
 
   /** Starts work that may block on another thread, and returns false if there is no room for it. */
   default boolean offload(Runnable work) {

@@ -37,12 +37,12 @@ final class CommitPacer {
   private static final double LEAST_EARLY_SHARE = 0.08;
 
   /** Under a lighter load a doze would save little, and might slow a lone caller. */
-    private static final int LEAST_SHARDS_TO_DOZE = 3;
+  private static final int LEAST_SHARDS_TO_DOZE = 3;
 
-    /** A loop that dozes cannot tell when calls came, so it stays awake for one beat in so many. */
-    private static final int AWAKE_ONE_IN = 8;
+  /** A loop that dozes cannot tell when calls came, so it stays awake for one beat in so many. */
+  private static final int AWAKE_ONE_IN = 8;
 
-    private final HostContext site;
+  private final HostContext site;
   private final long intervalNanos;
   private final long longIntervalNanos;
   private double overdueShare;
@@ -50,8 +50,8 @@ final class CommitPacer {
   private double meanOutputs;
   private boolean erratic;
 
-/** The beat for which the loop last dozed. */
-private long dozedForNanos;
+  /** The beat for which the loop last dozed. */
+  private long dozedForNanos;
 
   private int points = MOST_POINTS;
   private long meanCommitNanos;
@@ -63,7 +63,8 @@ private long dozedForNanos;
   CommitPacer(HostContext site, long intervalNanos, long longIntervalNanos) {
     this.site = site;
     this.intervalNanos = intervalNanos;
-    this.longIntervalNanos = longIntervalNanos; this.dozedForNanos = longAgoNanos();
+    this.longIntervalNanos = longIntervalNanos;
+    this.dozedForNanos = longAgoNanos();
   }
 
   /** A time so long ago that a request which follows one made then does not wait. */
@@ -107,15 +108,25 @@ private long dozedForNanos;
     meanOutputs += (carriedOutputs - meanOutputs) * AWAKE_ONE_IN / 64;
   }
 
-/** Whether a commit that left at this time is one to tell {@link #gathered} of. */
-    boolean staysAwakeAfter(long sealedNanos) { return Math.floorDiv(sealedNanos, Math.max(1, longIntervalNanos)) % AWAKE_ONE_IN == 0; }
+  /** Whether a commit that left at this time is one to tell {@link #gathered} of. */
+  boolean staysAwakeAfter(long sealedNanos) {
+    return Math.floorDiv(sealedNanos, Math.max(1, longIntervalNanos)) % AWAKE_ONE_IN == 0;
+  }
 
-    /** Notes that a commit has left. Later calls wait for the next beat anyway, and cost less together. */
-    void sealed(long sealedNanos, int shards) {
-      if (shards < LEAST_SHARDS_TO_DOZE || site.leaseMs() > 0 || staysAwakeAfter(sealedNanos)) { return; }
-      long nowNanos = site.loop().nanos();
-      long waitNanos = waitNanos(sealedNanos, false, 0);
-      if (site.loop().doze(waitNanos - intervalNanos / 32)) { dozedForNanos = nowNanos + waitNanos; } }
+  /**
+   * Notes that a commit has left. Later calls wait for the next beat anyway, and cost less
+   * together.
+   */
+  void sealed(long sealedNanos, int shards) {
+    if (shards < LEAST_SHARDS_TO_DOZE || site.leaseMs() > 0 || staysAwakeAfter(sealedNanos)) {
+      return;
+    }
+    long nowNanos = site.loop().nanos();
+    long waitNanos = waitNanos(sealedNanos, false, 0);
+    if (site.loop().doze(waitNanos - intervalNanos / 32)) {
+      dozedForNanos = nowNanos + waitNanos;
+    }
+  }
 
   private boolean unhurried() {
     // Few calls come during a very quick commit, however they are sent.

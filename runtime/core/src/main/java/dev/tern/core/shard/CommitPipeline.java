@@ -204,7 +204,8 @@ public final class CommitPipeline {
     openBytes = 0;
     sealed++;
     lastSealNanos = site.loop().nanos();
-    sealScheduled = false; cadence.sealed(lastSealNanos, shards.size());
+    sealScheduled = false;
+    cadence.sealed(lastSealNanos, shards.size());
 
     // What is too much for one message leaves as several; the outputs wait for the last.
     int first = 0;
@@ -319,9 +320,11 @@ public final class CommitPipeline {
     if (flight.writes && !flight.resent) {
       site.stats().add(HostStats.Event.COMMIT_MICROS, tookNanos / 1000);
       cadence.committed(tookNanos);
-      if (cadence.staysAwakeAfter(flight.sealedNanos)) { int carried = flight.gate.size();
-    // After the calls that this turn has read.
-    site.loop().schedule(0, () -> cadence.gathered(gate.size(), carried)); }
+      if (cadence.staysAwakeAfter(flight.sealedNanos)) {
+        int carried = flight.gate.size();
+        // After the calls that this turn has read.
+        site.loop().schedule(0, () -> cadence.gathered(gate.size(), carried));
+      }
       // Quick to fall and slow to rise, so that one hiccup does not slow the commits after it.
       typicalNanos = Math.min(tookNanos, typicalNanos + typicalNanos / 4 + 100_000);
     }

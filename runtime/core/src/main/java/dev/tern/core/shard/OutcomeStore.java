@@ -36,7 +36,8 @@ public final class OutcomeStore {
 
   private final Shard shard;
   private final Map<Name, StoredOutcome> unconfirmed = new HashMap<>();
-  private final Map<Name, Lookup> lookups = new HashMap<>(); private final UnreleasedOutcomes unreleased = new UnreleasedOutcomes();
+  private final Map<Name, Lookup> lookups = new HashMap<>();
+  private final UnreleasedOutcomes unreleased = new UnreleasedOutcomes();
 
   /** Null until the first sweep of the epoch has ended. */
   private @Nullable KeyFilter filter;
@@ -153,19 +154,31 @@ public final class OutcomeStore {
     storedKeys++;
   }
 
-/** Deletes a memory that will not be recalled again. */
-  public void delete(byte[] key) { unreleased.forget(key); shard.delete(key); }
+  /** Deletes a memory that will not be recalled again. */
+  public void delete(byte[] key) {
+    unreleased.forget(key);
+    shard.delete(key);
+  }
 
   /** Starts the usual term of what was kept for a task, which will not ask for it again. */
   public void release(byte[] key) {
-    if (unreleased.find(key) instanceof StoredOutcome known) { release(key, known); } else { recall(key, it -> release(key, it)); } }
+    if (unreleased.find(key) instanceof StoredOutcome known) {
+      release(key, known);
+    } else {
+      recall(key, it -> release(key, it));
+    }
+  }
 
   private void release(byte[] key, @Nullable StoredOutcome it) {
     if (it != null && it.term() != StoredOutcome.Term.USUAL && !shard.batchFull()) {
       shard.site().stats().add(HostStats.Event.OUTCOME_RELEASED);
       // Each run of the task dated its attempts anew, and all have left by now.
       long bornMs = Math.max(it.bornMs(), shard.forgotten().dateMs());
-      keep(key, new StoredOutcome(shard.clockS(), it.method(), it.answer(), it.era()).bornAt(bornMs)); } }
+      keep(
+          key,
+          new StoredOutcome(shard.clockS(), it.method(), it.answer(), it.era()).bornAt(bornMs));
+    }
+  }
 
   private void scheduleSweep(long sinceLastBeganMs) {
     long restMs = Math.max(0, SWEEP_EVERY_MS - sinceLastBeganMs);

@@ -19,7 +19,8 @@ final class UnreleasedOutcomes {
 
   void written(byte[] key, StoredOutcome outcome) {
     forget(key);
-    if (outcome.term() == StoredOutcome.Term.AWAITED && key.length + AnswerCodec.payloadBytes(outcome.answer()) <= MOST_BYTES) {
+    if (outcome.term() == StoredOutcome.Term.AWAITED
+        && key.length + AnswerCodec.payloadBytes(outcome.answer()) <= MOST_BYTES) {
       kept = Arrays.copyOfRange(kept, kept.length == MOST ? 1 : 0, kept.length + 1);
       kept[kept.length - 1] = new Kept(key, outcome);
     }

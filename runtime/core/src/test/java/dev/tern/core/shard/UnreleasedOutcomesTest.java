@@ -20,8 +20,11 @@ class UnreleasedOutcomesTest {
         stored[written] = null;
         recent.forget(new byte[] {written});
       } else {
-        Answer answer = new Answer.Confirmed(step, new byte[random.nextInt(UnreleasedOutcomes.MOST_BYTES * 5 / 4)]);
-        stored[written] = new StoredOutcome(0, 0, answer, 0, random.nextInt(4) == 0 ? Term.USUAL : Term.AWAITED);
+        Answer answer =
+            new Answer.Confirmed(
+                step, new byte[random.nextInt(UnreleasedOutcomes.MOST_BYTES * 5 / 4)]);
+        stored[written] =
+            new StoredOutcome(0, 0, answer, 0, random.nextInt(4) == 0 ? Term.USUAL : Term.AWAITED);
         recent.written(new byte[] {written}, stored[written]);
       }
       int held = 0;

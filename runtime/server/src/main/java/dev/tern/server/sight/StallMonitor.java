@@ -12,7 +12,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,17 +54,21 @@ public final class StallMonitor implements AutoCloseable {
     void schedule(long delayNanos, Runnable task);
 
     /** A loop that has no use is seldom woken. */
-    default boolean inUse() { return true; }
+    default boolean inUse() {
+      return true;
+    }
 
     /** For how long the loop itself chose to put off a timer that was due then. */
-    default long putOffNanos(long dueNanos) { return 0; }
+    default long putOffNanos(long dueNanos) {
+      return 0;
+    }
   }
 
   /** A timer that sees how late it is. Waking the loop from outside would cost more. */
   private final class LoopProbe implements Runnable {
     private final String name;
     private final Timers loop;
-    
+
     private long dueNanos = System.nanoTime();
 
     LoopProbe(String name, Timers loop) {
@@ -141,7 +144,6 @@ public final class StallMonitor implements AutoCloseable {
   public void watchLoop(String name, Timers loop) {
     new LoopProbe(name, loop).run();
   }
-
 
   public void watchHost(HostStats stats) {
     hosts.add(stats);

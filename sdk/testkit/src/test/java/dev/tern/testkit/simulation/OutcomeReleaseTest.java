@@ -13,7 +13,8 @@ final class OutcomeReleaseTest {
 
   @Test
   void theUpdatesOfAPromptTaskAreReleasedWithoutARead() {
-    Answer answer = scenario.call(scenario.inWest, Requests.relay("match", 1, "player", "guild"));
+    Answer answer =
+        scenario.call(scenario.inWest, Requests.relay("match", 1, "player", "guild")).getLast();
     scenario.world.runForMs(2000);
 
     assertThat(answer).isInstanceOf(Answer.Confirmed.class);
