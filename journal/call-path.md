@@ -35,7 +35,7 @@ fresh memory costs 29 ns a kilobyte, so the 4 to 10 KB that a call allocates are
 | More is prefetched, and a resting actor is overwritten while its bytes are in the cache | singles, 7,500/s | host loops 0.373 cores | 0.364 |
 | | singles, 11,000/s | 0.539 | 0.529 |
 | | `players.toml`, 60,000/s | 0.558 | 0.508 |
-RELEASE_ROW
+| A task's updates are released without a read (two runs in turn) | mix, 12,000/s | reading threads 0.016 cores, 142 wake-ups/s | 0.010, 35; the loops' gain is within the noise |
 
 [Dozing](dozing.md) has a page of its own. Four objects that a plain call never used are now made only when needed. That was not measured alone.
 
