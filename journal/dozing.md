@@ -27,9 +27,12 @@ The loads are those of [the call's path](call-path.md#the-measure). The figures 
 | Clients wake nothing, but are read in any turn | singles, 7,500/s, 4 ms | 0.454; 0.436 | 2,879; 2,071 |
 | Clients are read only before the beat | the same | 0.432; 0.418 | 2,803; 2,327 |
 | **The same, and loose timers wait too** | mix, 12,000/s, 8 ms | 0.697; 0.546 and 0.561 | 2,875; 1,759 and 1,628 |
+| | `players.toml`, 100,000/s | 0.831; 0.663 | 2,435; 1,304 |
 
-The first two pairs ran side by side. The last row's three runs took turns on a very busy machine, and the store's loop took 0.21 cores in each.
+The first two pairs ran side by side. The three runs of the mix took turns on a very busy machine, and the store's loop took 0.21 cores in each.
 Its last run also has the cheaper release of a task's updates. With two such clusters at once the four cores were overloaded, and dozing gained nothing: 0.727 and 0.736.
+
+The runs of `players.toml` took turns too. In the second the store's loop also took a quarter less, with fewer rounds, so part of that gain is not the doze's.
 
 We expected much from the first two, and nearly dropped the idea. It pays only with the long beat and with shared actors, and we did not measure those two apart.
 
