@@ -4,12 +4,14 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.core.cluster.DatabaseWitnesses;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.cluster.RollbackState;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.sight.HotActors;
 import dev.tern.server.config.NodeConfig;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -39,9 +41,13 @@ record NodeReport(
   private static List<String> problemsOf(List<MetricsHistory.Reading> loops) {
     Stream<String> ofStore =
         loops.stream()
-            .map(it -> it.view().problem())
+            .map(MetricsHistory.Reading::view)
             .filter(
-                it -> RollbackState.UNVOUCHED.equals(it) || DatabaseWitnesses.TOO_FEW.equals(it));
+                it ->
+                    RollbackState.UNVOUCHED.equals(it.problem())
+                        || DatabaseWitnesses.TOO_FEW.equals(it.problem())
+                        || it.topology().is(it.region(), Topology.Standing.LEAVING))
+            .flatMap(it -> Stream.ofNullable(it.problem()));
     Stream<String> ofDirectory =
         loops.stream().map(it -> it.view().directoryWait()).filter(it -> !it.isEmpty()).limit(1);
     return Stream.concat(ofStore, ofDirectory).distinct().toList();
@@ -73,9 +79,12 @@ record NodeReport(
             replicasOf(subject),
             subject.disk().get(),
             subject.recorders().stream().flatMap(MetricsHistory::recentFailures).toList());
+    Map<String, String> detours = subject.detours().get();
     return new NodeReport(
         node,
-        linksOf(loops.stream().map(MetricsHistory.Reading::view).toList()),
+        linksOf(loops.stream().map(MetricsHistory.Reading::view).toList()).stream()
+            .map(it -> it.relayedBy(detours.get(it.to())))
+            .toList(),
         ClusterOverview.HotActor.hottest(
             loops.stream().flatMap(it -> it.hottest().stream()).map(it -> describe(subject, it))),
         history,
@@ -101,13 +110,10 @@ record NodeReport(
                         it.phase(),
                         it.appliedIndex(),
                         it.detail(),
-                        textOf(subject.config().address()),
-                        it.members().stream().map(NodeReport::textOf).toList())));
+                        subject.config().address().node(),
+                        it.members().stream().map(Address::node).toList(),
+                        it.awaited().stream().map(Address::node).toList())));
     return replicas;
-  }
-
-  private static String textOf(Address node) {
-    return node.region() + "/" + node.host() + ":" + node.port();
   }
 
   /** A period that has only just ended is left out, as some nodes will not have closed it yet. */
