@@ -116,6 +116,8 @@ final class RemoteHost {
                 nowMs,
                 theirSentMs,
                 heldMs,
-                tellsTime ? clock.read() : null));
+                !tellsTime
+                    ? null
+                    : kind == Ping.Kind.ROUTINE ? clock.read() : clock.readWithLeaps()));
   }
 }
