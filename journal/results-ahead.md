@@ -26,6 +26,17 @@ Three regions of one node each, on four shared cores with the generator, and dat
 | before | 135,000 | 13.5 | 724,424 |
 | after | 600,000, which is six times the far regions' rate and all that they send | 9.0 | 0 |
 
+To find the ceiling, the backlog was 8 million, the limit on a region's rate of sending was lifted, the load fell to a twentieth at the heal, and commits took 130 to 160 ms.
+
+| | ordered a second | home log, MB/s |
+| --- | --- | --- |
+| all but the results ahead, so with the widening window | 500,000 | 26 |
+| all | 940,000 | 5 |
+| all, with one of the four cores kept for the ordering thread | 960,000 to 1,220,000 | 5 |
+
+The thread took 0.44 µs an update, half of it in the actor's method, so its roof is 2.3 million. Without its own core it always had work, and lacked CPU.
+With one it was idle a fifth of the time: a batch holds its room from its credit to its checkpoint, and 67 MiB was too little.
+
 ## What failed
 
 - At first only the home log had a window. `LongBacklogTest#theHomeRegionsPlayersAreServedWhileABacklogDrains` failed 35 calls. It passed once each region's store had a window too, and a window compared itself with its quickest round and not its first. We did not try these apart.

@@ -105,7 +105,7 @@ public final class Copy extends Activation {
             saves,
             queues,
             readings);
-    results = new StoredResults(shard, id);
+    results = new StoredResults(shard, this);
     pushed =
         new PushedState(
             shard,

@@ -1,5 +1,8 @@
 package dev.tern.core.copy;
 
+import dev.tern.core.sequencer.InboxBudget;
+import dev.tern.core.activation.Activation;
+import dev.tern.core.shard.HostStats;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
@@ -23,7 +26,10 @@ final class StoredResults {
   /** The first byte of a stored page. That of a journal's batch is 0. */
   private static final int TAG = 0x7F;
 
-  /** A page as it is stored. */
+  /** A store that lags by more would keep every region's verdicts waiting. */
+private static final int LONGEST_LAG_MS = 500;
+
+/** A page as it is stored. */
   record Entry(VerdictPage.Original name, VerdictPage page) {
     static Entry read(byte[] stored) {
       Input in = new Input(stored, 1, stored.length - 1);
@@ -32,13 +38,15 @@ final class StoredResults {
   }
 
   private final Shard shard;
-  private final ActorId id;
+  private final Activation copy;
+private final ActorId id;
   private final Map<VerdictPage.Original, VerdictPage> pages = new LinkedHashMap<>(0);
   private final BudgetShare held;
 
-  StoredResults(Shard shard, ActorId id) {
+  StoredResults(Shard shard, Activation copy) {
     this.shard = shard;
-    this.id = id;
+    this.copy = copy;
+this.id = copy.id();
     this.held = new BudgetShare(shard.site().inboxes());
   }
 
@@ -54,7 +62,11 @@ final class StoredResults {
   }
 
   VerdictPage whole(VerdictPage page) {
-    return whole(page, pages);
+    VerdictPage whole = whole(page, pages);
+if (whole.original() != null) {
+  shard.site().stats().add(HostStats.Event.RESULTS_MISSING, page.count());
+}
+return whole;
   }
 
   void restore(byte[] stored) {
@@ -62,17 +74,16 @@ final class StoredResults {
     keep(entry.name(), entry.page());
   }
 
-  /**
-   * Stores a page, if its updates lie between two positions and there is room. Otherwise the
-   * sequencer hears nothing, and logs the page itself.
-   */
+  /** Stores a page, if its updates lie between two positions, and there is room and time. */
   void store(Results results, long decided, long accepted) {
     VerdictPage page = VerdictPage.of(results.page());
     if (page.first() <= decided
         || page.last() > accepted
-        || shard.site().inboxes().halfUsed()
-        || shard.site().unconfirmed().halfUsed()) {
-      return;
+        || InboxBudget.grantableBytes(shard.site().inboxes()) < 0
+|| shard.site().unconfirmed().halfUsed()
+|| shard.lane().lagMs() > LONGEST_LAG_MS) {
+shard.send(results.sender(), new ResultsStored(id, results.ticket(), true));
+return;
     }
     VerdictPage.Original name =
         new VerdictPage.Original(results.sender(), results.ticket(), Push.checksum(page.bytes()));
@@ -82,8 +93,9 @@ final class StoredResults {
           name.write(shard.site().scratch().truncate(0).writeByte(TAG)).writeBytes(page.bytes());
       shard.write(Commit.Operation.PUT, key(name), value.array(), value.size());
     }
-    ResultsStored stored = new ResultsStored(id, results.ticket());
-    shard.afterCommit(() -> shard.send(name.sender(), stored));
+    ResultsStored stored = new ResultsStored(id, results.ticket(), false);
+// A copy that was loaded again before this is confirmed would lack the page.
+    shard.afterCommit(copy.pinned(() -> shard.send(name.sender(), stored)));
   }
 
   /** Deletes the pages up to a position, in the batch that saves those verdicts. */

@@ -161,7 +161,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               .writeVarLong(it.sender())
               .writeVarLong(it.ticket())
               .writeBytes(it.page());
-      case ResultsStored it -> begin(72, it, out).writeVarLong(it.ticket());
+      case ResultsStored it -> begin(72, it, out).writeVarLong(it.ticket()).writeBoolean(it.declined());
       case Ahead it -> begin(14, it, out).writeList(it.verdicts(), ShardEnvelope::writePage);
     }
   }
@@ -266,7 +266,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readBoolean(),
               in.readVarLong());
       case 71 -> new Results(ActorId.read(in), in.readVarInt(), in.readVarLong(), in.readBytes());
-      case 72 -> new ResultsStored(ActorId.read(in), in.readVarLong());
+      case 72 -> new ResultsStored(ActorId.read(in), in.readVarLong(), in.readBoolean());
       case 90 -> new ShardMessage.Offences(in.readBytes());
       default -> throw new Malformed("unknown kind of shard message");
     };

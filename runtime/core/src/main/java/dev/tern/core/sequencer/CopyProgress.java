@@ -24,9 +24,9 @@ final class CopyProgress {
   private static final int MAX_UNSAVED_BYTES = 4 << 20;
 
   /** The same two, with the results that the region stores itself. */
-  private static final int MAX_OWED_BYTES = 64 << 20;
+  private static final int MAX_OWED_BYTES = 80 << 20;
 
-  private static final int MAX_UNSAVED_OWED_BYTES = 16 << 20;
+  private static final int MAX_UNSAVED_OWED_BYTES = 24 << 20;
 
   private static final int MAX_UNSAVED_RUNS = 8192;
 

@@ -11,7 +11,7 @@ import dev.tern.core.shard.Shard;
  * busy region is granted credit, for which room is set aside. A batch that comes without credit and
  * finds no room is dropped. It is in its region's journal, and comes again.
  */
-final class InboxBudget {
+public final class InboxBudget {
   private static final int BATCH_OVERHEAD_BYTES = 100;
 
   /** Enough for the everyday updates that come between two saves. */
@@ -57,7 +57,12 @@ final class InboxBudget {
     this.held = new BudgetShare(budget);
   }
 
-  /** Puts in the inbox what is new of a batch, if that follows on and there is room. */
+  /** What is left for busy regions. The last quarter is for everyday updates. */
+public static long grantableBytes(ByteBudget inboxes) {
+  return inboxes.limitBytes() * 3 / 4 - inboxes.usedBytes();
+}
+
+/** Puts in the inbox what is new of a batch, if that follows on and there is room. */
   boolean admit(CopyProgress from, UpdateBatch whole) {
     if (whole.first() > from.received + 1 || whole.last() <= from.received) {
       return false;
@@ -142,7 +147,7 @@ final class InboxBudget {
     account.round = round;
     if (account.credited || account.recentBytes >= ACKNOWLEDGED_BYTES) {
       long wantedBytes = Math.clamp(2 * account.recentBytes, LEAST_CREDIT_BYTES, MOST_CREDIT_BYTES);
-      long freeBytes = budget.limitBytes() / 2 - budget.usedBytes() + account.creditBytes;
+      long freeBytes = grantableBytes(budget) + account.creditBytes;
       long fairBytes = (TIMES_FREE * freeBytes - account.heldBytes) / (TIMES_FREE + 1);
       setCredit(account, Math.max(account.creditBytes, Math.min(wantedBytes, fairBytes)));
       account.creditEndsMs = nowMs + Received.CREDIT_LASTS_MS + ROUND_MS;

@@ -121,7 +121,8 @@ public final class Sequencer {
         feed.cached(follower, it);
         orderer.scheduleSlice();
       }
-      case ResultsStored it -> verdicts.stored(follower, it.ticket());
+      case ResultsStored it when it.declined() -> verdicts.declined(follower, it.ticket());
+case ResultsStored it -> verdicts.stored(follower, it.ticket());
     }
   }
 

@@ -153,7 +153,14 @@ final class UnsavedVerdicts {
     }
   }
 
-  /** Whether all the checkpoint's results would outlive this host, if it were saved now. */
+  void declined(CopyProgress by, long ticket) {
+  if (sent.get(ticket) instanceof Page page && page.to == by) {
+    distrust(by, shard.site().loop().millis());
+    giveUpOnLate();
+  }
+}
+
+/** Whether all the checkpoint's results would outlive this host, if it were saved now. */
   boolean secured() {
     for (CopyProgress to : followers) {
       if (to.saving != null && to.saving.unsecured > 0) {
@@ -277,18 +284,24 @@ final class UnsavedVerdicts {
     if (!watching && !sent.isEmpty()) {
       watching = true;
       shard.schedule(
-          sent.firstEntry().getValue().dueMs - nowMs, activation.pinned(this::giveUpOnLate));
+          sent.firstEntry().getValue().dueMs - nowMs, activation.pinned(() -> {
+watching = false;
+giveUpOnLate();
+}));
     }
   }
 
-  private void giveUpOnLate() {
-    watching = false;
+  private static void distrust(CopyProgress region, long nowMs) {
+region.storesResults = false;
+region.mayStoreResultsAtMs = nowMs + DISTRUST_MS;
+}
+
+private void giveUpOnLate() {
     long nowMs = shard.site().loop().millis();
     for (Iterator<Page> pages = sent.values().iterator(); pages.hasNext(); ) {
       Page page = pages.next();
       if (page.dueMs <= nowMs) {
-        page.to.storesResults = false;
-        page.to.mayStoreResultsAtMs = nowMs + DISTRUST_MS;
+        distrust(page.to, nowMs);
       }
       if (nowMs < page.to.mayStoreResultsAtMs) {
         VerdictPage bare = Objects.requireNonNull(page.bare);

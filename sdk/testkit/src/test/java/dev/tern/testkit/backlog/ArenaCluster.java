@@ -1,5 +1,6 @@
 package dev.tern.testkit.backlog;
 
+import dev.tern.api.spi.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
@@ -24,6 +25,7 @@ import java.util.SplittableRandom;
 /** An arena whose sequencer is at home, and a second region that uses it. Each has one node. */
 final class ArenaCluster {
   static final int SCORE_BYTES = 4000;
+private static final Request SCORE = ArenaRef.Requests.score("a", new byte[SCORE_BYTES]);
 
   final World world = new World(1);
   final SimCluster cluster =
@@ -50,11 +52,19 @@ final class ArenaCluster {
   }
 
   void score(SimClient client) {
-    submitted++;
+  submit(client, SCORE);
+}
+
+void scoreUnderKey(SimClient client) {
+  submit(client, SCORE.withIdempotencyKey("key-" + submitted));
+}
+
+private void submit(SimClient client, Request score) {
+submitted++;
     client
         .caller()
         .call(
-            ArenaRef.Requests.score("a", new byte[SCORE_BYTES]),
+            score,
             answer -> {
               if (!(answer instanceof Answer.Tentative)) {
                 verdicts.add(answer);
