@@ -1,16 +1,16 @@
 package dev.tern.core.copy;
 
-import dev.tern.core.sequencer.InboxBudget;
-import dev.tern.core.activation.Activation;
-import dev.tern.core.shard.HostStats;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.activation.Activation;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Results;
 import dev.tern.core.link.ShardMessage.ResultsStored;
+import dev.tern.core.sequencer.InboxBudget;
 import dev.tern.core.sequencer.VerdictPage;
 import dev.tern.core.shard.BudgetShare;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Commit;
@@ -27,9 +27,9 @@ final class StoredResults {
   private static final int TAG = 0x7F;
 
   /** A store that lags by more would keep every region's verdicts waiting. */
-private static final int LONGEST_LAG_MS = 500;
+  private static final int LONGEST_LAG_MS = 500;
 
-/** A page as it is stored. */
+  /** A page as it is stored. */
   record Entry(VerdictPage.Original name, VerdictPage page) {
     static Entry read(byte[] stored) {
       Input in = new Input(stored, 1, stored.length - 1);
@@ -39,14 +39,14 @@ private static final int LONGEST_LAG_MS = 500;
 
   private final Shard shard;
   private final Activation copy;
-private final ActorId id;
+  private final ActorId id;
   private final Map<VerdictPage.Original, VerdictPage> pages = new LinkedHashMap<>(0);
   private final BudgetShare held;
 
   StoredResults(Shard shard, Activation copy) {
     this.shard = shard;
     this.copy = copy;
-this.id = copy.id();
+    this.id = copy.id();
     this.held = new BudgetShare(shard.site().inboxes());
   }
 
@@ -63,10 +63,10 @@ this.id = copy.id();
 
   VerdictPage whole(VerdictPage page) {
     VerdictPage whole = whole(page, pages);
-if (whole.original() != null) {
-  shard.site().stats().add(HostStats.Event.RESULTS_MISSING, page.count());
-}
-return whole;
+    if (whole.original() != null) {
+      shard.site().stats().add(HostStats.Event.RESULTS_MISSING, page.count());
+    }
+    return whole;
   }
 
   void restore(byte[] stored) {
@@ -80,10 +80,10 @@ return whole;
     if (page.first() <= decided
         || page.last() > accepted
         || InboxBudget.grantableBytes(shard.site().inboxes()) < 0
-|| shard.site().unconfirmed().halfUsed()
-|| shard.lane().lagMs() > LONGEST_LAG_MS) {
-shard.send(results.sender(), new ResultsStored(id, results.ticket(), true));
-return;
+        || shard.site().unconfirmed().halfUsed()
+        || shard.lane().lagMs() > LONGEST_LAG_MS) {
+      shard.send(results.sender(), new ResultsStored(id, results.ticket(), true));
+      return;
     }
     VerdictPage.Original name =
         new VerdictPage.Original(results.sender(), results.ticket(), Push.checksum(page.bytes()));
@@ -94,7 +94,7 @@ return;
       shard.write(Commit.Operation.PUT, key(name), value.array(), value.size());
     }
     ResultsStored stored = new ResultsStored(id, results.ticket(), false);
-// A copy that was loaded again before this is confirmed would lack the page.
+    // A copy that was loaded again before this is confirmed would lack the page.
     shard.afterCommit(copy.pinned(() -> shard.send(name.sender(), stored)));
   }
 

@@ -161,7 +161,8 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               .writeVarLong(it.sender())
               .writeVarLong(it.ticket())
               .writeBytes(it.page());
-      case ResultsStored it -> begin(72, it, out).writeVarLong(it.ticket()).writeBoolean(it.declined());
+      case ResultsStored it ->
+          begin(72, it, out).writeVarLong(it.ticket()).writeBoolean(it.declined());
       case Ahead it -> begin(14, it, out).writeList(it.verdicts(), ShardEnvelope::writePage);
     }
   }

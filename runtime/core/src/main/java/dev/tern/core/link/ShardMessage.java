@@ -193,8 +193,11 @@ public sealed interface ShardMessage {
    */
   record Results(ActorId actor, int sender, long ticket, byte[] page) implements ToCopy {}
 
-  /** Says that some {@link Results} are durable until their updates have their verdicts, or else that they were declined. */
-record ResultsStored(ActorId actor, long ticket, boolean declined) implements ToSequencer {}
+  /**
+   * Says that some {@link Results} are durable until their updates have their verdicts, or else
+   * that they were declined.
+   */
+  record ResultsStored(ActorId actor, long ticket, boolean declined) implements ToSequencer {}
 
   /**
    * Says how much of a region's journal has reached the sequencer's memory. It promises nothing,

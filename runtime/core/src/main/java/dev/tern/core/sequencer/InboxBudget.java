@@ -58,11 +58,11 @@ public final class InboxBudget {
   }
 
   /** What is left for busy regions. The last quarter is for everyday updates. */
-public static long grantableBytes(ByteBudget inboxes) {
-  return inboxes.limitBytes() * 3 / 4 - inboxes.usedBytes();
-}
+  public static long grantableBytes(ByteBudget inboxes) {
+    return inboxes.limitBytes() * 3 / 4 - inboxes.usedBytes();
+  }
 
-/** Puts in the inbox what is new of a batch, if that follows on and there is room. */
+  /** Puts in the inbox what is new of a batch, if that follows on and there is room. */
   boolean admit(CopyProgress from, UpdateBatch whole) {
     if (whole.first() > from.received + 1 || whole.last() <= from.received) {
       return false;

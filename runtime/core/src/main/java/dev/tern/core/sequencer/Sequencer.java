@@ -122,7 +122,7 @@ public final class Sequencer {
         orderer.scheduleSlice();
       }
       case ResultsStored it when it.declined() -> verdicts.declined(follower, it.ticket());
-case ResultsStored it -> verdicts.stored(follower, it.ticket());
+      case ResultsStored it -> verdicts.stored(follower, it.ticket());
     }
   }
 

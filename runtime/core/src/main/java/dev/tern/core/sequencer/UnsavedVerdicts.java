@@ -154,13 +154,13 @@ final class UnsavedVerdicts {
   }
 
   void declined(CopyProgress by, long ticket) {
-  if (sent.get(ticket) instanceof Page page && page.to == by) {
-    distrust(by, shard.site().loop().millis());
-    giveUpOnLate();
+    if (sent.get(ticket) instanceof Page page && page.to == by) {
+      distrust(by, shard.site().loop().millis());
+      giveUpOnLate();
+    }
   }
-}
 
-/** Whether all the checkpoint's results would outlive this host, if it were saved now. */
+  /** Whether all the checkpoint's results would outlive this host, if it were saved now. */
   boolean secured() {
     for (CopyProgress to : followers) {
       if (to.saving != null && to.saving.unsecured > 0) {
@@ -284,19 +284,21 @@ final class UnsavedVerdicts {
     if (!watching && !sent.isEmpty()) {
       watching = true;
       shard.schedule(
-          sent.firstEntry().getValue().dueMs - nowMs, activation.pinned(() -> {
-watching = false;
-giveUpOnLate();
-}));
+          sent.firstEntry().getValue().dueMs - nowMs,
+          activation.pinned(
+              () -> {
+                watching = false;
+                giveUpOnLate();
+              }));
     }
   }
 
   private static void distrust(CopyProgress region, long nowMs) {
-region.storesResults = false;
-region.mayStoreResultsAtMs = nowMs + DISTRUST_MS;
-}
+    region.storesResults = false;
+    region.mayStoreResultsAtMs = nowMs + DISTRUST_MS;
+  }
 
-private void giveUpOnLate() {
+  private void giveUpOnLate() {
     long nowMs = shard.site().loop().millis();
     for (Iterator<Page> pages = sent.values().iterator(); pages.hasNext(); ) {
       Page page = pages.next();

@@ -337,7 +337,10 @@ public final class ReceiptSimulation {
 
   private void checkAlarms() {
     for (HostStats.Event alarm :
-        List.of(HostStats.Event.SHARD_CRASHED, HostStats.Event.CHECKSUM_MISMATCH, HostStats.Event.RESULTS_MISSING)) {
+        List.of(
+            HostStats.Event.SHARD_CRASHED,
+            HostStats.Event.CHECKSUM_MISMATCH,
+            HostStats.Event.RESULTS_MISSING)) {
       require(cluster.count(alarm) == 0, "NoAlarms", "a host counted " + alarm);
     }
   }

@@ -405,7 +405,10 @@ public final class Simulation {
   /** A host recovers from these by itself, so no client would show that they had happened. */
   private void checkAlarms() {
     for (HostStats.Event alarm :
-        List.of(HostStats.Event.SHARD_CRASHED, HostStats.Event.CHECKSUM_MISMATCH, HostStats.Event.RESULTS_MISSING)) {
+        List.of(
+            HostStats.Event.SHARD_CRASHED,
+            HostStats.Event.CHECKSUM_MISMATCH,
+            HostStats.Event.RESULTS_MISSING)) {
       if (cluster.count(alarm) > 0) {
         throw new Violation("NoAlarms", "a host counted " + alarm + "; its log has the details");
       }

@@ -1,9 +1,9 @@
 package dev.tern.testkit.backlog;
 
-import dev.tern.api.spi.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
@@ -25,7 +25,7 @@ import java.util.SplittableRandom;
 /** An arena whose sequencer is at home, and a second region that uses it. Each has one node. */
 final class ArenaCluster {
   static final int SCORE_BYTES = 4000;
-private static final Request SCORE = ArenaRef.Requests.score("a", new byte[SCORE_BYTES]);
+  private static final Request SCORE = ArenaRef.Requests.score("a", new byte[SCORE_BYTES]);
 
   final World world = new World(1);
   final SimCluster cluster =
@@ -52,15 +52,15 @@ private static final Request SCORE = ArenaRef.Requests.score("a", new byte[SCORE
   }
 
   void score(SimClient client) {
-  submit(client, SCORE);
-}
+    submit(client, SCORE);
+  }
 
-void scoreUnderKey(SimClient client) {
-  submit(client, SCORE.withIdempotencyKey("key-" + submitted));
-}
+  void scoreUnderKey(SimClient client) {
+    submit(client, SCORE.withIdempotencyKey("key-" + submitted));
+  }
 
-private void submit(SimClient client, Request score) {
-submitted++;
+  private void submit(SimClient client, Request score) {
+    submitted++;
     client
         .caller()
         .call(

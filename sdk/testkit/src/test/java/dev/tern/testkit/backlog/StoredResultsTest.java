@@ -73,30 +73,31 @@ final class StoredResultsTest {
   }
 
   @Test
-void aRegionWithASlowStoreDeclinesThem() {
-  arena.away.store().slowDown(600);
-  arena.playAbroad(4000);
+  void aRegionWithASlowStoreDeclinesThem() {
+    arena.away.store().slowDown(600);
+    arena.playAbroad(4000);
 
-  assertThat(arena.count(HostStats.Event.RESULTS_LOGGED_LATE)).isPositive();
-  arena.assertAllHaveTheirResults();
-}
-
-/** The verdicts of its keys must not move with a state that lacks their updates. */
-@Test
-void aCheckpointThatAHandoverCutsShortLeavesNoKeyDecided() {
-  for (int ms = 0; ms < 5000; ms++) {
-    if (ms == 1000) {
-      arena.home.nodes().getFirst().requestLeave("away");
-    }
-    arena.scoreUnderKey(arena.abroad);
-    arena.playAbroad(1);
+    assertThat(arena.count(HostStats.Event.RESULTS_LOGGED_LATE)).isPositive();
+    arena.assertAllHaveTheirResults();
   }
 
-  assertThat(arena.count(HostStats.Event.HANDOVER_STARTED)).isOne();
-  arena.assertAllHaveTheirResults();
-}
+  /** The verdicts of its keys must not move with a state that lacks their updates. */
+  @Test
+  void aCheckpointThatAHandoverCutsShortLeavesNoKeyDecided() {
+    for (int ms = 0; ms < 5000; ms++) {
+      if (ms == 1000) {
+        arena.home.nodes().getFirst().requestLeave("away");
+      }
+      arena.scoreUnderKey(arena.abroad);
+      arena.playAbroad(1);
+    }
 
-@Test void theyOutliveAHandover() {
+    assertThat(arena.count(HostStats.Event.HANDOVER_STARTED)).isOne();
+    arena.assertAllHaveTheirResults();
+  }
+
+  @Test
+  void theyOutliveAHandover() {
     arena.home.nodes().getFirst().requestLeave("away");
     arena.playAbroad(4000);
 
