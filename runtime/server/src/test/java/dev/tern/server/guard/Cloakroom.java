@@ -5,6 +5,7 @@ import dev.tern.api.Instances;
 import dev.tern.api.Rejected;
 import dev.tern.api.Update;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +33,7 @@ public class Cloakroom {
 
   @Update
   public void open(int ballastBytes) {
-    ballast = new byte[ballastBytes];
+    ballast = Arrays.copyOf(ballast, ballastBytes);
     queue.addAll(List.of(2, 1));
     pegs.put(1, "ana");
   }
