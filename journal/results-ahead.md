@@ -36,7 +36,10 @@ To find the ceiling, the backlog was 8 million, the limit on a region's rate of 
 
 The thread took 0.44 µs an update, half of it in the actor's method, so its roof is 2.3 million. Without its own core it always had work, and lacked CPU.
 With one it was idle a fifth of the time: a batch holds its room from its credit to its checkpoint, and 67 MiB was too little.
+Credit may now take three quarters of the room and not half, and a region may be owed more. That was not measured.
 
 ## What failed
 
 - At first only the home log had a window. `LongBacklogTest#theHomeRegionsPlayersAreServedWhileABacklogDrains` failed 35 calls. It passed once each region's store had a window too, and a window compared itself with its quickest round and not its first. We did not try these apart.
+- With a state of 4 MiB, the sequencer's only node was killed in the drain. No rule of safety broke and the throttle refused nothing, but rules 8 and 9 were missed, and the generator fell behind.
+- A run of nine nodes with `lobby.toml`'s four faults and 100,000 updates a second was overloaded on four cores before its first fault, and was stopped. It shows nothing.
