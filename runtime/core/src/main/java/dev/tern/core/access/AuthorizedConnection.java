@@ -24,6 +24,7 @@ import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.quarantine.CallerNames;
+import dev.tern.core.state.StateRestore;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -50,8 +51,7 @@ public final class AuthorizedConnection implements Peer {
       new Answer.Invalid(Answer.Flaw.FORBIDDEN, "no rule lets this subject update the actor");
 
   private static final Answer NO_ADMIN =
-      new Answer.Invalid(
-          Answer.Flaw.FORBIDDEN, "reading stored states needs a token with the role admin");
+      new Answer.Invalid(Answer.Flaw.FORBIDDEN, "stored states need a token with the role admin");
 
   private final Loop loop;
   private final AccessPolicy policy;
@@ -193,7 +193,8 @@ public final class AuthorizedConnection implements Peer {
   }
 
   private @Nullable Answer objection(ActorId actor, int methodId, byte[] arguments, boolean moves) {
-    if (StateQuery.of(policy.catalog().type(actor.type()), methodId) != null) {
+    ActorType<?> type = policy.catalog().type(actor.type());
+    if (StateQuery.of(type, methodId) != null || StateRestore.of(type, methodId) != null) {
       return lapsed()
           ? AccessPolicy.LAPSED
           : Role.ADMIN.isHeldBy(pass.identity()) ? null : NO_ADMIN;
