@@ -153,6 +153,13 @@ final class UnsavedVerdicts {
     }
   }
 
+  void declined(CopyProgress by, long ticket) {
+    if (sent.get(ticket) instanceof Page page && page.to == by) {
+      distrust(by, shard.site().loop().millis());
+      giveUpOnLate();
+    }
+  }
+
   /** Whether all the checkpoint's results would outlive this host, if it were saved now. */
   boolean secured() {
     for (CopyProgress to : followers) {
@@ -277,18 +284,26 @@ final class UnsavedVerdicts {
     if (!watching && !sent.isEmpty()) {
       watching = true;
       shard.schedule(
-          sent.firstEntry().getValue().dueMs - nowMs, activation.pinned(this::giveUpOnLate));
+          sent.firstEntry().getValue().dueMs - nowMs,
+          activation.pinned(
+              () -> {
+                watching = false;
+                giveUpOnLate();
+              }));
     }
   }
 
+  private static void distrust(CopyProgress region, long nowMs) {
+    region.storesResults = false;
+    region.mayStoreResultsAtMs = nowMs + DISTRUST_MS;
+  }
+
   private void giveUpOnLate() {
-    watching = false;
     long nowMs = shard.site().loop().millis();
     for (Iterator<Page> pages = sent.values().iterator(); pages.hasNext(); ) {
       Page page = pages.next();
       if (page.dueMs <= nowMs) {
-        page.to.storesResults = false;
-        page.to.mayStoreResultsAtMs = nowMs + DISTRUST_MS;
+        distrust(page.to, nowMs);
       }
       if (nowMs < page.to.mayStoreResultsAtMs) {
         VerdictPage bare = Objects.requireNonNull(page.bare);
