@@ -1,4 +1,4 @@
-# Which rejections are undone
+# Why every rejection is undone
 
 An update that throws must leave the state untouched. The runtime sees to that by decoding its last checkpoint and
 running the updates since. In a contended lobby a rejection is an ordinary answer, and each costs a decode of the whole
@@ -8,7 +8,7 @@ state, though nearly all updates check first and change afterwards. We tried to 
 | --- | --- |
 | The author declares it | One mistaken annotation corrupts the state, silently. |
 | Compare the state's bytes after a rejection | Needs an encode before and after, which is the cost to be avoided. |
-| **Track writes at run time** | Chosen, once the node rewrote bytecode anyway. See below. |
+| Track writes at run time | Built, once the node rewrote bytecode anyway, and not yet adopted. See below. |
 | Analyse typed trees | A processor runs before bodies have types, and the answer is a constant in the code that it writes. |
 | Analyse untyped trees in a closed world | Built, shipped, and removed. |
 
@@ -20,6 +20,8 @@ An undo runs good updates a second time, and it is the second run that is saved.
 answers is under [D4](bugs/D4-letters-of-one-run-and-state-of-another.md).
 
 ## Marks at run time
+
+The code is [kept as a diff](clean-rejections-marks.diff). A missed write would leave a rejected update in the state, so it waits for a second reader, a seeded test on woven code, and a measure of what each store then costs.
 
 We had thought that tracking needs wrappers for arrays and collections. It does not, since we need only know *whether* anything may have been written.
 `WriteWeaver` puts a mark before each store to a field or an array, and before each call of code that is neither woven nor on a short list of the JDK's reads.

@@ -249,8 +249,6 @@ final class ActorObject {
           Answer.Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage());
     } catch (Rejected e) {
       declined = ActorFailures.rejection(e);
-      // Its message may be the work of a subclass.
-      context.tainted |= !type.lastRunWroteNothing();
       return declined;
     } catch (OutOfMemoryError e) {
       throw e;
@@ -396,7 +394,7 @@ final class ActorObject {
     if (turn.method() == RecordedUpdate.DELETE) {
       context.delete();
     } else if (isUpdate(turn.method())) {
-      runMethod(target, turn);
+      type.invoke(target, turn.method(), turn.arguments(), context, scratch);
     } else {
       throw new Malformed("this build of " + type.name() + " has no such update");
     }
@@ -406,15 +404,6 @@ final class ActorObject {
       deleted = true;
     }
     newborn = false;
-  }
-
-  private void runMethod(Object target, RecordedUpdate update) {
-    try {
-      type.invoke(target, update.method(), update.arguments(), context, scratch);
-    } catch (Rejected e) {
-      context.tainted = newborn || !type.lastRunWroteNothing();
-      throw e;
-    }
   }
 
   private String report(RecordedUpdate turn, Throwable thrown, boolean counted) {

@@ -70,7 +70,6 @@ public final class GuardedType<A> implements ActorType<A> {
   @Override
   public void invoke(A actor, int methodId, Input arguments, Context context, Output result) {
     ActorThread thread = ActorThread.enter(methods, methodId, context);
-    WriteMarks.mayWrite();
     try {
       type.invoke(actor, methodId, arguments, context, result);
     } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
@@ -79,11 +78,6 @@ public final class GuardedType<A> implements ActorType<A> {
     } finally {
       thread.exit();
     }
-  }
-
-  @Override
-  public boolean lastRunWroteNothing() {
-    return WriteMarks.noneSinceMethodBegan();
   }
 
   @Override
