@@ -22,6 +22,9 @@ final class IsolationDetector {
   /** By the loop's clock, which a pause does not stop. */
   private long leasedAtMs;
 
+  /** A coordinator with no lease of its own passes on ones that are already over. */
+  private long usablyLeasedAtMs;
+
   /** For how long the host had been paused in all when it got that lease. */
   private long pausedBeforeLeaseMs;
 
@@ -33,6 +36,7 @@ final class IsolationDetector {
     this.clock = clock;
     this.inTouchAtMs = clock.nowMs();
     this.leasedAtMs = loop.millis();
+    this.usablyLeasedAtMs = leasedAtMs;
   }
 
   /** Not counting pauses of this host. */
@@ -61,7 +65,7 @@ final class IsolationDetector {
 
   /** Whether no coordinator has renewed the lease for longer than a failover explains. */
   boolean longUnleased() {
-    return leaseAgeMs() > 2 * MembershipTimeouts.ISOLATED_MS;
+    return loop.millis() - usablyLeasedAtMs > 2 * MembershipTimeouts.ISOLATED_MS;
   }
 
   /** See {@link Cluster#doubtedAtMs}. */
@@ -92,5 +96,8 @@ final class IsolationDetector {
     }
     pausedBeforeLeaseMs = pausedMs;
     leasedAtMs = atMs;
+    if (leaseAgeMs() <= MembershipTimeouts.UNSURE_MS) {
+      usablyLeasedAtMs = atMs;
+    }
   }
 }
