@@ -31,6 +31,12 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Fencing a region before it is replaced](fence.md)
 - [One way back in time](one-way-back.md)
 - [Unfinished tasks: the shard sees them to their end](unfinished-tasks.md)
+- [A tentative answer that waits for no disk](neighbour-memory.md)
+- [Credit, receipt and the throttle](credit.md)
+- [Results are stored where they are wanted](results-ahead.md)
+- [Going round a cut link](detours.md)
+- [Finding actors and taking backups while a region is away](absent-regions.md)
+- [Trades](trades.md)
 
 ## Storage
 
@@ -46,6 +52,8 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [What a restore must not believe](restore-eras.md)
 - [Cold starts](cold-start.md)
 - [Two bad disks in one group](two-bad-disks.md)
+- [A restart while a member is away](last-run.md)
+- [Reading and exporting states](export.md)
 
 ## Speed, and speed under faults
 
@@ -68,6 +76,16 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [At full size: distant replicas, a follower that falls behind, and the runs on five sites](full-size.md)
 - [What the correctness work cost](cost-of-correctness.md)
 - [A second profile of the peak: needless collections, and the pace of a hot state](peak-profile.md)
+- [The peak and the lobby against 5bddda89](half-length-runs.md)
+- [The path of a call on its host's loop](call-path.md)
+- [A busy host dozes between beats](dozing.md)
+- [What a loaded region costs before it serves anything](commit-path.md)
+- [The JIT: a trained cache, and flags that did not help](jit.md)
+- [Moving shards only on demand](moving-on-demand.md)
+- [Runs of updates](runs.md)
+- [A copy with millions of updates queued](long-backlogs.md)
+- [One commit at home](home-commit.md)
+- [The pace of a leave](leave-pace.md)
 
 ## Writing and running actors
 
@@ -88,6 +106,8 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Objects that are held twice, and collections that a load replaces](shared-objects.md)
 - [Values that stored bytes lack](missing-values.md)
 - [Tying each token key to an issuer and its roles](token-keys.md)
+- [Ordinary Java types](ordinary-types.md)
+- [Ticks, events and presence](matches.md)
 
 ## Finding out what is wrong
 

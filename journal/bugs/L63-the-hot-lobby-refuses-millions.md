@@ -1,5 +1,7 @@
 # L63. The hot lobby refuses millions of updates that it used to take
 
+Fixed, by [credit](../credit.md) and [results that are stored ahead](../results-ahead.md). [At 0.5 and half its length](../half-length-runs.md), `lobby.toml` no longer shows it. The rest of this page is from before that.
+
 It had two parts: hosts shed calls, and the sequencer was too slow. The first part came with the fix of [U19](U19-a-query-changed-the-state.md), and we suspect that of [L4](L4-backlogs-grew-on-healthy-links.md) of the second.
 
 **Showed** `lobby.toml` at 0.5 missed rules 7 to 10 in three runs of three, with 376 to 534 windows of 690, where `054621e7` had missed 10 to 14. Hosts shed 5 to 10 million calls, and 18 to 21 million updates were refused.

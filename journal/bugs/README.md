@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) say what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 401 bugs, 362 are fixed, 27 are partly fixed and 4 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
+Of 403 bugs, 364 are fixed, 27 are partly fixed and 4 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -188,7 +188,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W10](W10-a-watch-shows-a-lost-value.md) | After an accepted loss, a watch went on showing the lost value. | fixed | |
 | [E14](E14-a-stop-breaks-a-class.md) | A stop in a static initializer had sound calls rejected until a restart. | fixed | |
 | [K11](K11-old-caller-erased-a-component.md) | An old caller that passed a record back erased its new component. | fixed | |
-| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes was applied again. | fixed | |
+| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes was applied again. A program's own repeat still can be, after a leap of the clocks in a cut-off region that then restarts. | **partly fixed** |  |
 | [W20](W20-timely-repeat-sent-too-late.md) | A key that was repeated in time was sent too late, and applied twice. | fixed | |
 | [E31](E31-an-outage-makes-an-update-look-young.md) | After its region was long down, a task repeated an update that its receiver had forgotten. | fixed | |
 | [E30](E30-an-unheard-update-strands-its-task.md) | A task whose update may have been applied unheard could not be finished after 16 minutes. | fixed | |
@@ -365,9 +365,9 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D20](D20-one-string-slowed-a-whole-view.md) | One unsavable update made each later rejection at a copy repeat all before it. | fixed | |
 | [M15](M15-a-dead-host-loses-answered-updates.md) | A host's death lost answered updates, though its store was well. | fixed | |
 | [L60](L60-a-slow-store-was-taken-for-overload.md) | A sequencer's slow store was taken for overload, and updates were refused. | fixed | |
-| [L61](L61-a-tentative-answer-waits-for-a-slow-disk.md) | A tentative answer waited up to a second for a slow disk. The slowest answers still take over half a second. | **partly fixed** | `ExceptionsAtCopiesTest` |
+| [L61](L61-a-tentative-answer-waits-for-a-slow-disk.md) | A tentative answer waited up to a second for a slow disk. It still does where no neighbour can hold it. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [L62](L62-each-copy-waits-after-a-move.md) | After a shard had moved, the first call to each copy waited for another region. At some copies it still does. | **partly fixed** | `StoreAwayTest` |
-| [L63](L63-the-hot-lobby-refuses-millions.md) | The hot lobby refuses millions of updates that it used to take. | **partly fixed** | `LongBacklogTest` |
+| [L63](L63-the-hot-lobby-refuses-millions.md) | The hot lobby refused millions of updates that it used to take. | fixed | |
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view showed an update as tentative whose caller had been told its verdict. | fixed | |
 | [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | fixed | |
 | [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. That is still so if no other host remembers it. | **partly fixed** | `UnjournaledKeyTest` |
@@ -418,6 +418,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S222](S222-quick-restarts-beside-a-database.md) | Beside PostgreSQL, quick restarts in turn could make a region wait for an absent one. | fixed | |
 | [S221](S221-an-idle-host-learns-late-of-a-cold-start.md) | An idle host learns of a cold start only at its next call, and may then have to wait. | **open, not tried** | `WarmFailoverTest` |
 | [M200](M200-a-copy-stayed-without-its-store.md) | A copy went on refusing updates for want of a store that was answering. | fixed | |
+| [D370](D370-a-shared-object-with-an-unmodifiable-list.md) | A sound update was rejected if an object that is held twice had an unmodifiable list. | fixed | |
+| [K350](K350-ready-with-no-lease.md) | A host with no lease called itself ready for tentative calls. | fixed | |
 
 ## 6. Faults of the checks
 

@@ -1,0 +1,32 @@
+# The peak and the lobby against 5bddda89
+
+Each commit took turns with `5bddda89` on 32 AMD EPYC cores that ran nothing else, three times each, with no run to warm up. [The results](../docs/results.md#against-the-last-release) have the commands.
+All times in the workloads were halved. "Waited" is how many CPU-seconds the machine waited for its hypervisor, of about 8,000. No run that ended broke a rule of safety.
+
+## The peak at 0.1, before any work on speed
+
+| commit | waited | calls a CPU-second | windows missed, of 531 | longest wait in the kill, pause and power loss, s |
+| --- | --- | --- | --- | --- |
+| `5bddda89` | 1,793 | 4,939 | 397, and rule 8 | 2.43, 2.62, 3.15 |
+| `d8987d94` | 353 | 5,745 | 60 | 0.99, 1.38, 1.33 |
+| `5bddda89` | 2 | 6,213 | 5 | 2.69, 2.57, 3.15 |
+| `d8987d94` | 3 | 5,932 | 1 | 0.94, 1.36, 1.29 |
+| `5bddda89` | 6 | 6,148 | 8 | 2.43, 2.57, 3.21 |
+| `d8987d94` | 20 | 5,904 | none | 0.93, 1.34, 1.34 |
+
+So the fixes of wrong answers cost 4%, and [cold starts](cold-start.md) more than halved the longest waits.
+
+## The lobby at 0.5
+
+`edbb9cd7` has [runs](runs.md), [the neighbour's memory](neighbour-memory.md), [credit](credit.md) and [results ahead](results-ahead.md). It does not [doze](dozing.md).
+
+| commit | waited | `score` succeeded, and on time | confirmation p99, s | calls a CPU-second | rules missed |
+| --- | --- | --- | --- | --- | --- |
+| `5bddda89` | 2,169 | 55.3%, 1.4% | 98 | 17,868 | void; 7 to 10 |
+| `edbb9cd7` | 1,218 | | | | stopped at the limit of 400 s |
+| `5bddda89` | 77 | 88.0%, 69.2% | 23.6 | 22,959 | 7 to 10 |
+| `edbb9cd7` | 8 | 100.000%, 98.1% | 1.32 | 26,845 | 7, in 55 windows of 388: 75% cold reads at one node, 18% slow syncs |
+| `5bddda89` | 8 | 91.3%, 80.2% | 19.8 | 24,073 | 7 to 9 |
+| `edbb9cd7` | 5 | 100.000%, 98.3% | 1.31 | 27,953 | 7, in 27 windows: 97% slow syncs. The control missed in all of them too. |
+
+The run that was stopped also had to train its AOT cache, on a starved machine. Its output was lost, so a hang is not ruled out.

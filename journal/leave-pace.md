@@ -1,0 +1,28 @@
+# The pace of a leave
+
+The faster pace below is [kept as a diff](leave-pace.diff), and is not adopted. No run has yet shown that the other regions stay on time beside it.
+
+## The problem
+
+A region should leave at 20,000 actors a second. One loop handed over 240,000 in 42 s, whatever pace it was allowed, and was a fifth busy, at about 35 µs an actor.
+
+## What was tried
+
+`ownership.toml` at scale 0.03, cut down to three regions of one loop, with four fifths of the actors in the leaver, 1,600 calls a second and `leave_s = 5`. All ran on four cores of a busy machine, once each.
+
+| change | link | seconds |
+| --- | --- | --- |
+| none: 24 shards at a time | 75 Mbit/s | 42 |
+| as many shards as keep the pace, up to 16 MiB of actors | 75 Mbit/s | unfinished after 50, at 3,100 actors a second |
+| that, and a rate that falls once handovers queue | 75 Mbit/s | 45 |
+| the same | 2,500 Mbit/s | 19 |
+
+We blamed the 24 shards, each of which mostly waits for round trips. That was at best half right: the bench scales its links too, and 75 Mbit/s carry only about 8,000 of these actors a second.
+With more under way they queued for seconds, each was repeated 1.6 times, and calls failed behind them. So `HandoverRate` watches the quickest acknowledgement of each round, and backs off once that is 30 ms late. No call then failed.
+
+## Not done
+
+- The old code was not run on the wide link, so what the wider window gains by itself is not known.
+- 12,600 a second from one loop is the most that was seen, and about 91% of calls were on time in its worst 15 s. Three loops should reach 27,000 at the default pace, but that needs more cores than these runs had.
+- The run on the wide link was cut short by its time limit just after the leave, so it has no read-back and no verdict. The third run passed, with 99.24% of bystanders on time, against 99.80% in the first.
+- No run had a crash or a cut during the leave.
