@@ -24,6 +24,7 @@ final class SimulationTest {
       List.of(
           "host: SHARD_CRASHED",
           "host: CHECKSUM_MISMATCH",
+          "host: RESULTS_MISSING",
           "host: OUTCOME_OUTDATED",
           "host: TASK_STRANDED",
           "host: TASK_MAYBE_FORGOTTEN");
