@@ -2,6 +2,8 @@ package dev.tern.server.config;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -9,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 
 /**
  * The JDK's ahead-of-time cache for one installation of Tern: a node's classes, already linked, and
@@ -38,9 +41,8 @@ public record AotCache(Path file, List<String> classPath) {
       for (Path jar : classPath.stream().map(Path::of).toList()) {
         String name = jar.getFileName() + " " + Files.size(jar);
         sum.update(name.getBytes(StandardCharsets.UTF_8));
-        // A library's name has its version, but many builds of Tern share one.
-        if (name.startsWith("tern-")) {
-          sum.update(Files.readAllBytes(jar));
+        try (InputStream in = new CheckedInputStream(Files.newInputStream(jar), sum)) {
+          in.transferTo(OutputStream.nullOutputStream());
         }
       }
     } catch (IOException e) {

@@ -6,15 +6,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AotCacheTest {
   @TempDir Path folder;
 
-  @Test
-  void anUpgradeInPlaceDoesNotFindTheOldCache() throws IOException {
-    Path jar = Files.writeString(folder.resolve("tern-core.jar"), "old");
+  @ParameterizedTest
+  @ValueSource(strings = {"tern-core.jar", "game.jar"})
+  void anUpgradeInPlaceDoesNotFindTheOldCache(String name) throws IOException {
+    Path jar = Files.writeString(folder.resolve(name), "old");
     List<String> classPath = List.of(jar.toString());
     Files.createFile(AotCache.of(folder, classPath).file());
     assertThat(AotCache.of(folder, classPath).exists()).isTrue();
