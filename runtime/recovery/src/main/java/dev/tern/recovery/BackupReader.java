@@ -1,14 +1,19 @@
 package dev.tern.recovery;
 
+import dev.tern.api.spi.Input;
 import dev.tern.core.ActorId;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.ScanRange;
 import dev.tern.core.recovery.LocationReport;
+import dev.tern.core.state.Delta;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.trade.StoredTrades;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /** Reads the actors in a backup, with no cluster. */
 public record BackupReader(BackupFolder folder, BackupManifest manifest) {
@@ -31,9 +36,27 @@ public record BackupReader(BackupFolder folder, BackupManifest manifest) {
           .sightings()
           .filter(LocationReport::holdsState)
           .filter(it -> range.includes(it.actor()))
-          .map(it -> new Holding(it.location().generation(), snapshot.row(it.actor())))
+          .map(it -> new Holding(it.location().generation(), settledRow(snapshot, it.actor())))
           .forEach(it -> latest.merge(it.row.actor(), it, LATER));
     }
     return latest.values().stream().map(Holding::row).filter(ActorRow::exists).toList();
+  }
+
+  /** An actor as a restore would leave it: with its part of a trade that it had yet to hear of. */
+  private ActorRow settledRow(ShardBackup snapshot, ActorId actor) {
+    ActorRow stored = snapshot.row(actor);
+    if (!(snapshot.trades(actor).committedChange(this::tradesOf) instanceof byte[] change)) {
+      return stored;
+    }
+    Input in = new Input(change);
+    long version = in.readVarLong();
+    byte[] state = Delta.apply(stored.state(), in);
+    return ActorRow.of(actor, version, LiveState.isDeleted(state), state);
+  }
+
+  private Stream<StoredTrades> tradesOf(ActorId actor) {
+    return folder.read(manifest, actor.shard()).stream()
+        .filter(in -> in.sightings().anyMatch(it -> it.holdsState() && it.actor().equals(actor)))
+        .map(it -> it.trades(actor));
   }
 }

@@ -22,6 +22,7 @@ import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
+import dev.tern.core.trade.StoredTrades;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -162,6 +163,10 @@ final class ShardBackup {
   ActorRow row(ActorId held) {
     byte[] state = image(held).state();
     return ActorRow.of(held, version(held), LiveState.isDeleted(state), state);
+  }
+
+  StoredTrades trades(ActorId held) {
+    return OwnershipHeader.tradesIn(image(held).header());
   }
 
   private StoredState image(ActorId held) {

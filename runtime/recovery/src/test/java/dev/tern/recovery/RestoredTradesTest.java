@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
+import dev.tern.core.data.ScanRange;
 import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.trades.Merchant;
@@ -93,6 +95,41 @@ final class RestoredTradesTest {
         .containsExactly(70L, 130L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReaderFindsAHeldPartIfItsTradeWasMade(boolean made, @TempDir Path folder) {
+    Drill drill = withMerchants(new Drill(1, "tern", 0, "west", "east", "south"));
+    drill.call("south", MerchantRef.Requests.dealAlone("m0", 1).withMoveHere());
+    drill.call("east", MerchantRef.Requests.dealAlone("m1", 1).withMoveHere());
+    long price = made ? 30 : 300;
+    drill
+        .client("south")
+        .caller()
+        .call(
+            MerchantRef.Requests.deal(
+                "m0", 0, List.of(new Leg("m0", -price, 0), new Leg("m1", price, 0))),
+            _ -> {});
+    var decision = made ? HostStats.Event.TRADE_MADE : HostStats.Event.TRADE_REJECTED;
+    // The seller votes, and never hears the decision.
+    drill
+        .cluster
+        .links()
+        .add(
+            (from, to) ->
+                from.region().equals("south")
+                    && to.region().equals("east")
+                    && drill.cluster.count(decision) > 0);
+    drill.world.runForMs(4000);
+    assertThat(drill.call("east", MerchantRef.Requests.holdings("m1")).getFirst())
+        .isInstanceOfSatisfying(
+            Answer.Refused.class, it -> assertThat(it.reason()).contains("locked by a trade"));
+
+    BackupReader reader = BackupReader.open(drill.backUp(folder.resolve("backup")));
+
+    assertThat(List.of(gold(reader, 0), gold(reader, 1)))
+        .isEqualTo(made ? List.of(70L, 130L) : List.of(100L, 100L));
+  }
+
   private static ActorId idOf(int merchant) {
     return ActorId.of(MerchantType.INSTANCE.id(), "m" + merchant);
   }
@@ -120,6 +157,16 @@ final class RestoredTradesTest {
     return MerchantType.HOLDINGS
         .decode(requireNonNull(((Answer.Confirmed) answer).result()))
         .gold();
+  }
+
+  private static long gold(BackupReader reader, int merchant) {
+    ActorId id = idOf(merchant);
+    return reader
+        .rows(id.shard(), new ScanRange(id.type(), new byte[0], true, new byte[0]))
+        .stream()
+        .filter(it -> it.actor().equals(id))
+        .mapToLong(it -> MerchantType.INSTANCE.readState(new Input(it.state())).holdings().gold())
+        .sum();
   }
 
   private static Drill withMerchants(Drill drill) {

@@ -120,22 +120,23 @@ public final class ActorEffects {
   }
 
   public void readHeader(Input in, boolean hasTrades) {
-    mailbag.read(in);
-    letterbox.read(in);
-    agenda.read(in);
     if (hasTrades) {
       trades().read(in);
     }
+    mailbag.read(in);
+    letterbox.read(in);
+    agenda.read(in);
     mailbag.assumeMark(mustBeWoken());
   }
 
+  /** Trades come first, where the reader of a backup can find them. */
   public void writeHeader(Output out) {
-    mailbag.write(out);
-    letterbox.write(out);
-    agenda.write(out);
     if (storesTrades()) {
       trades().write(out);
     }
+    mailbag.write(out);
+    letterbox.write(out);
+    agenda.write(out);
   }
 
   /** Whether the header has a part for trades. */

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** An actor that this region owns: its state, its outcomes, and the calls about to run on it. */
 final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   /** Flags for the parts that a header may have. */
-  private static final int HAS_SEQUENCER = 1;
+  static final int HAS_SEQUENCER = 1;
 
   static final int HAS_AFFAIRS = 2;
   static final int HAS_TRADES = 4;

@@ -7,6 +7,7 @@ import dev.tern.core.data.ActorRow;
 import dev.tern.core.directory.Location;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
+import dev.tern.core.trade.StoredTrades;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,17 @@ public record OwnershipHeader(Standing standing, Location location) {
     }
     in.readVarLong();
     return (partsIn(in) & OwnedActor.HAS_AFFAIRS) != 0;
+  }
+
+  /** Given the header of a stored actor. One that has a sequencer does not trade. */
+  public static StoredTrades tradesIn(byte[] header) {
+    Input in = new Input(header);
+    read(in);
+    in.readVarLong();
+    int parts = partsIn(in);
+    return (parts & OwnedActor.HAS_TRADES) != 0 && (parts & OwnedActor.HAS_SEQUENCER) == 0
+        ? StoredTrades.read(in)
+        : StoredTrades.NONE;
   }
 
   /** Given what follows the version, the flags of the header's other parts. */

@@ -46,7 +46,11 @@ public final class TradeCoordinator {
   }
 
   /** A hold that has voted for a trade. */
-  private record Vote(ActorId voter, long ticket) {}
+  record Vote(ActorId voter, long ticket) {
+    static Vote read(Input in) {
+      return new Vote(ActorId.read(in), in.readLong());
+    }
+  }
 
   private static final class Trade {
     final List<TradePart> parts;
@@ -175,8 +179,7 @@ public final class TradeCoordinator {
   }
 
   public void read(Input in) {
-    in.readList(_ -> new Vote(ActorId.read(in), in.readLong()))
-        .forEach(it -> unapplied.put(it, Long.MIN_VALUE));
+    in.readList(Vote::read).forEach(it -> unapplied.put(it, Long.MIN_VALUE));
   }
 
   public void write(Output out) {

@@ -32,7 +32,11 @@ public final class TradeParticipant {
       new Answer.Refused(Answer.Cause.OVERLOADED, "too many trades wait for the actor; slow down");
 
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  private record Hold(ActorId coordinator, long round, Age age, long ticket, byte[] change) {}
+  record Hold(ActorId coordinator, long round, Age age, long ticket, byte[] change) {
+    static Hold read(Input in) {
+      return new Hold(ActorId.read(in), in.readLong(), Age.read(in), in.readLong(), in.readBytes());
+    }
+  }
 
   private record Waiting(Prepare prepare, Asker asker) {}
 
@@ -180,7 +184,7 @@ public final class TradeParticipant {
 
   public void read(Input in) {
     if (in.readBoolean()) {
-      take(new Hold(ActorId.read(in), in.readLong(), Age.read(in), in.readLong(), in.readBytes()));
+      take(Hold.read(in));
       askAtMs = heldSinceMs;
     }
   }

@@ -1,0 +1,43 @@
+package dev.tern.core.trade;
+
+import dev.tern.api.spi.Input;
+import dev.tern.core.ActorId;
+import dev.tern.core.trade.TradeCoordinator.Vote;
+import dev.tern.core.trade.TradeParticipant.Hold;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What an actor's header says of its trades, for a reader that has no cluster to ask. */
+public final class StoredTrades {
+  public static final StoredTrades NONE = new StoredTrades(null, List.of());
+
+  private final @Nullable Hold hold;
+  private final List<Vote> unapplied;
+
+  private StoredTrades(@Nullable Hold hold, List<Vote> unapplied) {
+    this.hold = hold;
+    this.unapplied = unapplied;
+  }
+
+  /** Reads what a participant and then a coordinator have written. */
+  public static StoredTrades read(Input in) {
+    return new StoredTrades(in.readBoolean() ? Hold.read(in) : null, in.readList(Vote::read));
+  }
+
+  /**
+   * The change that the actor holds, if its trade was committed.
+   *
+   * @param recordsOf gives all that is stored of another actor, in any region
+   */
+  public byte @Nullable [] committedChange(Function<ActorId, Stream<StoredTrades>> recordsOf) {
+    return hold instanceof Hold held
+            && recordsOf
+                .apply(held.coordinator())
+                .flatMap(it -> it.unapplied.stream())
+                .anyMatch(it -> it.ticket() == held.ticket())
+        ? held.change()
+        : null;
+  }
+}
