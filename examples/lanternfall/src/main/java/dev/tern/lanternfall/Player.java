@@ -191,7 +191,10 @@ public class Player {
         .thenCompose(worth -> PlayerRef.of(context, context.key()).collectVoucher(voucher, worth));
   }
 
-  /** Buys one item from another player, in any region. Both change, or neither does. */
+  /**
+   * Buys one item from another player, in any region. Both change, or neither does. The seller is
+   * not asked, so no rule may let a player's token call this.
+   */
   @Task
   public static CompletableFuture<Void> trade(
       TaskContext context, String seller, Item item, long price) {
