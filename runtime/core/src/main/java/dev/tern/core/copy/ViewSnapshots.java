@@ -100,6 +100,7 @@ final class ViewSnapshots {
       coveredNanos = 0;
     }
     if (!writing
+        && !journal.isEmpty()
         && nowMs - newsAtMs >= QUIET_MS
         && view.upToDate() instanceof TentativeState state
         && isDue(state)

@@ -4,6 +4,7 @@ import dev.tern.api.Actor;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
 import dev.tern.api.Update;
+import dev.tern.api.spi.RunStopped;
 
 /** A {@link Kiln} that has copies. */
 @Actor(Instances.MULTI)
@@ -14,6 +15,12 @@ public class SharedKiln {
   public void fire(int ms) {
     Effort.spendMs(ms);
     firings++;
+  }
+
+  @Update
+  public void overheat() {
+    Effort.spendMs(450);
+    throw new RunStopped(RunStopped.Kind.SPINNING);
   }
 
   @Query
