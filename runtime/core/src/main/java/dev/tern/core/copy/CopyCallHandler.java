@@ -324,7 +324,13 @@ record CopyCallHandler(
         return invalid;
       }
     }
-    record(update, position, answer);
+    if (attempt != null && TaskKeyStamp.isOn(attempt)) {
+      // A neighbour would pass it on without the hold on its key, which is only in the batch.
+      receipts.answers().awaitOpenCommit();
+      append(update, position, answer);
+    } else {
+      record(update, position, answer);
+    }
     return answer;
   }
 
@@ -381,12 +387,17 @@ record CopyCallHandler(
 
   private void record(
       RecordedUpdate update, @Nullable StreamPosition position, Answer.Tentative answer) {
+    receipts.answers().await(journal, update, position, answer);
+    append(update, position, answer);
+  }
+
+  private void append(
+      RecordedUpdate update, @Nullable StreamPosition position, Answer.Tentative answer) {
     if (position != null) {
       numbered.recent().accepted(position, copy.usedAtS());
       journal.marks().note(shard, copy.id(), position, copy.usedAtS());
       journal.marks().raise(position, copy.usedAtS());
     }
-    receipts.answers().await(journal, update, position, answer);
     journal.add(update);
     if (update.id().named()) {
       shard.memories().keep(receipts.key(update.id()), update.method(), answer);

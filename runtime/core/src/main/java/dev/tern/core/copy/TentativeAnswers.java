@@ -156,7 +156,8 @@ final class TentativeAnswers {
     newest.untilMs = Math.min(newest.untilMs, attempt.deadlineMs() - SPARE_MS);
   }
 
-  private void awaitOpenCommit() {
+  /** As {@link #await}, for an update that no neighbour is to hold. */
+  void awaitOpenCommit() {
     if (!(groups.peekLast() instanceof Group it
         && !it.offered
         && it.commit == shard.openCommit())) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.Receipt;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.CallId;
+import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
@@ -77,6 +79,27 @@ final class JournalMirrorTest {
 
     assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isOne();
     assertThat(overHttp(keyed)).singleElement().isInstanceOf(Answer.Confirmed.class);
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aTasksUpdateUnderAKeyOfItsOwnIsNotRecoveredWithoutItsHold(int which) {
+    Request tick = ticker.tick(false);
+    CallId key = CallId.named("pay-out");
+    TaskKeyStamp stamp = new TaskKeyStamp(1);
+    SimNode host = ticker.owner();
+    SimNode ofTask = neighboursOf(host).get(which);
+    cutFromStore(host);
+    ofTask.callAsTask(tick, key, stamp.asFloor(false), _ -> {});
+    world.runForMs(20);
+    List.of(host, ofTask).forEach(SimNode::crash);
+    List.of(host, ofTask).forEach(SimNode::start);
+    world.runForMs(90 * 60_000);
+
+    ofTask.callAsTask(tick, key, stamp.asFloor(true), _ -> {});
+    world.runForMs(5000);
+
     assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isOne();
   }
 
