@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) say what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 407 bugs, 364 are fixed, 28 are partly fixed and 7 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
+Of 409 bugs, 366 are fixed, 28 are partly fixed and 7 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -226,6 +226,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [G220](G220-a-lost-regions-names-were-granted-before-its-restore.md) | After the directory went back, a lost region's actors were created again before their restore. | fixed | |
 | [E220](E220-a-long-cut-strands-a-task-with-no-key.md) | A cut of over 16 minutes left a task with no key half done for good. | fixed | |
 | [D430](D430-a-backups-reader-missed-a-trades-part.md) | A backup's reader missed one part of a confirmed trade. | **partly fixed** | None. |
+| [M400](M400-a-recovered-update-lacked-its-hold.md) | A task's update was applied twice, after a neighbour had passed it on without its hold. | fixed | |
 
 ## 4. Other security holes, crashes and hangs
 
@@ -424,6 +425,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [L410](L410-queries-of-an-absent-name-load-the-directory.md) | Every query of an absent name is written to the directory's log. | **open, not tried** | None. |
 | [D431](D431-a-wake-up-mark-is-dropped-before-its-header.md) | A coordinator's wake-up mark can be dropped before its header is saved. | **open, not tried** | None. |
 | [D432](D432-a-repeating-reminder-waits-out-a-wrong-date.md) | A repeating reminder waits out a date that was wrong. | **open, not tried** | None. |
+| [M401](M401-a-stored-view-of-no-journal.md) | A stored view of an empty journal kept its copy from loading. | fixed | |
 
 ## 6. Faults of the checks
 
