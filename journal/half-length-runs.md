@@ -16,6 +16,23 @@ All times in the workloads were halved. "Waited" is how many CPU-seconds the mac
 
 So the fixes of wrong answers cost 4%, and [cold starts](cold-start.md) more than halved the longest waits.
 
+## The peak at 0.1, after it
+
+`c24817e6` has [the long beat](commit-path.md), [dozing](dozing.md), [the AOT cache](jit.md), [moves on demand](moving-on-demand.md), runs and [one commit at home](home-commit.md).
+
+| commit | waited | calls a CPU-second | windows missed, of 531 | median, ms | longest waits, s |
+| --- | --- | --- | --- | --- | --- |
+| `5bddda89` | 16 | 5,957 | 3 | 6.6 | 2.65, 2.98, 3.06 |
+| `c24817e6` | 19 | 8,278 | 44 | 8.5 | 0.92, 1.40, 1.25 |
+| `5bddda89` | 268 | 5,877 | 99 | 7.0 | 2.39, 2.97, 3.38 |
+| `c24817e6` | 586 | 6,670 | 92, and rule 8 | 8.2 | 0.75, 1.36, 1.29 |
+| `5bddda89` | 165 | 5,487 | 28, and rule 8 | 7.5 | 2.51, 2.95, 3.29 |
+| `c24817e6` | 68 | 7,742 | 48 | 8.4 | 0.72, 1.29, 1.27 |
+
+Both took 50 GiB. **The gain has a price:** in its quietest run 99.9% of calls were on time until the first fault, and only 99.0 to 99.6% between and after the faults.
+The bench put 55 to 57% of those late calls down to cold reads, and a third to shard moves.
+Our guess, not tested: a dozing host reads a call at the beat, so one that needs a load misses that commit, and waits for a second long beat. Loads should then end the doze.
+
 ## The lobby at 0.5
 
 `edbb9cd7` has [runs](runs.md), [the neighbour's memory](neighbour-memory.md), [credit](credit.md) and [results ahead](results-ahead.md). It does not [doze](dozing.md).
