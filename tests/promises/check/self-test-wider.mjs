@@ -146,9 +146,9 @@ function dutiesRecord() {
     early: at(300, "east", append(ledger, 3, { date: 1, wrong: true, minutesAgo: -10, status: "invalid" })),
     failover: due(400, 4, "R90", 1, 2),
     restart: due(600, 5, "R91", 1, 2, 4),
-    R93: due(650, 7, "R93", 1, 2, 4, 5),
-    R94: due(700, 8, "R94", 1, 2, 4, 5, 7),
-    R95: due(750, 9, "R95", 1, 2, 4, 5, 7, 8),
+    R98: due(650, 7, "R98", 1, 2, 4, 5),
+    R99: due(700, 8, "R99", 1, 2, 4, 5, 7),
+    R100: due(750, 9, "R100", 1, 2, 4, 5, 7, 8),
     replaced: { event: "replaced", region: "west", at: 800 },
     inOldRegion: at(900, "west", append(old, 6, { tag: "hostile", status: "refused" })),
     status: { event: "status", node: "east-1", at: 1000, lacking: true, problems: [{ runbook: "TernNodeDown" }, { runbook: "TernReplicaMissing" }] },
@@ -166,7 +166,7 @@ const DUTY_FLAWS = [
   ["R89", "a replaced region confirms", (r) => set(r.inOldRegion, confirmed(6))],
   ["R90", "a failover waits for the cut to heal", (r) => (r.failover.end += 150)],
   ["R91", "a restarted region confirms nothing", (r) => set(r.restart, failed("refused"))],
-  ...["R93", "R94", "R95"].map((line) => [line, "an update that was due is refused", (r) => set(r[line], failed("refused"))]),
+  ...["R98", "R99", "R100"].map((line) => [line, "an update that was due is refused", (r) => set(r[line], failed("refused"))]),
   ["R92", "a group that lacks a replica is called well", (r) => r.status.problems.pop()],
 ];
 

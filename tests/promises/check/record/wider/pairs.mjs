@@ -45,7 +45,7 @@ export const zone = {
     for (const restart of [() => faults.kill("virginia-2"), () => faults.stop("virginia-1")]) {
       await wait(6);
       await (await restart()).end();
-      await demand(stage, "R93", RESUME_S, without(region, "virginia-3"), keys);
+      await demand(stage, "R98", RESUME_S, without(region, "virginia-3"), keys);
     }
     await dark.end();
   },
@@ -61,7 +61,7 @@ export const away = {
     for (const [i, restart] of [() => faults.kill("oregon-1"), () => faults.stop("virginia-1")].entries()) {
       await wait(6);
       await (await restart()).end();
-      await demand(stage, "R93", RESUME_S, cluster.region("virginia"), newNames(`away${i}`));
+      await demand(stage, "R98", RESUME_S, cluster.region("virginia"), newNames(`away${i}`));
     }
     const said = await complaintOf(cluster.tern("backup", "--to", path.join(folder, "backup")));
     if (!said.includes("is sound, but lacks frankfurt")) throw new Error(`the backup did not say which region it lacks: ${said}`);
@@ -80,7 +80,7 @@ export const detour = {
       const cut = await faults.cut(["virginia", "frankfurt"], ...how);
       await wait(DETOUR_S);
       for (const round of range(3)) {
-        await demand(stage, "R94", CALL_S, cluster.region("virginia"), [...keys, ...newNames(`detour${i}${round}`)]);
+        await demand(stage, "R99", CALL_S, cluster.region("virginia"), [...keys, ...newNames(`detour${i}${round}`)]);
         await wait(1);
       }
       await cut.end();
@@ -106,7 +106,7 @@ export const gone = {
     });
     if (node === "") throw new Error("tern status printed no command that ends the wait");
     await cluster.tern("gone", node);
-    await demand(stage, "R95", 30, without(region, "oregon-3"), keys);
+    await demand(stage, "R100", 30, without(region, "oregon-3"), keys);
     await starting;
     await dead.end();
   },
