@@ -15,6 +15,8 @@ export const players = {
   async during(stage) {
     const { cluster, ordeals } = stage;
     const [virginia, oregon, frankfurt] = cluster.regions;
+    // A query of an unknown name asks the directory, which alone would keep these players under their rate.
+    await Promise.all(["plain", "respelled", "chunked"].map((who) => ordeals.insist(oregon, "Ledger", who)));
     await ordeals.undergo("R80", "strangers and trespassers", () => together([trespass(stage, virginia), exceedRate(stage, oregon.nodes[0])]));
     await ordeals.undergo("R83", "players within their limits", () => together([
       ...virginia.nodes.map((node) => sendOnWire(stage, node, "long keys", 1, { seconds: 8, rate: 3 }, (i) => track(`public-${i}`.padEnd(70_000, "k"), 1, 0))),
