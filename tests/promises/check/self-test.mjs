@@ -128,6 +128,9 @@ const FLAWS = [
   ["R5.c", "a tentative update never gets a verdict", (r) => set(r.verdict16, { status: "tentative" })],
   ["R5.c R1.a", "a receipt says confirmed of an update that was dropped", (r) => set(r.verdict16, { status: "confirmed" })],
   ["R5.d", "a tentative update is lost", (r) => set(r.verdict16, { lost: true })],
+  ["R5.d", "it is lost with its host alone", (r) => loseWith(r, ["west-1"], 1400)],
+  ["R5.d", "it is lost with its host and a node of another region", (r) => loseWith(r, ["west-1", "east-1"], 1400)],
+  ["R5.d", "it is lost with two nodes that die over a second later", (r) => loseWith(r, ["west-1", "west-2"], 2400)],
   ["R6.b", "calls are refused with no fault in force", (r) => set(r.traces, refused)],
   ["R6.b", "an actor cannot be read in the end", (r) => set(r.lastOther, refused)],
   ["R9", "a region's updates are confirmed out of order", (r) => endsAs(r.lastBoard, [11, 13, 12, 14, 15, 30])],
@@ -173,6 +176,11 @@ const FLAWS = [
   ["R60", "a call fails in an upgrade", (r) => set(r.inUpgrade, refused)],
   ["R85", "a node does not come back", (r) => (r.trouble = { event: "trouble", text: "west-1 has ended by itself" })],
 ];
+
+function loseWith(record, nodes, at) {
+  set(record.verdict16, { lost: true });
+  record.deaths = { event: "fault", kind: "kill", nodes, regions: ["west"], from: at, on: at, off: at + 100, until: at + 100 };
+}
 
 function linesOf(record) {
   const { lines } = judge(Object.values(record));
