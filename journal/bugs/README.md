@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) say what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 409 bugs, 366 are fixed, 28 are partly fixed and 7 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
+Of 410 bugs, 366 are fixed, 28 are partly fixed and 8 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -426,6 +426,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D431](D431-a-wake-up-mark-is-dropped-before-its-header.md) | A coordinator's wake-up mark can be dropped before its header is saved. | **open, not tried** | None. |
 | [D432](D432-a-repeating-reminder-waits-out-a-wrong-date.md) | A repeating reminder waits out a date that was wrong. | **open, not tried** | None. |
 | [M401](M401-a-stored-view-of-no-journal.md) | A stored view of an empty journal kept its copy from loading. | fixed | |
+| [K440](K440-a-returning-node-drops-its-live-neighbours.md) | A node that returns from isolation drops its live neighbours, and tentative updates are lost. | **open, not tried** | None. |
 
 ## 6. Faults of the checks
 
