@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) say what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 410 bugs, 366 are fixed, 28 are partly fixed and 8 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
+Of 411 bugs, 367 are fixed, 28 are partly fixed and 8 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -326,6 +326,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [X223](X223-a-rotation-listed-a-login-key.md) | A rotation could list a login service's key as an operator's. | fixed | |
 | [E222](E222-unfinished-tasks-had-no-bound.md) | A host's unfinished tasks had no bound. | fixed | |
 | [E221](E221-a-tasks-work-ended-node-after-node.md) | One task's blocking work ended one node after another. | **partly fixed** | |
+| [E300](E300-spinning-work-stalled-its-own-watch.md) | Blocking work that spun could stall the thread that makes it give way. | fixed | |
 
 ## 5. Other broken promises
 

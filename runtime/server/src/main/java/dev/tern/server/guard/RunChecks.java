@@ -5,6 +5,7 @@ import dev.tern.core.MemoryErrors;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** What woven code calls. It is public for that reason alone. */
@@ -13,21 +14,21 @@ public final class RunChecks {
    * How many threads are in a stopped run, or must give way. While none is, a check only reads
    * this.
    */
-  private static volatile int stopping;
+  private static final AtomicInteger STOPPING = new AtomicInteger();
 
   private static final StackWalker CALLERS =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
   private RunChecks() {}
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Writers hold the lock.
-  static synchronized void countStopping(int change) {
-    stopping += change;
+  /** Takes no lock: a virtual thread would lose its carrier while it holds that of its run. */
+  static void countStopping(int change) {
+    STOPPING.addAndGet(change);
   }
 
   /** Throws {@link RunStopped} if this thread's run has been stopped. */
   public static void poll() {
-    if (stopping != 0) {
+    if (STOPPING.get() != 0) {
       check();
     }
   }
@@ -58,7 +59,7 @@ public final class RunChecks {
 
   /** Begins each handler, be it a catch or a finally block. */
   public static void unwinding(Throwable thrown) {
-    if (stopping != 0 && ActorThread.current() instanceof ActorThread thread) {
+    if (STOPPING.get() != 0 && ActorThread.current() instanceof ActorThread thread) {
       thread.unwinds(thrown);
     }
   }
