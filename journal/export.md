@@ -53,3 +53,9 @@ A multi-instance actor is refused: its update would have to be journaled and run
 
 Six classes of tests failed, because they placed an actor by a query. Nine more passed with their actors in other regions than they meant.
 Those were found by printing the test's line wherever a query met an absent actor.
+
+## Designs that are not built
+
+**Change feed.** A second index, not a log. For a type with a feed, each save also puts `f/type/ticket -> key` and deletes the actor's previous entry (the ticket is in its header). Tickets rise across epochs, so the cursor is one ticket for each (region, shard), kept in the shard under a consumer's name. A read scans the index and fetches the present states: at least once, coalesced, bounded by the number of actors, so no consumer is ever too far behind. An installed handover is a save, so moves need nothing; order for each actor is by (era, version), and a new era says that versions went back. No gap after an export: take the tickets first. Cost: a put and a delete for each save; save them only for the first change since the last read. ShardScans has the fan-out. For every version rather than the latest, a bounded log is needed.
+
+**Migrate.** `@MigratedFrom("old") static T f(Old)` in StructWriter where AddedValues.lackingFrom fills a field; count the rest by a scan that looks for the tag; visit by StateRestore with the reloaded state; `tern check` asks for that count.
