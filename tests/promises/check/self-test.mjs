@@ -130,6 +130,7 @@ const FLAWS = [
   ["R5.d", "a tentative update is lost", (r) => set(r.verdict16, { lost: true })],
   ["R5.d", "it is lost with its host alone", (r) => loseWith(r, ["west-1"], 1400)],
   ["R5.d", "it is lost with its host and a node of another region", (r) => loseWith(r, ["west-1", "east-1"], 1400)],
+  ["R5.d", "it is lost with two nodes that are killed", (r) => loseWith(r, ["west-1", "west-2"], 1400, "kill")],
   ["R5.d", "it is lost with two nodes that die over a second later", (r) => loseWith(r, ["west-1", "west-2"], 2400)],
   ["R6.b", "calls are refused with no fault in force", (r) => set(r.traces, refused)],
   ["R6.b", "an actor cannot be read in the end", (r) => set(r.lastOther, refused)],
@@ -177,9 +178,9 @@ const FLAWS = [
   ["R85", "a node does not come back", (r) => (r.trouble = { event: "trouble", text: "west-1 has ended by itself" })],
 ];
 
-function loseWith(record, nodes, at) {
+function loseWith(record, nodes, at, kind = "power-loss") {
   set(record.verdict16, { lost: true });
-  record.deaths = { event: "fault", kind: "kill", nodes, regions: ["west"], from: at, on: at, off: at + 100, until: at + 100 };
+  record.deaths = { event: "fault", kind, nodes, regions: ["west"], from: at, on: at, off: at + 100, until: at + 100 };
 }
 
 function linesOf(record) {
