@@ -167,7 +167,8 @@ final class Coordinator {
 
   boolean helpless() {
     return systemShard.failingMs() >= GIVE_UP_MS
-        && roll.takers().stream().anyMatch(host -> !Member.sameProcess(host, settings.self()));
+        && roll.takers().stream()
+            .anyMatch(host -> !Member.sameProcess(host, settings.self()) && roll.heardLately(host));
   }
 
   /** When this host last knew that it had not been replaced: by its peers, or by the store. */
@@ -238,8 +239,14 @@ final class Coordinator {
     return !Member.sameProcess(address, settings.self()) && roll.disconnected(address);
   }
 
-  /** Returns how soon a silent host is due to be dropped. */
-  long tick() {
+  /**
+   * Returns how soon a silent host is due to be dropped. Nobody's silence counts while this host is
+   * {@code isolated} from both its peers and its store, since its links will return one by one.
+   */
+  long tick(boolean isolated) {
+    if (isolated) {
+      roll.excuse(chart.assignment().members());
+    }
     List<Address> processes = chart.assignment().processes();
     inTouchAtMs = Math.max(inTouchAtMs, roll.mostVouchedAtMs(processes));
     long dueInMs =

@@ -94,6 +94,7 @@ final class FailureDetector {
 
   private final Map<Address, Long> processIndulgedAtMs = new HashMap<>();
   private long changedAtMs;
+  private long excusedAtMs = MembershipTimeouts.NEVER;
   private long struckLeasesEndAtMs = MembershipTimeouts.NEVER;
 
   /** When an earlier coordinator was last heard by any host that has come over to this one. */
@@ -139,6 +140,23 @@ final class FailureDetector {
     entry.leaseEndsAtMs = clock.nowMs() + leaseMs - silentMs;
     entry.formerLeaseMs = leaseMs;
     entries.putIfAbsent(member.address(), entry);
+  }
+
+  /** Counts every host's silence afresh, and lists these members again if they were struck off. */
+  void excuse(List<Member> members) {
+    excusedAtMs = clock.nowMs();
+    for (Member member : members) {
+      struckHeardAtMs.remove(member);
+      presume(member, 0, MembershipTimeouts.LONGEST_LEASE_MS, MembershipTimeouts.LONGEST_LEASE_MS);
+    }
+  }
+
+  private long silenceMs(Entry entry) {
+    return clock.since(Math.max(entry.heardAtMs, excusedAtMs));
+  }
+
+  boolean heardLately(Address host) {
+    return entries.get(host) instanceof Entry entry && heardLately(entry);
   }
 
   boolean heardLately(Entry entry) {
@@ -297,20 +315,18 @@ final class FailureDetector {
    * would be, outside a minority, if it stayed silent.
    */
   long expire(boolean inMinority) {
-    Map<Address, Long> processHeardAtMs = new HashMap<>();
+    Map<Address, Long> silencesMs = new HashMap<>();
     entries
         .values()
-        .forEach(entry -> processHeardAtMs.merge(entry.process(), entry.heardAtMs, Math::max));
+        .forEach(entry -> silencesMs.merge(entry.process(), silenceMs(entry), Math::min));
     long extraMs = inMinority ? MembershipTimeouts.MINORITY_WAIT_MS : 0;
     struckHeardAtMs.values().removeIf(atMs -> clock.since(atMs) > STALL_MS);
     processIndulgedAtMs.values().removeIf(atMs -> clock.since(atMs) > INDULGED_FOR_MS);
     long nextInMs = Long.MAX_VALUE;
     for (Entry entry : List.copyOf(entries.values())) {
       long allowedMs = processIndulgedAtMs.containsKey(entry.process()) ? STALL_MS : ALLOWED_MS;
-      long processSilenceMs =
-          clock.since(processHeardAtMs.getOrDefault(entry.process(), MembershipTimeouts.NEVER));
-      if (clock.since(entry.heardAtMs) >= BUSY_LOOP_MS + extraMs
-          || processSilenceMs >= allowedMs + extraMs) {
+      long processSilenceMs = silencesMs.getOrDefault(entry.process(), 0L);
+      if (silenceMs(entry) >= BUSY_LOOP_MS + extraMs || processSilenceMs >= allowedMs + extraMs) {
         entries.remove(entry.address());
         struckLeasesEndAtMs = Math.max(struckLeasesEndAtMs, entry.leaseEndsAtMs);
         struckFormerLeaseMs = Math.max(struckFormerLeaseMs, entry.formerLeaseMs);

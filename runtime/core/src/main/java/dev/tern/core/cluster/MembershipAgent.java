@@ -160,7 +160,7 @@ final class MembershipAgent {
       tell(reign.audience(), report(chart.known()));
       return;
     }
-    dropDueInMs = reign.tick();
+    dropDueInMs = reign.tick(isolated());
     touch.wasInTouchAt(reign.inTouchAtMs());
     touch.leasedAt(reign.backedAtMs());
     parts.abroad().scout();

@@ -1,7 +1,6 @@
 package dev.tern.core.mirror;
 
 import dev.tern.core.cluster.Cluster;
-import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.mirror.MirrorMessage.BatchId;
 import dev.tern.core.mirror.MirrorMessage.Fetch;
 import dev.tern.core.mirror.MirrorMessage.Fetched;
@@ -18,10 +17,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,7 +42,6 @@ public final class JournalMirror {
 
   private static final int MESSAGE_BYTES = 1 << 20;
   private static final int RELEASE_EVERY_MS = 100;
-  private static final int NEIGHBOURS = 2;
 
   /** Updates that wait to be held. None of its methods may throw. */
   public interface Updates {
@@ -77,6 +74,7 @@ public final class JournalMirror {
   private final Network network;
   private final Cluster cluster;
   private final HeldTails held;
+  private final TailHolders holders;
   private final TailFetches fetches;
   private final ArrayDeque<Offer> offers = new ArrayDeque<>();
   private final Map<Long, Sent> unanswered = new LinkedHashMap<>();
@@ -95,7 +93,9 @@ public final class JournalMirror {
     this.network = network;
     this.cluster = cluster;
     this.held = new HeldTails(loop, mostHeldBytes);
-    this.fetches = new TailFetches(loop, network, cluster);
+    this.holders = new TailHolders(loop, cluster);
+    this.fetches = new TailFetches(loop, network);
+    cluster.onChange(holders::regionChanged);
     cluster.onChange(() -> neighbours = null);
     network.listen(Protocol.MIRROR, (from, message) -> receive(from, MirrorMessage.read(message)));
   }
@@ -129,7 +129,10 @@ public final class JournalMirror {
    * there is no other host, it does so at once.
    */
   public void fetch(int shard, long epoch, Consumer<List<byte[]>> then) {
-    fetches.start(new Fetch(cluster.region(), shard, epoch), held.handOver(shard, epoch), then);
+    Set<Address> others = new LinkedHashSet<>(holders.all());
+    others.remove(cluster.address());
+    fetches.start(
+        new Fetch(cluster.region(), shard, epoch), others, held.handOver(shard, epoch), then);
   }
 
   private void receive(Peer from, MirrorMessage message) {
@@ -232,31 +235,8 @@ public final class JournalMirror {
 
   private List<Peer> neighbours() {
     if (neighbours == null) {
-      neighbours = chooseNeighbours();
+      neighbours = new ArrayList<>(holders.neighbours().stream().map(network::peer).toList());
     }
     return neighbours;
-  }
-
-  /**
-   * One host each of two other nodes: in other zones if they can be, and the next after this one
-   * that have its loop's number, so that the work is spread.
-   */
-  private List<Peer> chooseNeighbours() {
-    Address self = cluster.address();
-    List<MembershipStatus.Host> hosts = new ArrayList<>(cluster.hosts());
-    int own = hosts.stream().map(MembershipStatus.Host::address).toList().indexOf(self);
-    String zone = own < 0 ? "" : hosts.get(own).zone();
-    Collections.rotate(hosts, -own);
-    hosts.sort(
-        Comparator.comparing((MembershipStatus.Host it) -> it.zone().equals(zone))
-            .thenComparing(it -> it.address().endpoint() != self.endpoint()));
-    Set<Address> nodes = new HashSet<>(Set.of(self.withEndpoint(0)));
-    List<Peer> chosen = new ArrayList<>(NEIGHBOURS);
-    for (MembershipStatus.Host host : hosts) {
-      if (chosen.size() < NEIGHBOURS && nodes.add(host.address().withEndpoint(0))) {
-        chosen.add(network.peer(host.address()));
-      }
-    }
-    return chosen;
   }
 }

@@ -1,6 +1,5 @@
 package dev.tern.core.mirror;
 
-import dev.tern.core.cluster.Cluster;
 import dev.tern.core.mirror.MirrorMessage.Fetch;
 import dev.tern.core.mirror.MirrorMessage.Fetched;
 import dev.tern.core.port.Address;
@@ -8,7 +7,6 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,19 +26,14 @@ final class TailFetches {
 
   private final Loop loop;
   private final Network network;
-  private final Cluster cluster;
   private final Map<Fetch, Open> open = new HashMap<>(0);
 
-  TailFetches(Loop loop, Network network, Cluster cluster) {
+  TailFetches(Loop loop, Network network) {
     this.loop = loop;
     this.network = network;
-    this.cluster = cluster;
   }
 
-  void start(Fetch fetch, List<byte[]> heldHere, Consumer<List<byte[]>> then) {
-    Set<Address> others = new LinkedHashSet<>();
-    cluster.hosts().forEach(host -> others.add(host.address()));
-    others.remove(cluster.address());
+  void start(Fetch fetch, Set<Address> others, List<byte[]> heldHere, Consumer<List<byte[]>> then) {
     open.put(fetch, new Open(others, new ArrayList<>(heldHere), then));
     ask(fetch, ROUNDS);
   }

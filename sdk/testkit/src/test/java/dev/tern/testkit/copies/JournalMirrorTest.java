@@ -9,9 +9,11 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
 import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -120,6 +122,32 @@ final class JournalMirrorTest {
   }
 
   @Test
+  void theyOutliveAHostThatIsDroppedAlongWithItsLiveNeighbour() {
+    TickerCluster five = new TickerCluster(1, 6);
+    List<SimNode> nodes = new ArrayList<>(five.near.nodes());
+    // The first owner coordinates too, so it would know at once that its neighbour is dropped.
+    nodes.removeFirst().crash();
+    five.world.runForMs(15_000);
+    five.call(five.client, TickerRef.Requests.ticks(KEY));
+    Collections.rotate(nodes, -nodes.indexOf(five.owner()));
+    SimProcess host = nodes.get(0).process();
+    SimProcess neighbour = nodes.get(1).process();
+    SimLinks.Cut cut = five.cut(allBut(neighbour, host));
+    five.world.runForMs(250);
+    five.cut(allBut(host, neighbour));
+    assertThat(five.call(five.client, five.tick(false)))
+        .singleElement()
+        .isInstanceOf(Answer.Tentative.class);
+    nodes.getFirst().crash();
+    assertThat(five.world.runUntil(() -> nodes.getLast().status().hosts().size() == 3, 3000))
+        .isTrue();
+    five.cluster.links().remove(cut);
+    five.world.runForMs(15_000);
+
+    assertThat(five.latest(TickerRef.Requests.ticks(KEY))).isOne();
+  }
+
+  @Test
   void aHostThatReachesNeitherNeighboursNorStoreGivesNoTentativeAnswer() {
     SimProcess host = ticker.owner().process();
     ticker.cut((from, to) -> from == host && to != host && to.role() != SimProcess.Role.CLIENT);
@@ -184,6 +212,16 @@ final class JournalMirrorTest {
   private void cutFromStore(SimNode node) {
     SimProcess process = node.process();
     ticker.cut((from, to) -> from == process && to == ticker.near.store().process());
+  }
+
+  /** Cuts a process off from all but one other, and from no client. */
+  private static SimLinks.Cut allBut(SimProcess process, SimProcess kept) {
+    return (from, to) -> {
+      SimProcess other = from == process ? to : from;
+      return (from == process || to == process)
+          && other != kept
+          && other.role() != SimProcess.Role.CLIENT;
+    };
   }
 
   private List<SimNode> neighboursOf(SimNode node) {
