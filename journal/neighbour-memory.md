@@ -23,7 +23,7 @@ So only the very next epoch gets it. The price is a loss when an epoch is skippe
 An update after a lull also waited for a commit, of the shard's clock. The record of lulls covers such a receipt anyway, so that wait is gone.
 
 Every keyed update is now answered ahead of its journal, and so leaves [notes](bugs/K18-a-resent-update-changes-its-place.md). They would have filled their table in seconds, and are now dropped when the commit is through.
-K18's worst case has become wider: after a power cut of a cluster's only region, a key that was answered in the last commit's time is taken as new when it is repeated. That used to need a slow store too.
+That made K18's worst case wider: after a power cut of a cluster's only region, a key that was answered in the last commit's time was taken as new when it was repeated. So a keyed HTTP update waits for its commit again while no other region is in reach.
 
 ## What it gave
 

@@ -1,6 +1,6 @@
 # K18. An HTTP update that is lost and sent again changes its place
 
-**Mended in part:** where a neighbour of the host, or another region, remembers the key.
+**Mended,** but for the cases in which [no server can do better](#what-no-server-can-do).
 
 **Showed** A keyed update is answered as tentative, and is lost with its host. Another update is then made. The first is sent again under its key, and is
 confirmed after the second (promise 3). It was seen with real nodes once, in [run 6 of the check of the promises](../../tests/promises/RESULTS.md#run-6-588ff4e5), where one node was killed while the store was stalled. It broke R3.c, R6.a and R9.
@@ -42,5 +42,23 @@ After a shard has moved, its first such update waits for a round trip to the far
 
 **Found by** The reviewers of `675720e5`, among the limits that its documents admitted.
 
-**Since then** every keyed update is [answered ahead of its journal](../neighbour-memory.md), and outlives its host. Its notes are dropped once it is journaled. The case that is left no longer needs a slow store:
-it is enough that the whole region loses power within a commit's time of the answer, while no other region is in reach.
+**Since then** every keyed update is [answered ahead of its journal](../neighbour-memory.md), and outlives its host. Its notes are dropped once it is journaled. That widened the bug:
+it was enough that the whole region lost power within a commit's time of the answer, while no other region was in reach, as in every cluster of one region.
+
+**Mended again** A keyed update that belongs to no stream now waits for its journal, if no other region is in reach to keep its note and the store is not slow.
+So it outlives the power cut, and keeps its place. `#withNoOtherRegionInReachItKeepsItsPlaceThroughAPowerCut` failed before, and passes.
+The cost is one commit for such an HTTP update, and for the answers of that copy that follow it. Other updates wait for no disk.
+
+## What no server can do
+
+Let the host answer update A, and let all that knows of A then be erased. In a second history A is never sent. Both now get update B, and then A with the same bytes.
+The cluster's state and its input are equal in both, so it does the same in both. Either it applies A after B, which is this bug, or it rejects a new update.
+So it must put A's key beyond the fault's reach *before* it answers, or reject every unknown key for the 15 minutes after each power cut.
+A date on the key would narrow that to keys first sent before the region came back, most of which were only refused in the outage, and are owed a retry.
+
+Beyond a power cut's reach there is only a disk, or another region's acknowledgement, which takes longer. Two cases are left, in which Tern does not wait for either.
+
+| the region loses power before the commit, and | why the answer does not wait |
+| --- | --- |
+| its store is slow or away, and no other region gets the note | Promise 5 demands an answer with neither. |
+| another region seemed in reach, but lost power too, or the link had failed in the last 1.5 s | To cover it, every such update of a healthy cluster would wait for a disk. |

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a copy's tentative answers until the updates that they show would outlive this host: a
- * neighbour has them, or the store.
+ * neighbour has them, or the store. A neighbour is not enough for an update that {@linkplain
+ * UnjournaledKeys#onlyTheStoreCanPlace only the store can place}, unless the store is slow.
  *
  * <p>With no word from a neighbour, they leave all the same if the store proves slow. It does so if
  * it passes a fence check while their commit is overdue. If it too says nothing, the fault may be
@@ -50,6 +51,7 @@ final class TentativeAnswers {
     TailPart.@Nullable Builder unsent;
     boolean offered;
     boolean withNeighbour;
+    boolean needsStore;
 
     boolean overdue;
     boolean checking;
@@ -81,11 +83,12 @@ final class TentativeAnswers {
     }
 
     boolean safe() {
-      return withNeighbour || commit <= journaledCommit;
+      return (withNeighbour && !needsStore) || commit <= journaledCommit;
     }
 
     boolean waitedLongEnough(long nowMs) {
-      return nowMs >= untilMs || (overdue && (storeProvedSlow || shard.lane().slow()));
+      return nowMs >= untilMs
+          || ((overdue || withNeighbour) && (storeProvedSlow || shard.lane().slow()));
     }
 
     void checkStoreIfDue(long nowMs) {
@@ -148,6 +151,11 @@ final class TentativeAnswers {
     }
     if (!attempt.isQuery()) {
       attempt.expose();
+      if (shard.site().unjournaledKeys().onlyTheStoreCanPlace(attempt.call())
+          && !shard.lane().slow()) {
+        newest.needsStore = true;
+        lookSoon();
+      }
       if (attempt.call().weightBytes() + AnswerCodec.payloadBytes(answer) > LIGHT_BYTES) {
         attempt.keepOnly(answer, id);
       }

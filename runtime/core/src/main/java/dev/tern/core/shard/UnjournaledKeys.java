@@ -81,6 +81,16 @@ public final class UnjournaledKeys {
   }
 
   /**
+   * Whether a power cut of this region would leave nothing to keep an update's repeat from taking a
+   * later place: it belongs to no stream, and no other region is in reach to keep a note.
+   */
+  public boolean onlyTheStoreCanPlace(CallMessage.Call update) {
+    return update.position() == null
+        && concern(update)
+        && ownersAbroad(update.actor().shard()).isEmpty();
+  }
+
+  /**
    * Call it before an update gets a tentative answer that has not waited for the journal. Returns
    * the hash that it has noted, or null if the update needs no note.
    */

@@ -67,6 +67,25 @@ final class UnjournaledKeyTest {
     assertThat(ticker.latest(TickerRef.Requests.late(KEY))).isZero();
   }
 
+  /** The store has been quick, and the power goes in the moment of the answer. */
+  @Test
+  void withNoOtherRegionInReachItKeepsItsPlaceThroughAPowerCut() {
+    Request first = ticker.tick(true);
+    SimLinks.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
+    world.runForMs(5000);
+    delayCommits();
+    assertThat(overHttp(first, false)).isInstanceOf(Answer.Tentative.class);
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    ticker.cluster.links().remove(partition);
+    world.runForMs(30_000);
+
+    assertThat(overHttp(ticker.tick(true), true)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(overHttp(first, true)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(ticker.latest(TickerRef.Requests.late(KEY))).isZero();
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(2);
+  }
+
   /** The first host may yet journal it. */
   @Test
   void theRegionThatKeepsANoteStillTakesTheKeyItself() {
@@ -138,6 +157,13 @@ final class UnjournaledKeyTest {
     ticker.near.nodes().forEach(SimNode::crash);
     ticker.near.nodes().forEach(SimNode::start);
     ticker.cluster.links().remove(stall);
+  }
+
+  /** For too short a time to make the store count as slow. */
+  private void delayCommits() {
+    ticker.cluster.links().loseBehindCuts();
+    SimLinks.Cut delay = storeGoesAway(0);
+    world.after(20 * World.MS, () -> ticker.cluster.links().remove(delay));
   }
 
   private SimLinks.Cut storeGoesAway(int forMs) {
