@@ -145,14 +145,11 @@ public final class Transport implements AutoCloseable {
    * @param arrivals takes each new channel on the accepting thread, before it belongs to any loop;
    *     see {@link Endpoint#adopt}
    */
-  public synchronized Channel accept(InetSocketAddress bind, Consumer<Channel> arrivals) {
-    if (acceptor == null) {
-      acceptor = new TurnLoop("tern-accept", sockets.ioHandlers(), () -> {});
-    }
+  public Channel accept(InetSocketAddress bind, Consumer<Channel> arrivals) {
     ChannelFactory<ServerChannel> ports = sockets::newServerChannel;
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(acceptor)
+            .group(acceptor())
             .channelFactory(ports)
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(
@@ -177,6 +174,14 @@ public final class Transport implements AutoCloseable {
           new IOException(bound.cause()));
     }
     return bound.channel();
+  }
+
+  /** Its thread takes this lock to start a relay, so nobody may wait for it with the lock held. */
+  private synchronized TurnLoop acceptor() {
+    if (acceptor == null) {
+      acceptor = new TurnLoop("tern-accept", sockets.ioHandlers(), () -> {});
+    }
+    return acceptor;
   }
 
   /** Sends what is queued if the sockets take it at once, and stops every thread. */
