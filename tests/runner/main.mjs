@@ -39,6 +39,8 @@ const USAGE = `Usage: ./tern test                    builds and lints, and runs 
 const SHORT_JOB_S = 15;
 /** On two cores, the longest of these gets a part of one. */
 const VIRTUAL_TIME_LIMIT_MS = 80 * 60_000;
+/** These expect a user's first call to succeed on fifteen cold nodes, so no other cluster runs beside them. */
+const RUN_ALONE = new Set(['TutorialIT']);
 const SLOWEST_SHOWN = 15;
 const SECONDS = new Map(readFileSync(join(ROOT, RUNNER_MODULE, 'seconds.txt'), 'utf8').split('\n')
   .map((line) => line.split(' ')).map(([seconds, name]) => [name, Number(seconds)]));
@@ -74,7 +76,9 @@ async function runAll(/** @type {Job[]} */ jobs, /** @type {string} */ logs) {
   const outcomes = [];
   const machine = thisMachine();
   const longestFirst = [...jobs].sort((a, b) => expectedS(b) - expectedS(a));
-  const [real, virtual] = [longestFirst.filter((job) => !job.virtual), longestFirst.filter((job) => job.virtual)];
+  const alone = longestFirst.filter((job) => RUN_ALONE.has(job.name));
+  const real = longestFirst.filter((job) => !job.virtual && !alone.includes(job));
+  const virtual = longestFirst.filter((job) => job.virtual);
 
   async function run(/** @type {Lane} */ lane, /** @type {Job} */ job, /** @type {string[]} */ prefix) {
     const [startMs, log] = [Date.now(), join(logs, `${job.name}.log`)];
@@ -85,7 +89,7 @@ async function runAll(/** @type {Job[]} */ jobs, /** @type {string} */ logs) {
   }
 
   const drain = (/** @type {Job[]} */ queue, /** @type {Machine} */ on, prefix = boundTo(on)) =>
-    Promise.all(Array.from({ length: lanesOf(on, queue === virtual) }, async () => {
+    Promise.all(Array.from({ length: queue === alone ? 1 : lanesOf(on, queue === virtual) }, async () => {
       const lane = new Lane();
       while (queue[0]) {
         const warm = expectedS(queue[0]) < SHORT_JOB_S ? queue.findIndex((job) => lane.isWarmFor(job)) : -1;
@@ -93,15 +97,16 @@ async function runAll(/** @type {Job[]} */ jobs, /** @type {string} */ logs) {
       }
       await lane.close();
     }));
-  const inTurn = (/** @type {Job[]} */ first, /** @type {Job[]} */ second, /** @type {Machine} */ on) =>
-    drain(first, on).then(() => drain(second, on));
+  async function inTurn(/** @type {Job[][]} */ queues, /** @type {Machine} */ on) {
+    for (const queue of queues) await drain(queue, on);
+  }
 
   const parts = split(machine);
-  if (real.length === 0 || virtual.length === 0 || machine.cpus.length === 0) await inTurn(virtual, real, machine);
+  if (real.length === 0 || virtual.length === 0 || machine.cpus.length === 0) await inTurn([virtual, alone, real], machine);
   // Whichever pool ends first, its cores then help the other.
-  else if (parts) await Promise.all([inTurn(real, virtual, parts[0]), inTurn(virtual, real, parts[1])]);
+  else if (parts) await Promise.all([inTurn([alone, real, virtual], parts[0]), inTurn([virtual, real], parts[1])]);
   // Real processes mostly wait, and a small machine has no cores to leave idle meanwhile.
-  else await Promise.all([drain(real, machine), drain(virtual, machine, WHEN_IDLE)]);
+  else await Promise.all([inTurn([alone, real], machine), drain(virtual, machine, WHEN_IDLE)]);
   return outcomes;
 }
 
