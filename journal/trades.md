@@ -37,6 +37,25 @@ A coordinator that is itself held by an older trade lets go of its voters. That 
 A backup reads shards at different moments. While it runs, letters wait. A trade cannot wait, since it holds actors, so it fails. That is the worst limit of this design.
 To lift it, a backup would need to note the trades that were decided while it ran, and hold their changes.
 
+## A lost region
+
+At first a coordinator forgot a trade once all had applied it. A restore then took one actor back, the others kept their parts, and nobody could even say which trades those were.
+
+| option | result |
+| --- | --- |
+| Report the holds whose coordinator went back | It finds only the trades in flight. Nearly all torn trades had long ended. Not built. |
+| A table of recent partners in each header | Each later update would carry it, and an auction house overflows any bound. Not built. |
+| A log for each shard, which stays where it was written | Cheap to trim. But two players trade in one region, one moves away, and the region is lost with the only record. Not built. |
+| Undo the survivors' parts | They have been confirmed and built on, and no update has an inverse. |
+| Store each part's delta | It fits only the very state that it was made from, which is lost. |
+| A record of the whole trade among each actor's stored outcomes | Chosen. Moves, leaves, backups and expiry already handle those. |
+
+A part is missing if its generation and version are later than those of the restored state. Versions alone repeat after a restore, and dates can be wrong.
+It is run again in the batch that installs the actor, so an interrupted restore cannot run it twice. A first draft ran it after `install`, which had already woken the waiting calls: an `Inquiry` among them would have dropped a committed hold.
+A restored coordinator takes the decision back, so a voter that never heard it follows one that did.
+
+The price is a row for each part, for a week, which the sweep of outcomes reads every ten minutes. If trades come to fill the store, give the rows a range of their own, in order of time.
+
 ## Measured
 
 The sample's `Player.trade` over HTTP with an idempotency key, one caller, after 15 s of warming. All nodes and the caller shared three cores of a busy machine.

@@ -8,6 +8,6 @@
 
 **Fix** The reader applies a hold whose ticket the coordinator has in the backup. Trades now come before letters in a header, so that it can find them.
 
-**Left** A backup that lacks the coordinator's region cannot tell, and shows the voter without its part.
+A backup that lacks the coordinator's region cannot tell. `tern export` then names the voter, and `tern restore-actor` refuses it.
 
 **Test** `RestoredTradesTest#aReaderFindsAHeldPartIfItsTradeWasMade` failed before.

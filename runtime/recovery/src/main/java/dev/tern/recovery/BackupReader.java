@@ -42,6 +42,28 @@ public record BackupReader(BackupFolder folder, BackupManifest manifest) {
     return latest.values().stream().map(Holding::row).filter(ActorRow::exists).toList();
   }
 
+  /**
+   * Those of a shard's actors that are held by a trade whose first actor is not in the backup. The
+   * trade may have been made, and their rows lack their parts of it.
+   */
+  public List<ActorId> undecided(int shard, ScanRange range) {
+    return manifest.isComplete()
+        ? List.of()
+        : folder.read(manifest, shard).stream()
+            .flatMap(
+                snapshot ->
+                    snapshot
+                        .sightings()
+                        .filter(it -> it.holdsState() && range.includes(it.actor()))
+                        .map(LocationReport::actor)
+                        .filter(
+                            it ->
+                                snapshot.trades(it).heldBy() instanceof ActorId first
+                                    && tradesOf(first).findAny().isEmpty()))
+            .distinct()
+            .toList();
+  }
+
   /** An actor as a restore would leave it: with its part of a trade that it had yet to hear of. */
   private ActorRow settledRow(ShardBackup snapshot, ActorId actor) {
     ActorRow stored = snapshot.row(actor);

@@ -50,11 +50,15 @@ public final class Restore {
     }
   }
 
+  /** No actor is back until all are searched, and most send next to nothing. */
+  private static final int SHARDS_SEARCHED_AT_ONCE = 256;
+
   private final RecoveryClient envoy;
   private final String cluster;
   private final List<Source> newestFirst;
   private final String heir;
   private final Set<String> givenUp;
+  private final TradeLedger trades = new TradeLedger();
   private boolean acceptsLoss;
   private Tally tally = Tally.NONE;
 
@@ -93,8 +97,14 @@ public final class Restore {
         .amend(this::begin, this::withBackedUpSchemas)
         .thenCompose(
             frozen ->
-                ShardSweep.run(
-                        envoy.loop(), "restore", shard -> settle(frozen, shard, progress), progress)
+                findTrades(frozen, progress)
+                    .thenCompose(
+                        _ ->
+                            ShardSweep.run(
+                                envoy.loop(),
+                                "restore",
+                                shard -> settle(frozen, shard, progress),
+                                progress))
                     .thenCompose(_ -> envoy.amend(latest -> end(frozen, latest))))
         .thenApply(_ -> tally);
   }
@@ -297,6 +307,26 @@ public final class Restore {
     }
   }
 
+  /** The actors of a trade lie in different shards, so all are read before any is settled. */
+  private CompletableFuture<Void> findTrades(Topology frozen, Consumer<String> progress) {
+    if (goBackTogether(frozen)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    progress.accept("Looking for trades of the last week that the backups lack.");
+    return ShardSweep.run(
+        envoy.loop(),
+        "find the trades of",
+        SHARDS_SEARCHED_AT_ONCE,
+        shard -> {
+          newestFirst.stream()
+              .flatMap(it -> it.folder().read(it.manifest(), shard).stream())
+              .flatMap(ShardBackup::tradeRecords)
+              .forEach(trades::add);
+          return trades.askSurvivors(envoy, frozen, shard);
+        },
+        _ -> {});
+  }
+
   /** A survivor's backup counts too: it holds the actors that moved to a lost region later. */
   private CompletableFuture<Void> settle(Topology frozen, int shard, Consumer<String> progress) {
     ShardRestore settlement =
@@ -307,6 +337,7 @@ public final class Restore {
           .read(source.manifest(), shard)
           .forEach(snapshot -> settlement.consider(snapshot, source.manifest()));
     }
+    trades.of(shard).forEach(settlement::consider);
     return settlement.carryOut().thenAccept(found -> tally = tally.plus(found));
   }
 

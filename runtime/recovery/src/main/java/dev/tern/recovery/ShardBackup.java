@@ -165,6 +165,14 @@ final class ShardBackup {
     return ActorRow.of(held, version(held), LiveState.isDeleted(state), state);
   }
 
+  Stream<Store.Entry> tradeRecords() {
+    return under(StoreKeys.memories()).filter(it -> StoreKeys.isTrade(it.key()));
+  }
+
+  Stream<Store.Entry> tradeRecords(ActorId actor) {
+    return under(StoreKeys.trades(actor));
+  }
+
   StoredTrades trades(ActorId held) {
     return OwnershipHeader.tradesIn(image(held).header());
   }

@@ -11,8 +11,11 @@ import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
 import dev.tern.core.store.Store;
+import dev.tern.core.trade.StoredTrades;
+import dev.tern.core.trade.TradeRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,6 +67,7 @@ final class ShardRestore {
     final Topology.Region region;
     final List<Store.Entry> memories = new ArrayList<>();
     final List<ShardMessage.Handover> actors = new ArrayList<>();
+    final List<RecoveryRequest.Redo> traders = new ArrayList<>();
     final List<ShardMessage.Moved> pointers = new ArrayList<>();
 
     /** Those whose sequencers it has, or is to have. */
@@ -86,6 +90,7 @@ final class ShardRestore {
   private final Topology.Region lost;
   private final Witness heir;
   private final Map<ActorId, Dossier> dossiers = new LinkedHashMap<>();
+  private final Map<ActorId, List<TradeRecord>> traded = new HashMap<>();
   private Restore.Tally tally = Restore.Tally.NONE;
 
   /**
@@ -139,11 +144,24 @@ final class ShardRestore {
     }
   }
 
+  /** A trade may be all that is known of an actor that was created in a lost region. */
+  void consider(ActorId actor, List<TradeRecord> trades) {
+    for (TradeRecord trade : trades) {
+      Location at = trade.shareOf(actor).votedAt();
+      if (topology.is(topology.successor(at.region()), Topology.Standing.RECOVERING)) {
+        LocationReport sighting = new LocationReport(actor, LocationReport.Kind.POINTER, at);
+        dossierOf(sighting).past.add(sighting);
+      }
+    }
+    traded.put(actor, trades);
+  }
+
   /** Actors go in before any pointer to them, so that a repeat finds whatever is pointed at. */
   CompletableFuture<Restore.Tally> carryOut() {
     return ShardSweep.together(survivors, this::survey)
         .thenRun(() -> dossiers.forEach(this::decide))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installActors))
+        .thenCompose(_ -> ShardSweep.together(survivors, this::installTraders))
         .thenCompose(_ -> ShardSweep.together(survivors, this::settleCopies))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installPointers))
         .thenApply(_ -> tally);
@@ -217,7 +235,8 @@ final class ShardRestore {
         Witness home = homeFor(relic);
         Location at = lastKnown.restoredIn(home.region.id(), topology.era());
         relic.snapshot().outcomes(relic.sighting(), at.era()).forEach(home.memories::add);
-        home.actors.add(relic.snapshot().handover(actor, at));
+        relic.snapshot().tradeRecords(actor).forEach(home.memories::add);
+        revive(relic, home, at);
         home.copies.addAll(copiesToSettle(dossier));
         tally = tally.plus(new Restore.Tally(1, 0, 0));
         publish(actor, dossier, at);
@@ -227,12 +246,43 @@ final class ShardRestore {
         tally = tally.plus(new Restore.Tally(1, 0, 0));
         publish(actor, dossier, lastKnown.restoredIn(heir.region.id(), topology.era()));
       }
+      case RestoreDecision.Stranded(Location lastKnown)
+          when traded.get(actor) instanceof List<TradeRecord> trades -> {
+        var missed = new MissedTrades(actor, trades, Location.UNKNOWN, 0, StoredTrades.NONE);
+        missed.report(progress);
+        heir.traders.add(new RecoveryRequest.Redo(heir.session, actor, null, missed.toRedo()));
+        tally = tally.plus(new Restore.Tally(0, 0, 1));
+        publish(actor, dossier, lastKnown.restoredIn(heir.region.id(), topology.era()));
+      }
       case RestoreDecision.Stranded(Location lastKnown) -> {
         // A trail that ends in a lost region lets the heir create the actor when it is called.
         tally = tally.plus(new Restore.Tally(0, 0, 1));
         publish(actor, dossier, lastKnown.restoredIn(lost.id(), topology.era()));
       }
     }
+  }
+
+  private void revive(Relic relic, Witness home, Location at) {
+    ActorId actor = relic.sighting().actor();
+    ShardBackup from = relic.snapshot();
+    var missed =
+        new MissedTrades(
+            actor,
+            traded.getOrDefault(actor, List.of()),
+            relic.sighting().location(),
+            from.version(actor),
+            from.trades(actor));
+    missed.report(progress);
+    if (missed.toRedo().isEmpty()) {
+      home.actors.add(from.handover(actor, at));
+    } else {
+      home.traders.add(
+          new RecoveryRequest.Redo(home.session, actor, from.handover(actor, at), missed.toRedo()));
+    }
+  }
+
+  private CompletableFuture<Void> installTraders(Witness witness) {
+    return inTurn(witness.traders, it -> envoy.ask(witness.region, shard, it));
   }
 
   /**

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.data.ScanRange;
+import dev.tern.core.effects.DeadLetter;
+import dev.tern.core.effects.DeadLetterOrder;
+import dev.tern.core.effects.DeadLetterOrder.Action;
 import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.trades.Merchant;
@@ -18,17 +22,25 @@ import dev.tern.testkit.world.SimLinks;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup reads shards at different moments, and must hold each trade whole or not at all. */
 final class RestoredTradesTest {
   private static final int MERCHANTS = 200;
+  private static final int WEST = 0;
+  private static final int EAST = 1;
+  private static final int SOUTH = 2;
+  private static final ScanRange ALL =
+      new ScanRange(MerchantType.INSTANCE.id(), new byte[0], true, new byte[0]);
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
@@ -128,6 +140,191 @@ final class RestoredTradesTest {
 
     assertThat(List.of(gold(reader, 0), gold(reader, 1)))
         .isEqualTo(made ? List.of(70L, 130L) : List.of(100L, 100L));
+    assertThat(reader.undecided(idOf(1).shard(), ALL)).isEmpty();
+    BackupReader ofEast = BackupReader.open(drill.backUp(folder.resolve("east"), "east"));
+    assertThat(ofEast.undecided(idOf(1).shard(), ALL)).containsExactly(idOf(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "3, false"})
+  void aRegionThatIsLostAmidTradesAndMovesLeavesNoneTorn(
+      long seed, boolean hasBackup, @TempDir Path folder) {
+    Drill drill = withMerchants(new Drill(seed, "tern", 0, "west", "east", "south"));
+    Random random = new Random(seed);
+    int merchants = 90;
+    IntStream.range(0, merchants).forEach(i -> create(drill, drill.regionNames().get(i % 3), i));
+    BackupFolder backup = drill.backUp(folder.resolve("backup"));
+    for (int deal = 1; deal <= 300; deal++) {
+      int[] three = random.ints(0, merchants).distinct().limit(3).toArray();
+      var caller = drill.client(drill.regionNames().get(random.nextInt(3))).caller();
+      caller.call(deal(deal, 1, three), _ -> {});
+      if (deal % 5 == 0) {
+        caller.call(MerchantRef.Requests.holdings("m" + three[1]).withMoveHere(), _ -> {});
+      }
+      if (deal == 280) {
+        // Of two voters, only one will hear the decision.
+        drill.silence("south", "east");
+      }
+      drill.world.runForMs(25);
+    }
+
+    lose(drill, "south");
+    drill.restore("west", hasBackup ? new BackupFolder[] {backup} : new BackupFolder[0]);
+
+    Map<Long, Long> partsByDeal =
+        IntStream.range(0, merchants)
+            .boxed()
+            .flatMap(i -> holdings(drill, "west", "m" + i).deals().stream())
+            .filter(deal -> deal > 0)
+            .collect(Collectors.groupingBy(deal -> deal, Collectors.counting()));
+    assertThat(partsByDeal.values()).hasSizeGreaterThan(50).containsOnly(3L);
+    assertThat(drill.restoreProgress).anyMatch(it -> it.endsWith("is run again."));
+  }
+
+  @Test
+  void aVoterThatNeverHeardALostCoordinatorFollowsOneThatDid(@TempDir Path folder) {
+    Drill drill = withOneInEachRegion();
+    BackupFolder backup = drill.backUp(folder.resolve("backup"));
+    decideUnheardInEast(drill, deal(1, 30, SOUTH, EAST, WEST));
+
+    lose(drill, "south");
+    drill.restore("west", backup);
+
+    assertThat(golds(drill)).containsExactly(130L, 130L, 40L);
+  }
+
+  @Test
+  void aVoterIsFreedIfOnlyItsLostCoordinatorKnewTheDecision() {
+    Drill drill = withOneInEachRegion();
+    decideUnheardInEast(drill, deal(1, 30, SOUTH, EAST));
+
+    lose(drill, "south");
+    drill.restore("west");
+
+    assertThat(golds(drill)).containsOnly(100L);
+  }
+
+  @Test
+  void aRestoredHoldIsAppliedThoughItsCoordinatorHasForgottenIt(@TempDir Path folder) {
+    Drill drill = withOneInEachRegion();
+    SimLinks.Cut cut = decideUnheardInEast(drill, deal(1, 30, SOUTH, EAST));
+    BackupFolder backup = drill.backUp(folder.resolve("backup"));
+    drill.cluster.links().remove(cut);
+    drill.world.runForMs(5000);
+    confirm(drill, deal(2, 130, EAST, WEST));
+
+    lose(drill, "east");
+    drill.restore("west", backup);
+
+    assertThat(golds(drill)).containsExactly(230L, 0L, 70L);
+    assertThat(holdings(drill, "west", Merchant.NOTARY).attested())
+        .containsExactlyInAnyOrder(1L, 1L, 2L, 2L);
+  }
+
+  @Test
+  void aPartIsRunAgainOnlyInTheRestoresThatLackIt(@TempDir Path folder) {
+    Drill drill = withOneInEachRegion();
+    BackupFolder before = drill.backUp(folder.resolve("before"));
+    confirm(drill, deal(1, 30, SOUTH, EAST));
+    lose(drill, "south");
+    drill.rejoin("south");
+    drill.restore("west", before);
+    BackupFolder after = drill.backUp(folder.resolve("after"), "south");
+
+    // Only the actor whose part was run again now has a record of the trade.
+    lose(drill, "east");
+    drill.restore("west", before);
+    lose(drill, "south");
+    drill.restore("west", before, after);
+
+    assertThat(golds(drill)).containsExactly(100L, 130L, 70L);
+  }
+
+  @Test
+  void aPartThatNoLongerFitsIsADeadLetterThatCanBeRetried(@TempDir Path folder) {
+    Drill drill = withOneInEachRegion();
+    int neighbour = 3;
+    create(drill, "south", neighbour);
+    BackupFolder backup = drill.backUp(folder.resolve("backup"));
+    confirm(drill, deal(1, 50, neighbour, SOUTH));
+    confirm(drill, deal(2, 150, SOUTH, EAST));
+
+    lose(drill, "south");
+    drill.restore("west", backup);
+
+    assertThat(drill.restoreProgress)
+        .filteredOn(it -> it.startsWith("Trade"))
+        .singleElement()
+        .asString()
+        .endsWith("of 'm2', 'm1': the part of 'm2' is run again.");
+    assertThat(order(drill, Action.LIST).letters())
+        .extracting(DeadLetter::cause)
+        .containsExactly(DeadLetter.Cause.RESTORED);
+    confirm(drill, deal(3, 50, WEST, SOUTH));
+    assertThat(order(drill, Action.RETRY).letters()).isEmpty();
+    assertThat(golds(drill)).containsExactly(50L, 250L, 0L);
+  }
+
+  private static Drill withOneInEachRegion() {
+    Drill drill = withMerchants(new Drill(1, "tern", 0, "west", "east", "south"));
+    IntStream.of(WEST, EAST, SOUTH).forEach(i -> create(drill, drill.regionNames().get(i), i));
+    drill.call("west", MerchantRef.Requests.dealAlone(Merchant.NOTARY, 0).withMoveHere());
+    return drill;
+  }
+
+  /** The first merchant pays each of the others. */
+  private static Request deal(long number, long price, int... merchants) {
+    List<Leg> legs =
+        IntStream.of(merchants)
+            .mapToObj(
+                it ->
+                    new Leg(
+                        "m" + it, it == merchants[0] ? price * (1 - merchants.length) : price, 0))
+            .toList();
+    return MerchantRef.Requests.deal(legs.getFirst().merchant(), number, legs);
+  }
+
+  private static void confirm(Drill drill, Request deal) {
+    assertThat(drill.call("west", deal).getFirst()).isInstanceOf(Answer.Confirmed.class);
+    drill.world.runForMs(2000);
+  }
+
+  private static SimLinks.Cut decideUnheardInEast(Drill drill, Request deal) {
+    SimLinks.Cut cut =
+        (from, to) ->
+            from.region().equals("south")
+                && to.region().equals("east")
+                && drill.cluster.count(HostStats.Event.TRADE_MADE) > 0;
+    drill.cluster.links().add(cut);
+    drill.client("south").caller().call(deal, _ -> {});
+    drill.world.runForMs(4000);
+    assertThat(drill.call("east", MerchantRef.Requests.holdings("m" + EAST)).getFirst())
+        .isInstanceOf(Answer.Refused.class);
+    return cut;
+  }
+
+  private static void lose(Drill drill, String region) {
+    drill.await(drill.powerOff(region));
+    drill.declareLost(region);
+  }
+
+  private static DeadLetterOrder.Report order(Drill drill, Action action) {
+    List<Answer> answers = new ArrayList<>();
+    Request order =
+        new DeadLetterOrder(action, 0, Long.MAX_VALUE)
+            .toRequest(MerchantType.INSTANCE, "m" + SOUTH);
+    drill.region("west").nodes().getFirst().call(order, answers::add);
+    drill.world.runForMs(3000);
+    return DeadLetterOrder.Report.of(
+        requireNonNull(((Answer.Confirmed) answers.getLast()).result()));
+  }
+
+  private static void create(Drill drill, String region, int merchant) {
+    drill.call(region, MerchantRef.Requests.dealAlone("m" + merchant, 0).withMoveHere());
+  }
+
+  private static List<Long> golds(Drill drill) {
+    return IntStream.of(WEST, EAST, SOUTH).mapToObj(i -> gold(drill, "west", i)).toList();
   }
 
   private static ActorId idOf(int merchant) {
@@ -152,18 +349,18 @@ final class RestoredTradesTest {
   }
 
   private static long gold(Drill drill, String region, int merchant) {
-    Answer answer = drill.call(region, MerchantRef.Requests.holdings("m" + merchant)).getFirst();
+    return holdings(drill, region, "m" + merchant).gold();
+  }
+
+  private static Merchant.Holdings holdings(Drill drill, String region, String merchant) {
+    Answer answer = drill.call(region, MerchantRef.Requests.holdings(merchant)).getFirst();
     assertThat(answer).isInstanceOf(Answer.Confirmed.class);
-    return MerchantType.HOLDINGS
-        .decode(requireNonNull(((Answer.Confirmed) answer).result()))
-        .gold();
+    return MerchantType.HOLDINGS.decode(requireNonNull(((Answer.Confirmed) answer).result()));
   }
 
   private static long gold(BackupReader reader, int merchant) {
     ActorId id = idOf(merchant);
-    return reader
-        .rows(id.shard(), new ScanRange(id.type(), new byte[0], true, new byte[0]))
-        .stream()
+    return reader.rows(id.shard(), ALL).stream()
         .filter(it -> it.actor().equals(id))
         .mapToLong(it -> MerchantType.INSTANCE.readState(new Input(it.state())).holdings().gold())
         .sum();

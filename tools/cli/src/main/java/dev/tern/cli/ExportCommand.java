@@ -3,6 +3,7 @@ package dev.tern.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tern.api.spi.ActorType;
+import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
 import dev.tern.core.data.ScanRange;
@@ -113,13 +114,18 @@ final class ExportCommand implements Callable<Integer> {
     }
     if (!manifest.omitted().isEmpty() || manifest.inTransit() > 0) {
       System.err.printf(
-          "The backup lacks the regions %s, and %d actors that kept moving.%n",
+          "The backup lacks the regions %s, and %d actors that kept moving. Their parts of trades are not shown.%n",
           manifest.omitted(), manifest.inTransit());
     }
     ScanRange range = new ScanRange(type.id(), prefix.getBytes(UTF_8), !noState, new byte[0]);
     StateJson json = new StateJson(type, manifest.topology().schemas(), !noState);
     String scope = "%08x.".formatted(List.of(manifest.digests(), type.id(), prefix).hashCode());
     for (int shard = firstShard(scope); shard < Limits.SHARDS; ) {
+      for (ActorId held : reader.undecided(shard, range)) {
+        System.err.printf(
+            "'%s' is shown without its part of a trade that an absent region decides.%n",
+            held.key());
+      }
       byte[] lines = json.lines(reader.rows(shard++, range));
       output.write(
           lines, shard < Limits.SHARDS ? scope + shard : null, (double) shard / Limits.SHARDS);

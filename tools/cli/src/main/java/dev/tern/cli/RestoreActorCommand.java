@@ -101,6 +101,10 @@ final class RestoreActorCommand implements Callable<Integer> {
 
   private static ActorRow find(BackupReader reader, ActorId actor) {
     ScanRange range = new ScanRange(actor.type(), actor.key().getBytes(UTF_8), true, new byte[0]);
+    if (reader.undecided(actor.shard(), range).contains(actor)) {
+      throw new LocalClusterException(
+          "The actor was in a trade, and the backup lacks the region that decided it. Use another.");
+    }
     return reader.rows(actor.shard(), range).stream()
         .filter(it -> it.actor().equals(actor))
         .findAny()

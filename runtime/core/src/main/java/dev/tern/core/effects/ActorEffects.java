@@ -13,6 +13,7 @@ import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.EffectTimeSlice;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.state.Effect;
 import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
@@ -20,6 +21,7 @@ import dev.tern.core.state.LetterBudgetCharges;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StopCause;
 import dev.tern.core.trade.TradeMessage;
+import dev.tern.core.trade.TradeRecord;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -63,6 +65,9 @@ public final class ActorEffects {
 
     /** Keeps the outcome of a named call. The header must be saved in the same turn. */
     void remember(CallMessage.Call call, Answer outcome);
+
+    /** The same for any memory that is to go where the actor goes. */
+    void remember(byte[] key, StoredOutcome memory);
   }
 
   /** From here on, callers' updates that would add more are refused. */
@@ -316,6 +321,13 @@ public final class ActorEffects {
     dead.doubt();
     own.doubtOverdue();
     agenda.resetAlarm(1);
+    pursue();
+  }
+
+  /** Gives such an actor its parts of the trades that it has missed, in order, and saves it. */
+  public void redo(List<TradeRecord> missed) {
+    trades().redo(missed, it -> mailbag.rejected(it, DeadLetter.Cause.RESTORED));
+    save();
     pursue();
   }
 

@@ -17,19 +17,24 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.state.Delta;
 import dev.tern.core.state.Effect;
+import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StopCause;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.trade.TradeCoordinator;
 import dev.tern.core.trade.TradeMessage;
 import dev.tern.core.trade.TradeParticipant;
+import dev.tern.core.trade.TradeRecord;
 import dev.tern.core.trade.TradingActor;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +47,9 @@ final class ActorTrades implements TradingActor {
 
   /** A hold is in the header, which must fit a batch beside the state. */
   private static final int MOST_CHANGED_BYTES = 1 << 20;
+
+  /** A restored actor's parts run in one turn, which must not cost its loop its shards. */
+  private static final long LONGEST_REDO_NANOS = 100_000_000;
 
   private static final Answer CHANGES_TOO_MUCH =
       new Answer.Rejected(
@@ -195,19 +203,7 @@ final class ActorTrades implements TradingActor {
 
   @Override
   public Answer rehearse(TradeMessage.Prepare prepare) {
-    TradePart part = prepare.part();
-    if (objectionTo(part.method()) instanceof Answer objection) {
-      return objection;
-    }
-    var turn =
-        new LetterRunner.Turn(
-            prepare.coordinator(),
-            prepare.round() >>> 2,
-            part.method(),
-            part.arguments(),
-            prepare.player(),
-            ActorEffects.ROOM_BYTES - effects.weightBytes());
-    Answer answer = new LetterRunner(shard, id(), seat).runForCaller(turn);
+    Answer answer = run(prepare.part(), prepare.coordinator(), prepare.round(), prepare.player());
     if (!(answer instanceof Answer.Confirmed)) {
       return answer;
     }
@@ -228,19 +224,83 @@ final class ActorTrades implements TradingActor {
   }
 
   @Override
-  public void apply(byte[] change) {
+  public void apply(byte[] change, TradeRecord trade) {
+    change(change, UnaryOperator.identity());
+    keep(trade);
+    save();
+  }
+
+  @Override
+  public TradeRecord.Share shareOf(TradePart part, long ticket) {
+    return new TradeRecord.Share(part, seat.location(), seat.savedVersion() + 1, ticket);
+  }
+
+  /**
+   * Gives an actor that has gone back in time its parts of later trades. Save it next.
+   *
+   * @param doubted takes each part that fails now, and each letter that one may have sent before
+   */
+  void redo(List<TradeRecord> missed, Consumer<Send> doubted) {
+    UnaryOperator<List<Effect>> withoutLetters =
+        asked -> {
+          asked.stream().filter(Send.class::isInstance).map(Send.class::cast).forEach(doubted);
+          return asked.stream().filter(it -> !(it instanceof Send)).toList();
+        };
+    long beganNanos = shard.site().loop().nanos();
+    for (TradeRecord trade : missed) {
+      TradeRecord.Share own = trade.shareOf(id());
+      if (participant.releaseFor(trade) instanceof byte[] held) {
+        change(held, withoutLetters);
+      } else if (own.canRunAgain()) {
+        if (shard.site().loop().nanos() - beganNanos < LONGEST_REDO_NANOS && runAgain(trade)) {
+          effects.take(withoutLetters.apply(seat.live().takeEffects()), seat.live());
+        } else {
+          doubted.accept(new Send(id(), own.part().method(), own.part().arguments(), null, ""));
+        }
+      }
+      keep(trade);
+      if (trade.shares().getFirst().actor().equals(id())) {
+        coordinator.announce(trade);
+      }
+    }
+  }
+
+  private boolean runAgain(TradeRecord trade) {
+    TradePart part = trade.shareOf(id()).part();
+    return run(part, trade.shares().getFirst().actor(), trade.round(), "")
+        instanceof Answer.Confirmed;
+  }
+
+  private Answer run(TradePart part, ActorId first, long round, String player) {
+    if (objectionTo(part.method()) instanceof Answer objection) {
+      return objection;
+    }
+    long roomBytes = ActorEffects.ROOM_BYTES - effects.weightBytes();
+    return new LetterRunner(shard, id(), seat)
+        .runForCaller(
+            new LetterRunner.Turn(
+                first, round >>> 2, part.method(), part.arguments(), player, roomBytes));
+  }
+
+  private void keep(TradeRecord trade) {
+    Answer kept = new Answer.Confirmed(0, trade.toBytes());
+    seat.remember(
+        StoreKeys.trade(id(), trade.round()),
+        new StoredOutcome(shard.clockS(), TradePart.METHOD, kept, 0, StoredOutcome.Term.LASTING));
+  }
+
+  private void change(byte[] change, UnaryOperator<List<Effect>> filter) {
     Input in = new Input(change);
     long version = in.readVarLong();
     if (version == seat.savedVersion() + 1) {
       seat.resetLive(Delta.apply(seat.savedState(), in), version);
-      effects.take(in.readList(Effect::readAny), seat.live());
+      effects.take(filter.apply(in.readList(Effect::readAny)), seat.live());
     } else {
       Check.that(type.instances() == Instances.MULTI, "an actor changed while a trade held it");
       LOG.error(
           "{} became multi-instance while a trade held it, and lacks its part; mend it by hand",
           describe(id()));
     }
-    save();
   }
 
   @Override

@@ -20,7 +20,8 @@ public record DeadLetter(long number, long failedMs, Cause cause, Send letter) {
     UNFIT("its method was dropped, its arguments do not fit, or it made the state too large"),
     NO_REGION("its receiver's key names a region that had not joined"),
     HELD("reminders like it had to be stopped; it runs when their quarantine ends"),
-    RESTORED("its sender went back in a restore, and it may have had its turn before that");
+    RESTORED(
+        "its sender went back in a restore, and it may have had its turn before that, or is its missing part of a trade");
 
     private static final Cause[] ALL = values();
     private final String phrase;

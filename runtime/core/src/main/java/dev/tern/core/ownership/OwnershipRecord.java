@@ -25,6 +25,7 @@ import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.sight.ActorInspection;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
+import dev.tern.core.trade.TradeRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -85,6 +86,10 @@ public final class OwnershipRecord extends Activation {
 
   /** Makes this the home of an actor that no other region holds any more, unless it has been. */
   public void install(ShardMessage.Handover arrival) {
+    install(arrival, () -> {});
+  }
+
+  private void install(ShardMessage.Handover arrival, Runnable beforeCalls) {
     Input header = new Input(arrival.header());
     long generation = OwnershipHeader.read(header).location().generation();
     if (hasHad(generation)) {
@@ -107,18 +112,32 @@ public final class OwnershipRecord extends Activation {
     }
     site.stats().add(HostStats.Event.HANDOVER_TAKEN);
     announce();
+    beforeCalls.run();
     found();
   }
 
-  /** The same for an actor that goes back in time, while those that it writes to may not. */
-  public void installDoubtingEffects(ShardMessage.Handover arrival) {
-    Location before = location;
-    boolean occupiedBefore = occupied();
-    install(arrival);
-    if ((!occupiedBefore || !location.equals(before))
-        && affairs() instanceof ActorEffects affairs) {
+  /**
+   * The same for an actor that goes back in time, while those that it writes to may not.
+   *
+   * @param arrival null if it starts afresh
+   * @param missed the trades whose parts it must have before any call sees it
+   */
+  public void installDoubtingEffects(
+      ShardMessage.@Nullable Handover arrival, List<TradeRecord> missed) {
+    if (arrival == null) {
+      create(true, () -> catchUp(missed));
+    } else {
+      install(arrival, () -> catchUp(missed));
+    }
+  }
+
+  private void catchUp(List<TradeRecord> missed) {
+    if (affairs() instanceof ActorEffects affairs) {
       affairs.doubt();
       write(state(), StoredState.NO_BYTES);
+    }
+    if (!missed.isEmpty()) {
+      resident().openAffairs().redo(missed);
     }
   }
 
@@ -209,6 +228,10 @@ public final class OwnershipRecord extends Activation {
    * orphan is gone for good, and starts afresh.
    */
   public void create(boolean orphan) {
+    create(orphan, () -> {});
+  }
+
+  private void create(boolean orphan, Runnable beforeCalls) {
     if (standing == Standing.POINTER) {
       boolean forLeaver =
           location.region() != ownRegion() && !site.cluster().topology().lost(location.region());
@@ -222,6 +245,7 @@ public final class OwnershipRecord extends Activation {
         resident().openAffairs().createdForLeaver();
       }
       write(StoredState.NO_BYTES, null);
+      beforeCalls.run();
       if (shard.sealed()) {
         moveTo(shard.heir());
       }

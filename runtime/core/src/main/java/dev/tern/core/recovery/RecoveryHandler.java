@@ -30,6 +30,7 @@ public final class RecoveryHandler {
 
   private final Map<Integer, ShardCapture> captures = new HashMap<>();
   private final Map<Integer, RestoreParticipant> surveys = new HashMap<>();
+  private final Map<Integer, TradeReader> tradeReaders = new HashMap<>();
 
   /**
    * @param served gives a shard by its number, or null if it is not open on this host
@@ -67,6 +68,10 @@ public final class RecoveryHandler {
           enter(request.shard(), answer, contents -> turn(contents.shard(), it, answer));
       case RecoveryRequest.Install it ->
           rejoin(request.shard(), it.session(), answer, part -> part.install(it.parcel(), answer));
+      case RecoveryRequest.ListTrades _ ->
+          enter(request.shard(), answer, contents -> listTrades(contents.shard(), answer));
+      case RecoveryRequest.Redo it ->
+          rejoin(request.shard(), it.session(), answer, part -> part.redo(it, answer));
       case RecoveryRequest.Order it ->
           rejoin(request.shard(), it.session(), answer, part -> part.order(it, answer));
     }
@@ -149,6 +154,12 @@ public final class RecoveryHandler {
     }
   }
 
+  private void listTrades(Shard shard, Consumer<RecoveryResponse> answer) {
+    TradeReader reader = new TradeReader(shard);
+    tradeReaders.put(shard.number(), reader);
+    shard.afterCommit(() -> reader.turn(0, answer));
+  }
+
   private void survey(
       ShardContents contents, RecoveryRequest.Survey errand, Consumer<RecoveryResponse> answer) {
     if (site.cluster().topology().version() < errand.topologyVersion()) {
@@ -167,6 +178,9 @@ public final class RecoveryHandler {
 
   private void turn(Shard shard, RecoveryRequest.Turn turn, Consumer<RecoveryResponse> answer) {
     if (captures.get(shard.number()) instanceof ShardCapture it && it.is(shard, turn.session())) {
+      it.turn(turn.page(), answer);
+    } else if (tradeReaders.get(shard.number()) instanceof TradeReader it
+        && it.is(shard, turn.session())) {
       it.turn(turn.page(), answer);
     } else if (surveys.get(shard.number()) instanceof RestoreParticipant it
         && it.is(shard, turn.session())) {

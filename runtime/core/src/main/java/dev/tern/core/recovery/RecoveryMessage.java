@@ -14,6 +14,8 @@ import dev.tern.core.port.Protocol;
 import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.sequencer.VerdictPage;
 import dev.tern.core.store.Store;
+import dev.tern.core.trade.TradeRecord;
+import java.util.List;
 
 /** The {@link Protocol#RECOVERY} protocol, between an operator's command and a host. */
 public sealed interface RecoveryMessage extends Message {
@@ -48,6 +50,14 @@ public sealed interface RecoveryMessage extends Message {
               .writeList(it.batches(), (batch, to) -> to.writeBytes(batch.bytes()));
         }
         case RecoveryRequest.Bind it -> out.writeByte(8).writeVarLong(it.topologyVersion());
+        case RecoveryRequest.ListTrades _ -> out.writeByte(9);
+        case RecoveryRequest.Redo it -> {
+          it.actor().write(out.writeByte(10).writeVarLong(it.session()));
+          out.writeList(it.missed(), TradeRecord::write).writeBoolean(it.handover() != null);
+          if (it.handover() instanceof ShardMessage handover) {
+            new ShardEnvelope(0, region, shard, handover).write(out);
+          }
+        }
       }
     }
 
@@ -74,6 +84,8 @@ public sealed interface RecoveryMessage extends Message {
                     in.readLong(), in.readEnum(RecoveryRequest.Hold.Step.values()));
             case 7 -> orderFor(shard, in);
             case 8 -> new RecoveryRequest.Bind(in.readVarLong());
+            case 9 -> new RecoveryRequest.ListTrades();
+            case 10 -> redoFor(shard, in);
             default -> throw new Malformed("unknown kind of errand");
           };
       return new Request(ticket, region, shard, errand);
@@ -90,6 +102,23 @@ public sealed interface RecoveryMessage extends Message {
         throw new Malformed("a journal is empty, or for another shard than its request");
       }
       return order;
+    }
+
+    private static RecoveryRequest redoFor(int shard, Input in) {
+      long session = in.readVarLong();
+      ActorId actor = ActorId.read(in);
+      List<TradeRecord> missed = in.readList(TradeRecord::read);
+      if (actor.shard() != shard || !missed.stream().allMatch(it -> it.includes(actor))) {
+        throw new Malformed("a trade is for another shard or actor than its request");
+      }
+      if (!in.readBoolean()) {
+        return new RecoveryRequest.Redo(session, actor, null, missed);
+      }
+      if (ShardEnvelope.read(in).body() instanceof ShardMessage.Handover it
+          && it.actor().equals(actor)) {
+        return new RecoveryRequest.Redo(session, actor, it, missed);
+      }
+      throw new Malformed("trades came with something other than their actor");
     }
 
     private static ShardMessage parcelFor(int shard, ShardEnvelope envelope) {

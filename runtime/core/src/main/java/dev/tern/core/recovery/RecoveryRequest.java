@@ -4,7 +4,9 @@ import dev.tern.core.ActorId;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.sequencer.UpdateBatch;
+import dev.tern.core.trade.TradeRecord;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator's command asks of a host. Each is answered with one {@link RecoveryResponse}.
@@ -42,6 +44,22 @@ public sealed interface RecoveryRequest {
    *     they hold can have had its turn unknown to them
    */
   record Survey(long topologyVersion, int era, boolean together) implements RecoveryRequest {}
+
+  /** Begins to read a shard's records of trades. */
+  record ListTrades() implements RecoveryRequest {}
+
+  /**
+   * Has a surveyed shard take an actor together with its parts of the trades that it has missed.
+   *
+   * @param handover null if the actor starts afresh
+   * @param missed in the order in which the actor had them
+   */
+  record Redo(
+      long session,
+      ActorId actor,
+      ShardMessage.@Nullable Handover handover,
+      List<TradeRecord> missed)
+      implements RecoveryRequest {}
 
   /** Asks for a session's next page. The first, which came with the session, is page 0. */
   record Turn(long session, int page) implements RecoveryRequest {}

@@ -124,8 +124,24 @@ final class RestoreParticipant extends ShardReader {
           if (attempt.together()) {
             home.install(actor);
           } else {
-            home.installDoubtingEffects(actor);
+            home.installDoubtingEffects(actor, List.of());
           }
+          shard.afterCommit(() -> answer.accept(new RecoveryResponse.Done()));
+        });
+  }
+
+  /**
+   * The parts share the batch that brings the actor, so a repeat of this finds it and does nothing.
+   */
+  void redo(RecoveryRequest.Redo redo, Consumer<RecoveryResponse> answer) {
+    if (!hosts(redo.actor(), answer)) {
+      return;
+    }
+    visit(
+        redo.actor(),
+        answer,
+        home -> {
+          home.installDoubtingEffects(redo.handover(), redo.missed());
           shard.afterCommit(() -> answer.accept(new RecoveryResponse.Done()));
         });
   }

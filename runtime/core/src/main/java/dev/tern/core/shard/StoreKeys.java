@@ -32,6 +32,7 @@ public final class StoreKeys {
   private static final char ALARM = 'r';
   private static final char ARCHIVE = 'v';
   private static final char OUTBOX = 'x';
+  private static final int TRADES_ERA = Integer.MAX_VALUE;
 
   /** Sorts just before the outbox, so that opening a shard takes one scan. */
   static final byte[] META = {'w'};
@@ -147,6 +148,21 @@ public final class StoreKeys {
 
   public static byte[] outcomes(ActorId actor, int era) {
     return startOutcome(actor, era).toBytes();
+  }
+
+  /** The key of an actor's record of a trade. It is an outcome of an era that never comes. */
+  public static byte[] trade(ActorId actor, long round) {
+    return outcome(actor, TRADES_ERA, CallId.numbered(round, 0));
+  }
+
+  public static byte[] trades(ActorId actor) {
+    return outcomes(actor, TRADES_ERA);
+  }
+
+  /** Whether a memory's key is that of a {@link #trade}. */
+  public static boolean isTrade(byte[] key) {
+    Input in = afterActor(key);
+    return !isMemoryOfRegion(key) && in.readVarInt() == 0 && in.readVarInt() == TRADES_ERA;
   }
 
   /** The key of the outcome of a call whose id holds in one region alone. */

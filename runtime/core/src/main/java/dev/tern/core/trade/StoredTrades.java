@@ -2,7 +2,6 @@ package dev.tern.core.trade;
 
 import dev.tern.api.spi.Input;
 import dev.tern.core.ActorId;
-import dev.tern.core.trade.TradeCoordinator.Vote;
 import dev.tern.core.trade.TradeParticipant.Hold;
 import java.util.List;
 import java.util.function.Function;
@@ -14,16 +13,26 @@ public final class StoredTrades {
   public static final StoredTrades NONE = new StoredTrades(null, List.of());
 
   private final @Nullable Hold hold;
-  private final List<Vote> unapplied;
+  private final List<TradeRecord> unapplied;
 
-  private StoredTrades(@Nullable Hold hold, List<Vote> unapplied) {
+  private StoredTrades(@Nullable Hold hold, List<TradeRecord> unapplied) {
     this.hold = hold;
     this.unapplied = unapplied;
   }
 
   /** Reads what a participant and then a coordinator have written. */
   public static StoredTrades read(Input in) {
-    return new StoredTrades(in.readBoolean() ? Hold.read(in) : null, in.readList(Vote::read));
+    return new StoredTrades(
+        in.readBoolean() ? Hold.read(in) : null, in.readList(TradeRecord::read));
+  }
+
+  public boolean holds(TradeRecord trade) {
+    return hold != null && trade.hasTicket(hold.ticket());
+  }
+
+  /** The actor that decides the trade which holds this one, if any does. */
+  public @Nullable ActorId heldBy() {
+    return hold == null ? null : hold.coordinator();
   }
 
   /**
@@ -36,7 +45,7 @@ public final class StoredTrades {
             && recordsOf
                 .apply(held.coordinator())
                 .flatMap(it -> it.unapplied.stream())
-                .anyMatch(it -> it.ticket() == held.ticket())
+                .anyMatch(it -> it.hasTicket(held.ticket()))
         ? held.change()
         : null;
   }

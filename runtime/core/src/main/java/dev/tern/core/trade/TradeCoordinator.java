@@ -14,9 +14,11 @@ import dev.tern.core.trade.TradeMessage.Prepare;
 import dev.tern.core.trade.TradingActor.Asker;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +34,11 @@ public final class TradeCoordinator {
   private static final long GIVE_WAY_MS = 5;
   private static final long REPEAT_AFTER_MS = 200;
 
-  /** Of undecided trades, and of holds that are yet to be applied. */
+  /** Of trades that are undecided, or yet to be applied. */
   private static final int MOST_OPEN = 4096;
+
+  /** The second kind are in the header, which must fit a batch beside the state. */
+  private static final int MOST_UNAPPLIED_BYTES = 512 << 10;
 
   /** The caller of a trade. */
   public interface Client extends Asker {
@@ -45,10 +50,18 @@ public final class TradeCoordinator {
     Answer remember(Answer.@Nullable Rejected failure);
   }
 
-  /** A hold that has voted for a trade. */
-  record Vote(ActorId voter, long ticket) {
-    static Vote read(Input in) {
-      return new Vote(ActorId.read(in), in.readLong());
+  /** A committed trade that some of its voters may still hold. */
+  private static final class Decision {
+    final TradeRecord trade;
+    final byte[] stored;
+
+    /** Those voters, and when each is next to be told. */
+    final Map<ActorId, Long> tellAtMs = new LinkedHashMap<>(2);
+
+    Decision(TradeRecord trade) {
+      this.trade = trade;
+      this.stored = trade.toBytes();
+      trade.shares().stream().skip(1).forEach(it -> tellAtMs.put(it.actor(), Long.MIN_VALUE));
     }
   }
 
@@ -58,7 +71,7 @@ public final class TradeCoordinator {
     final String player;
     final long deadlineMs;
     final List<Client> clients = new ArrayList<>(1);
-    final List<Vote> votes = new ArrayList<>(1);
+    final List<TradeRecord.Share> votes = new ArrayList<>(1);
 
     /** It is 0 between two rounds. */
     long round;
@@ -86,8 +99,8 @@ public final class TradeCoordinator {
   private final TradeParticipant own;
   private final Map<CallId, Trade> undecided = new LinkedHashMap<>(2);
 
-  /** The holds of committed trades, and when each is next to be told. It is stored. */
-  private final Map<Vote, Long> unapplied = new LinkedHashMap<>(2);
+  /** These are stored. */
+  private final Set<Decision> unapplied = new LinkedHashSet<>(2);
 
   public TradeCoordinator(TradingActor actor, TradeParticipant own) {
     this.actor = actor;
@@ -115,7 +128,7 @@ public final class TradeCoordinator {
                     actor.nowMs() + PATIENCE_MS));
     trade.clients.add(client);
     if (undecided.size() + unapplied.size() > MOST_OPEN) {
-      fail(trade, notMade(actor.describe(actor.id()) + " has too many trades open"));
+      fail(trade, tooManyOpen());
     }
     startRoundIfDue(trade);
   }
@@ -123,7 +136,7 @@ public final class TradeCoordinator {
   /** A ticket that is not stored, of a round that is over, can never be stored. */
   public void receive(Inquiry inquiry, Asker asker) {
     boolean mayApply =
-        unapplied.keySet().stream().anyMatch(it -> it.ticket == inquiry.ticket())
+        unapplied.stream().anyMatch(it -> it.trade.hasTicket(inquiry.ticket()))
             || undecided.values().stream().anyMatch(it -> it.round == inquiry.round());
     asker.answerAfterCommit(TradeMessage.reply(mayApply ? Inquiry.KEEP : Inquiry.DROP));
   }
@@ -157,12 +170,25 @@ public final class TradeCoordinator {
       }
       startRoundIfDue(trade);
     }
-    for (Map.Entry<Vote, Long> it : unapplied.entrySet()) {
+    unapplied.forEach(this::tellVoters);
+  }
+
+  /** Sees to it that the voters of a committed trade apply it. Save the header next. */
+  public void announce(TradeRecord committed) {
+    if (committed.shares().size() > 1) {
+      unapplied.add(new Decision(committed));
+    }
+  }
+
+  private void tellVoters(Decision decision) {
+    for (Map.Entry<ActorId, Long> it : decision.tellAtMs.entrySet()) {
       if (it.getValue() <= actor.nowMs()) {
-        Vote vote = it.getKey();
+        ActorId voter = it.getKey();
         it.setValue(Long.MAX_VALUE);
         actor.afterCommit(
-            () -> actor.send(vote.voter, new Apply(vote.ticket), answer -> applied(vote, answer)));
+            () ->
+                actor.send(
+                    voter, new Apply(decision.trade), answer -> applied(decision, voter, answer)));
       }
     }
   }
@@ -179,16 +205,11 @@ public final class TradeCoordinator {
   }
 
   public void read(Input in) {
-    in.readList(Vote::read).forEach(it -> unapplied.put(it, Long.MIN_VALUE));
+    in.readList(TradeRecord::read).forEach(this::announce);
   }
 
   public void write(Output out) {
-    out.writeList(
-        unapplied.keySet(),
-        (vote, _) -> {
-          vote.voter.write(out);
-          out.writeLong(vote.ticket);
-        });
+    out.writeList(unapplied, (it, _) -> out.writeRaw(it.stored));
   }
 
   private void startRoundIfDue(Trade trade) {
@@ -219,7 +240,7 @@ public final class TradeCoordinator {
     switch (answer) {
       case Answer.Confirmed it when TradeMessage.numberIn(it) == Prepare.GIVE_WAY -> giveWay(trade);
       case Answer.Confirmed it -> {
-        trade.votes.add(new Vote(voter, TradeMessage.numberIn(it)));
+        trade.votes.add(TradeMessage.shareIn(it));
         if (trade.hasAllVotes()) {
           actor.requestTurn();
         }
@@ -242,23 +263,31 @@ public final class TradeCoordinator {
       // It may have read a voter before its hold, and has yet to read this actor.
       return notMade("a backup is being taken");
     }
+    if (unapplied.stream().mapToInt(it -> it.stored.length).sum() > MOST_UNAPPLIED_BYTES) {
+      return tooManyOpen();
+    }
     Answer outcome = actor.rehearse(prepare(trade, trade.parts.getFirst()));
     if (!(outcome instanceof Answer.Confirmed it)) {
       return failureOf(actor.id(), outcome);
     }
+    trade.votes.addFirst(actor.shareOf(trade.parts.getFirst(), 0));
+    TradeRecord committed = new TradeRecord(trade.round, List.copyOf(trade.votes));
     trade.round = 0;
-    trade.votes.forEach(vote -> unapplied.put(vote, Long.MIN_VALUE));
-    actor.apply(Objects.requireNonNull(it.result()));
+    announce(committed);
+    actor.apply(Objects.requireNonNull(it.result()), committed);
     return null;
   }
 
   /** A backup may have read the hold, and must then find its ticket here. */
-  private void applied(Vote vote, Answer answer) {
+  private void applied(Decision decision, ActorId voter, Answer answer) {
     if (answer instanceof Answer.Confirmed && !actor.backupRuns()) {
-      unapplied.remove(vote);
-      actor.saveSoon();
+      decision.tellAtMs.remove(voter);
+      if (decision.tellAtMs.isEmpty()) {
+        unapplied.remove(decision);
+        actor.saveSoon();
+      }
     } else {
-      unapplied.put(vote, actor.nowMs() + REPEAT_AFTER_MS);
+      decision.tellAtMs.put(voter, actor.nowMs() + REPEAT_AFTER_MS);
     }
   }
 
@@ -295,6 +324,10 @@ public final class TradeCoordinator {
       case Answer.Invalid it -> new Answer.Rejected(it.reason(), false);
       default -> notMade(actor.describe(party) + " is busy or out of reach");
     };
+  }
+
+  private Answer.Rejected tooManyOpen() {
+    return notMade(actor.describe(actor.id()) + " has too many trades open");
   }
 
   private static Answer.Rejected notMade(String why) {

@@ -32,7 +32,7 @@ public sealed interface TradeMessage {
   }
 
   /**
-   * Asks an actor to run its part and hold the outcome. It confirms with the hold's ticket, or with
+   * Asks an actor to run its part and hold the outcome. It confirms with a {@link #vote}, or with
    * {@link #GIVE_WAY}.
    *
    * @param round names one try at the trade, and is known only in its coordinator's memory
@@ -46,8 +46,11 @@ public sealed interface TradeMessage {
     static final long GIVE_WAY = 0;
   }
 
-  /** Has the hold of this ticket applied. It is confirmed once there is no such hold any more. */
-  record Apply(long ticket) implements TradeMessage {}
+  /**
+   * Has a hold applied if the trade has its ticket. It is confirmed once there is no such hold any
+   * more.
+   */
+  record Apply(TradeRecord trade) implements TradeMessage {}
 
   /** Says that a round will never commit. */
   record Abort(long round) implements TradeMessage {}
@@ -74,7 +77,7 @@ public sealed interface TradeMessage {
               in.readBoolean(),
               TradePart.read(in),
               in.readString());
-      case 1 -> new Apply(in.readLong());
+      case 1 -> new Apply(TradeRecord.read(in));
       case 2 -> new Abort(in.readLong());
       case 3 -> new Inquiry(in.readLong(), in.readLong());
       default -> throw new Malformed("this is no message of a trade");
@@ -90,7 +93,7 @@ public sealed interface TradeMessage {
         it.part.write(out.writeBoolean(it.isOnlyHold));
         out.writeString(it.player);
       }
-      case Apply it -> out.writeByte(1).writeLong(it.ticket);
+      case Apply it -> it.trade.write(out.writeByte(1));
       case Abort it -> out.writeByte(2).writeLong(it.round);
       case Inquiry it -> out.writeByte(3).writeLong(it.round).writeLong(it.ticket);
     }
@@ -100,6 +103,17 @@ public sealed interface TradeMessage {
   /** Confirms a message with a number. */
   static Answer reply(long number) {
     return new Answer.Confirmed(0, new Output().writeLong(number).toBytes());
+  }
+
+  /** Confirms a {@link Prepare}. Its number is the ticket. */
+  static Answer vote(TradeRecord.Share share) {
+    return new Answer.Confirmed(0, share.write(new Output().writeLong(share.ticket())).toBytes());
+  }
+
+  static TradeRecord.Share shareIn(Answer.Confirmed vote) {
+    Input in = new Input(Objects.requireNonNull(vote.result()));
+    in.readLong();
+    return TradeRecord.Share.read(in);
   }
 
   static long numberIn(Answer.Confirmed reply) {

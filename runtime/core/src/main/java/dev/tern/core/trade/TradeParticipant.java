@@ -47,6 +47,7 @@ public final class TradeParticipant {
   private final List<Asker> appliers = new ArrayList<>(1);
 
   private @Nullable Hold hold;
+  private @Nullable TradeRecord committed;
   private boolean aborted;
   private boolean asking;
   private long heldSinceMs;
@@ -87,7 +88,8 @@ public final class TradeParticipant {
   }
 
   public void receive(Apply apply, Asker asker) {
-    if (hold != null && hold.ticket == apply.ticket()) {
+    if (hold != null && apply.trade().hasTicket(hold.ticket)) {
+      committed = apply.trade();
       appliers.add(asker);
       actor.requestTurn();
     } else {
@@ -110,19 +112,30 @@ public final class TradeParticipant {
 
   /** Applies or drops the hold if it has been decided, and returns whether it was. */
   public boolean settle() {
-    if (!(hold instanceof Hold decided) || (appliers.isEmpty() && !aborted)) {
+    if (!(hold instanceof Hold decided) || (committed == null && !aborted)) {
       return false;
     }
     hold = null;
     aborted = false;
-    if (appliers.isEmpty()) {
+    if (committed == null) {
       actor.save();
     } else {
-      actor.apply(decided.change);
+      actor.apply(decided.change, committed);
+      committed = null;
       appliers.forEach(it -> it.answerAfterCommit(TradeMessage.reply(0)));
       appliers.clear();
     }
     return true;
+  }
+
+  /**
+   * Ends the hold of an actor that has gone back to before a trade. Returns its change if it is of
+   * that trade. Any other was dropped, or it would be the first trade that the actor lacks.
+   */
+  public byte @Nullable [] releaseFor(TradeRecord missed) {
+    byte[] change = hold != null && missed.hasTicket(hold.ticket) ? hold.change : null;
+    hold = null;
+    return change;
   }
 
   /** Runs the next part that waits, unless the actor is held. */
@@ -142,7 +155,7 @@ public final class TradeParticipant {
               ticket,
               Objects.requireNonNull(it.result())));
       actor.save();
-      asker.answerAfterCommit(TradeMessage.reply(ticket));
+      asker.answerAfterCommit(TradeMessage.vote(actor.shareOf(prepare.part(), ticket)));
       waiting.removeIf(other -> answersAtOnce(other.prepare, other.asker));
     } else {
       asker.answerAfterCommit(outcome);
@@ -210,7 +223,7 @@ public final class TradeParticipant {
     if (hold == null) {
       return false;
     } else if (hold.round == prepare.round()) {
-      asker.answerAfterCommit(TradeMessage.reply(hold.ticket));
+      asker.answerAfterCommit(TradeMessage.vote(actor.shareOf(prepare.part(), hold.ticket)));
     } else if (refusal() instanceof Answer stranded) {
       asker.answer(stranded);
     } else if (prepare.isOnlyHold() || prepare.age().isOlderThan(hold.age)) {

@@ -1,6 +1,7 @@
 package dev.tern.core.trade;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.TradePart;
 import dev.tern.core.ActorId;
 import java.util.function.Consumer;
 
@@ -33,8 +34,14 @@ public interface TradingActor {
    */
   Answer rehearse(TradeMessage.Prepare part);
 
-  /** Adds a change to the open batch, with the header. Nothing has run since it was rehearsed. */
-  void apply(byte[] change);
+  /**
+   * Adds a change to the open batch, with the header and the trade's record. Nothing has run since
+   * it was rehearsed.
+   */
+  void apply(byte[] change, TradeRecord trade);
+
+  /** Dates a part that has been rehearsed, and is yet to be applied. */
+  TradeRecord.Share shareOf(TradePart part, long ticket);
 
   /** Adds the header to the open batch. */
   void save();

@@ -130,6 +130,6 @@ public final class RestoreCommand implements Runnable {
         "Restored %d actors. %d had moved to other regions, and stay as they are. %d that other regions knew of were in no backup, and start afresh.%n",
         tally.restored(), tally.kept(), tally.emptied());
     out.println(
-        "Run 'tern letters list' in a minute. Any letter or reminder of the cause 'restored' may have had its turn, and waits for you to retry or drop it.");
+        "Run 'tern letters list' in a minute. Any letter or reminder of the cause 'restored' may have had its turn, or is a part of a trade that failed when it was run again. It waits for you to retry or drop it.");
   }
 }
