@@ -287,7 +287,7 @@ public final class ActorEffects {
 
   /** Whether the shard's next owner must wake the actor at once, even if it has no letters. */
   private boolean mustBeWoken() {
-    return storesTrades() || agenda.hasTick();
+    return (trades != null && trades.mayBeInSavedHeader()) || agenda.hasTick();
   }
 
   private ActorTrades trades() {

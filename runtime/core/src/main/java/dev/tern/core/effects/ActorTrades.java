@@ -99,7 +99,12 @@ final class ActorTrades implements TradingActor {
   }
 
   boolean unfinished() {
-    return isStored() || coordinator.hasUndecided() || unsaved;
+    return mayBeInSavedHeader() || coordinator.hasUndecided();
+  }
+
+  /** A trade that has ended stays in the saved header until a later turn. */
+  boolean mayBeInSavedHeader() {
+    return isStored() || unsaved;
   }
 
   void read(Input in) {
