@@ -7,6 +7,7 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +40,25 @@ public final class ReminderIndex {
   public interface Bell {
     /** {@code heard} runs once the actor is loaded, or at once if this build cannot host it. */
     void ring(ActorId actor, long alarmMs, Runnable heard);
+
+    /** Rings the alarms of these keys, and goes on once all have been heard. */
+    default void ringAll(List<byte[]> keys, Runnable next) {
+      int[] unheard = {keys.size() + 1};
+      Runnable heard =
+          () -> {
+            if (--unheard[0] == 0) {
+              next.run();
+            }
+          };
+      keys.forEach(key -> ring(StoreKeys.actorOfAlarm(key), StoreKeys.timeOfAlarm(key), heard));
+      heard.run();
+    }
   }
 
   private final Shard shard;
   private final Loop loop;
   private final Bell bell;
+  private final MisdatedAlarms misdated;
 
   /** No confirmed alarm is earlier, except those that the sweep under way is yet to reach. */
   private long earliestMs = NEVER;
@@ -56,6 +71,7 @@ public final class ReminderIndex {
     this.shard = shard;
     this.loop = shard.site().loop();
     this.bell = bell;
+    this.misdated = new MisdatedAlarms(shard, bell);
   }
 
   /** Looks for the alarms that earlier owners set. */
@@ -67,8 +83,9 @@ public final class ReminderIndex {
     shard.delete(StoreKeys.alarm(alarmMs, actor));
   }
 
-  void set(ActorId actor, long alarmMs) {
-    shard.put(StoreKeys.alarm(alarmMs, actor), StoredState.NO_BYTES);
+  void set(ActorId actor, long alarmMs, boolean anyRepeats) {
+    shard.put(
+        StoreKeys.alarm(alarmMs, actor), anyRepeats ? misdated.stamp() : StoredState.NO_BYTES);
     shard.afterCommit(() -> expect(alarmMs));
   }
 
@@ -94,6 +111,7 @@ public final class ReminderIndex {
 
   private void wake() {
     shard.meta().saveClockIfAheadS(UNSAVED_CLOCK_S);
+    misdated.check();
     if (earliestMs > shard.site().regionClock().nowMs()) {
       sleep();
       return;
@@ -115,6 +133,10 @@ public final class ReminderIndex {
   private void ringDue(Store.Page page) {
     long wallMs = shard.site().regionClock().nowMs();
     List<byte[]> keys = page.entries().stream().map(Store.Entry::key).toList();
+    if (!keys.isEmpty() && Arrays.equals(keys.getFirst(), MisdatedAlarms.LATEST_KEY)) {
+      misdated.foundLatest(page.entries().getFirst().value());
+      keys = keys.subList(1, keys.size());
+    }
     List<byte[]> due =
         keys.stream().takeWhile(key -> StoreKeys.timeOfAlarm(key) <= wallMs).toList();
     if (due.size() < keys.size()) {
@@ -122,20 +144,10 @@ public final class ReminderIndex {
     }
     Runnable next =
         due.size() == keys.size() && page.more()
-            ? () -> shard.afterCommit(() -> sweep(StoreKeys.after(keys.getLast())))
+            ? () -> shard.afterCommit(() -> sweep(StoreKeys.after(page.entries().getLast().key())))
             : this::endSweep;
-    int[] unheard = {due.size() + 1};
-    Runnable heard =
-        () -> {
-          if (--unheard[0] == 0) {
-            next.run();
-          }
-        };
-    for (byte[] key : due) {
-      shard.site().stats().add(HostStats.Event.ALARM_RUNG);
-      bell.ring(StoreKeys.actorOfAlarm(key), StoreKeys.timeOfAlarm(key), heard);
-    }
-    heard.run();
+    shard.site().stats().add(HostStats.Event.ALARM_RUNG, due.size());
+    bell.ringAll(due, next);
   }
 
   private void endSweep() {

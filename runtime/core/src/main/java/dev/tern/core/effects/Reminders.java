@@ -35,11 +35,16 @@ final class Reminders {
   private final TreeSet<Reminder> byTime =
       new TreeSet<>(Comparator.comparingLong(Reminder::dueMs).thenComparing(Reminder::name));
   private final Map<String, Reminder> ticks = new LinkedHashMap<>(0);
+
+  /** Those that repeat, and are no ticks. */
+  private final Map<String, Reminder> repeating = new LinkedHashMap<>(0);
+
   private final Runnable onDue;
   private Loop.@Nullable Timer timer;
   private long timerMs = NO_ALARM;
   private long alarmMs = NO_ALARM;
   private long weightBytes;
+  private long lookedAtClockMs = Long.MAX_VALUE;
 
   /** Of those added since the alarm was set. Older ones may be overdue, and wait for the alarm. */
   private long earliestAddedMs = Long.MAX_VALUE;
@@ -98,6 +103,10 @@ final class Reminders {
     byTime.add(reminder);
     if (reminder.isTick()) {
       ticks.put(reminder.name(), reminder);
+    } else if (reminder.schedule() != null) {
+      repeating.put(reminder.name(), reminder);
+      // The alarm must be set anew, to bear the date by which this one's time was worked out.
+      earliestAddedMs = Long.MIN_VALUE;
     }
     earliestAddedMs = Math.min(earliestAddedMs, reminder.dueMs());
     weightBytes += reminder.weightBytes();
@@ -108,6 +117,7 @@ final class Reminders {
     if (reminder != null) {
       byTime.remove(reminder);
       ticks.remove(name);
+      repeating.remove(name);
       weightBytes -= reminder.weightBytes();
     }
   }
@@ -116,6 +126,7 @@ final class Reminders {
     byName.clear();
     byTime.clear();
     ticks.clear();
+    repeating.clear();
     weightBytes = 0;
   }
 
@@ -143,12 +154,33 @@ final class Reminders {
   /** Sets the alarm for the earliest reminder, but no sooner than a time. */
   void resetAlarm(long notBeforeMs) {
     clearAlarm();
+    if (!repeating.isEmpty()) {
+      pullBackRepeating(shard.site().regionClock().nowMs());
+    }
     earliestAddedMs = Long.MAX_VALUE;
     if (hasTick()) {
       startTimer(Math.max(byTime.first().dueMs(), notBeforeMs));
     } else if (!byTime.isEmpty()) {
       alarmMs = Math.max(byTime.first().dueMs(), notBeforeMs);
-      alarms.set(id, alarmMs);
+      alarms.set(id, alarmMs, !repeating.isEmpty());
+    }
+  }
+
+  /**
+   * Undoes the work of a clock that was ahead. One time may be skipped, since it is the one that
+   * has just fired early.
+   */
+  private void pullBackRepeating(long nowMs) {
+    boolean clockMayHaveGoneBack = nowMs < lookedAtClockMs;
+    lookedAtClockMs = nowMs;
+    if (!clockMayHaveGoneBack) {
+      return;
+    }
+    for (Reminder it : List.copyOf(repeating.values())) {
+      Reminder next = it.nextAfter(nowMs);
+      if (next.dueMs() < it.dueMs() && next.nextAfter(next.dueMs()).dueMs() < it.dueMs()) {
+        add(next);
+      }
     }
   }
 

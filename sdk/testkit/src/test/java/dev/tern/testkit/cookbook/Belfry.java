@@ -40,6 +40,11 @@ class Belfry {
   }
 
   @Update
+  void strikeEvery(UpdateContext context, Duration period) {
+    context.repeat("often", Recurrence.every(period), BelfryRef.self().strikeAndCancel(""));
+  }
+
+  @Update
   void tickBadly(UpdateContext context) {
     context.repeat(
         "tick", Recurrence.every(Duration.ofMillis(100)), BelfryRef.self().strikeInEvenSeconds());
