@@ -113,13 +113,13 @@ async function runAll(/** @type {Job[]} */ jobs, /** @type {string} */ logs) {
 function report(/** @type {Outcome[]} */ outcomes, /** @type {string} */ logs) {
   const times = [...outcomes].sort((a, b) => b.seconds - a.seconds).map(({ seconds, name }) => `${Math.round(seconds)} ${name}\n`);
   writeFileSync(join(logs, 'seconds.txt'), times.join(''));
+  if (times.length > 1) console.log(`\nThe slowest, in seconds:\n${times.slice(0, SLOWEST_SHOWN).join('')}`);
   const failures = outcomes.filter(({ failed }) => failed > 0);
   for (const { name, tail } of failures) {
     const listed = tail.lastIndexOf('\nFailures (');
     const lines = listed >= 0 ? tail.slice(listed + 1).split('\n').slice(0, 60) : tail.split('\n').slice(-60);
     console.log(`\n==== ${name}\n${lines.map((line) => line.slice(0, 400)).join('\n')}`);
   }
-  if (times.length > 1) console.log(`\nThe slowest, in seconds:\n${times.slice(0, SLOWEST_SHOWN).join('')}`);
   for (const { name, failed, trouble, log } of failures) console.log(`FAILED ${name}: ${trouble ?? `${failed} of its tests`}; see ${relative('.', log)}`);
   const sum = (/** @type {'passed' | 'failed' | 'skipped'} */ kind) => outcomes.reduce((total, it) => total + it[kind], 0);
   console.log(`It took ${Math.round(process.uptime())} s. The logs are in ${relative('.', logs)}.`);
