@@ -45,8 +45,21 @@ both for the date that is saved and for when it may be forgotten. So after a tru
 
 One trap: a later call may now be forgotten before an earlier one. An actor's header holds only the latest date of its keys, so it asks whether *all* dates up to that one are covered.
 
-**A region that is cut off** cannot tell of its leap until the first outcome may have gone. Once it has told, a call from just after the leap is in doubt if it is four minutes old.
-If that leap was also undone, the repeat bears a date that the true time reaches later. It then has the same bytes as a call made at that time, when the key has lapsed, which must be applied.
+### In a region that is cut off
+
+Such a region cannot tell of its leap until the first outcome may have gone. At first, a call from just after a leap that had been told was in doubt once it was four minutes old.
+But nodes that all restart forget the leap, and nodes that restart into a wrong time never see one. `HeldAttemptTest#norIfAllNodesOfThatRegionThenRestart` and `#norIfTheyRestartWithRightClocks` applied the repeat again in ten cases of twelve.
+
+| option | verdict |
+| --- | --- |
+| Shards tell their node all the leaps that they have saved | Not built. Each idle hour before a move counts as a leap there, so every shard in the world would keep outcomes for that hour more. |
+| **They tell only those that a node has seen,** and those that a set-back date shows | Kept. A shard now saves these even if it has no outcome, and shard 0 saves its date whenever it opens in a partition. Alone, it misses a leap that came while all nodes were down, and stayed. |
+| **Once any leap is known, a call that is four minutes old and has no outcome is in doubt** | Kept. It needs no word of that very leap, since one shows whenever two times meet. A busy shard did so already, since its saved date trails the clock by that much. |
+
+The second rule rests on a clock, and would hide a fault in the saved date from every test that holds a call for long. So it has a counter, which those tests want at zero.
+
+**What no rule on dates can mend.** Let the actor's region forget the first outcome before it hears of the leap, and let the repeat arrive bearing a date that this region has given out in the last four minutes, or has yet to give out.
+That needs a leap that was undone, or a partition that has only just healed. The repeat then has the same bytes as a call made at that date, when the key has lapsed, which must be applied.
 Only the first outcome tells them apart, and a shard that kept all outcomes for as long as any region is out of reach would have no bound on its size.
 
 ## Dates from outside
@@ -73,7 +86,7 @@ A client read the wall clock twice for each call, and now does so once a millise
 ## What is left
 
 - The keyed updates of a region that is cut off may be in doubt, if most of its clocks are then set back by over four minutes.
-- A repeat that was dated in a cut-off region whose time had leapt ahead is a new call, if the partition outlasts the first outcome and the leap is undone (or all that region's nodes restart) before it arrives. [See above](#a-leap-between-a-call-and-its-repeat).
+- A repeat that was dated in a cut-off region whose time had leapt ahead is a new call, if the first outcome goes before the leap is told, and the repeat's date is not yet old when it arrives. [See above](#in-a-region-that-is-cut-off).
 - The floor is known only once the shards have opened. If the clocks were ahead for long, and all nodes then restart with right ones, a call in the first moments may be in doubt.
 - While the floor is in force, an HTTP call that is dated by a right clock is in doubt. A shard cannot tell clocks that were ahead from clocks that are now behind, and under those the call would be a held one.
 - An update that is rejected as lost before any attempt of it has come is dated by the host. That its held attempt never runs rests on that clock being no more than 15 minutes behind the caller's date.

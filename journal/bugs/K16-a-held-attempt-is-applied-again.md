@@ -11,10 +11,10 @@ An undated request that comes after its key's 15 minutes is a new call. That is 
 That took three rounds of mending, did nothing about a proxy or a region's only host, and caused [K170](K170-a-clock-that-keeps-leaping-stops-tentative-updates.md). It has been deleted.
 
 **Fix** Each write bears its date, and a shard saves how far it has forgotten. See [dated calls](../dated-calls.md).
-A program's own repeat bears a later date, so shards also allow for [leaps of the time](../dated-calls.md#a-leap-between-a-call-and-its-repeat), but for one in a cut-off region that is undone unheard.
+A program's own repeat bears a later date, so shards also allow for [leaps of the time](../dated-calls.md#a-leap-between-a-call-and-its-repeat), also [in a cut-off region](../dated-calls.md#in-a-region-that-is-cut-off) whose nodes then all restart.
 
 **Left** A request with no date has the same bytes as a first use of its key, which must be applied. A store of finite size must give up the record that tells them apart.
-So it is with the TypeScript client of earlier releases. A node still refuses such a request if it may have lain in its socket through a pause ([K222](K222-an-undated-request-outlived-a-pause.md)).
+So it is with the TypeScript client of earlier releases, and with a repeat whose date was too late by an unheard leap, and has become a current one. A node still refuses such a request if it may have lain in its socket through a pause ([K222](K222-an-undated-request-outlived-a-pause.md)).
 
 **Test** `RepeatedKeyTest#anAttemptThatWasHeldUpForLongIsNotAppliedAgain` was marked as expected to fail. It made a new call under the old key, which
 `RetentionTest` rightly wants applied. It now delivers the attempt itself again, and fails with the check taken out (`K16-held-attempt-runs`).

@@ -7,6 +7,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import java.nio.file.Path;
@@ -47,6 +48,7 @@ final class RestoredOutcomesTest {
     drill.restore("east", backup);
 
     assertThat(drill.call("south", held)).containsExactly(CallDates.TOO_OLD);
+    assertThat(drill.cluster.count(HostStats.Event.CALL_OLD_BY_CLOCK)).isZero();
     assertThat(log()).containsExactly(1L);
   }
 

@@ -58,6 +58,11 @@ public final class CallClock {
     return leaps;
   }
 
+  /** Takes on leaps that were saved, perhaps before this node started. */
+  public void recall(DateLeaps saved) {
+    learn(leaps.with(saved));
+  }
+
   /** The listener runs whenever {@link #leaps} has changed, and must only schedule its work. */
   public void addLeapListener(Runnable listener) {
     leapListeners.add(listener);

@@ -139,17 +139,6 @@ public final class DateLeaps {
     return mostMs;
   }
 
-  /** Whether a call may repeat, across a leap, one that was dated {@code firstMs} or earlier. */
-  public boolean mayRepeatAcross(long bornMs, long firstMs) {
-    for (int i = 0; i < leaps.size(); i++) {
-      Leap leap = leaps.get(i);
-      if (leap.firstMs <= firstMs && Math.abs(bornMs - leap.toMs) <= KEY_LASTS_MS) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof DateLeaps that && leaps.equals(that.leaps);

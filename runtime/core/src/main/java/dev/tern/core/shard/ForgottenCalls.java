@@ -42,11 +42,20 @@ public final class ForgottenCalls {
     return bornMs != 0 && (bornMs <= shard.meta().forgottenThroughMs() || heldAfterLeap(bornMs));
   }
 
-  /** A region that was cut off may tell of its leap only after the first call is forgotten. */
+  /**
+   * A region that was cut off may tell of its leap only after the first call is forgotten, or never
+   * have seen it. Some leap shows when its time meets the others'. From then on, a call is also
+   * turned away if it is as old as those that a busy shard forgets.
+   */
   private boolean heldAfterLeap(long bornMs) {
     DateLeaps leaps = clock().leaps();
-    return leaps.mayRepeatAcross(bornMs, shard.meta().forgottenThroughMs() - KEY_LASTS_MS)
-        && leaps.shiftedMs(bornMs) + KEPT_MS - KEY_LASTS_MS <= dateMs();
+    boolean held =
+        !leaps.equals(DateLeaps.NONE)
+            && leaps.shiftedMs(bornMs) + KEPT_MS - KEY_LASTS_MS <= dateMs();
+    if (held) {
+      shard.site().stats().add(HostStats.Event.CALL_OLD_BY_CLOCK);
+    }
+    return held;
   }
 
   /** Whether the outcomes of all calls up to this date can be dropped with no more ado. */
@@ -115,10 +124,18 @@ public final class ForgottenCalls {
     shard.meta().learn(DateLeaps.read(in));
   }
 
-  /** Has each leap saved at once, since the clocks may be right again when the nodes next start. */
+  /**
+   * Has each leap saved at once, since the clocks may be right again when the nodes next start.
+   * They then learn it here, and tell the regions that were out of reach.
+   */
   void watchLeaps() {
+    clock().recall(shard.meta().seenLeaps());
     clock().addLeapListener(leapListener);
     learnLeaps();
+    // Its nodes may have started ahead. Even in an idle region, the next start must see that.
+    if (shard.number() == 0 && shard.epoch() > 1 && shard.meta().latelyApart()) {
+      shard.meta().saveClockIfAheadS(-1);
+    }
   }
 
   void close() {
@@ -126,7 +143,7 @@ public final class ForgottenCalls {
   }
 
   private void learnLeaps() {
-    shard.meta().learn(clock().leaps());
+    shard.meta().learnSeen(clock().leaps());
   }
 
   /** Has callers told a later date than any that is forgotten, whatever the clocks now say. */

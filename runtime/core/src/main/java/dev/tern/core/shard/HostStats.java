@@ -78,6 +78,7 @@ public final class HostStats {
     STOPPED_AT_COPY,
     REBASE_STOPPED,
     CALL_TOO_OLD,
+    CALL_OLD_BY_CLOCK,
     KEY_TOO_OLD,
     OUTCOME_READ,
     OUTCOME_OUTDATED,

@@ -56,6 +56,7 @@ public final class ShardMeta {
    * @param keysForgottenThroughMs see {@link #keysForgottenThroughMs}
    * @param dateMs that of a call made when this was saved, or 0
    * @param leaps see {@link #leaps}
+   * @param seenLeaps see {@link #seenLeaps}
    */
   record Stored(
       long clockS,
@@ -77,7 +78,8 @@ public final class ShardMeta {
       long forgottenThroughMs,
       long keysForgottenThroughMs,
       long dateMs,
-      DateLeaps leaps) {
+      DateLeaps leaps,
+      DateLeaps seenLeaps) {
     static final Stored FRESH =
         new Stored(
             1,
@@ -99,6 +101,7 @@ public final class ShardMeta {
             0,
             0,
             0,
+            DateLeaps.NONE,
             DateLeaps.NONE);
 
     static Stored read(Input in) {
@@ -126,6 +129,7 @@ public final class ShardMeta {
           in.remaining() > 0 ? in.readVarLong() : 0,
           in.remaining() > 0 ? in.readVarLong() : 0,
           in.remaining() > 0 ? in.readVarLong() : 0,
+          in.remaining() > 0 ? DateLeaps.read(in) : DateLeaps.NONE,
           in.remaining() > 0 ? DateLeaps.read(in) : DateLeaps.NONE);
     }
 
@@ -151,6 +155,7 @@ public final class ShardMeta {
           .writeVarLong(keysForgottenThroughMs)
           .writeVarLong(dateMs)
           .writeRaw(leaps.write(new Output()).toBytes())
+          .writeRaw(seenLeaps.write(new Output()).toBytes())
           .toBytes();
     }
   }
@@ -167,6 +172,7 @@ public final class ShardMeta {
   private long forgottenThroughMs;
   private long keysForgottenThroughMs;
   private DateLeaps leaps = DateLeaps.NONE;
+  private DateLeaps seenLeaps = DateLeaps.NONE;
   private boolean savedInEpoch;
   private boolean copiesHeld;
 
@@ -382,6 +388,24 @@ public final class ShardMeta {
     }
   }
 
+  /**
+   * Those that a node has seen. The others may be only the time for which the shard was idle or
+   * closed, and would have every shard that heard of them keep its outcomes longer.
+   */
+  DateLeaps seenLeaps() {
+    return seenLeaps;
+  }
+
+  /** Saves even where there is no outcome, since the first call may be another region's. */
+  void learnSeen(DateLeaps more) {
+    DateLeaps all = seenLeaps.with(more);
+    if (!all.equals(stored.seenLeaps())) {
+      seenLeaps = all;
+      leaps = leaps.with(more);
+      save(stored.hasMemories(), stored.heir(), stored.topologyVersion());
+    }
+  }
+
   /** Whether a region is out of reach, or was in the last quarter of an hour, under any epoch. */
   public boolean latelyApart() {
     return clock.nowS() < outageCountsUntilS();
@@ -413,10 +437,16 @@ public final class ShardMeta {
     coldStart = found.coldStart();
     forgottenThroughMs = found.forgottenThroughMs();
     keysForgottenThroughMs = found.keysForgottenThroughMs();
+    long dateMs = shard.forgotten().dateMs();
+    // The clocks were set back. Before that, they may have dated repeats long after the last save.
+    seenLeaps =
+        found.dateMs() > dateMs + DateLeaps.SLACK_MS
+            ? found.seenLeaps().with(dateMs, found.dateMs() + DateLeaps.KEY_LASTS_MS)
+            : found.seenLeaps();
     // Every node may have restarted since, so that none can tell a leap from the time that passed.
     leaps =
         found.hasMemories() && found.dateMs() != 0
-            ? found.leaps().with(found.dateMs(), shard.forgotten().dateMs())
+            ? found.leaps().with(found.dateMs(), dateMs)
             : found.leaps();
     clock.startAt(found.clockS(), found.receiptCapS());
     lossWindow = found.lossWindow().after(shard.acceptedLosses(), clock.nowS());
@@ -490,7 +520,8 @@ public final class ShardMeta {
             forgottenThroughMs,
             keysForgottenThroughMs,
             shard.forgotten().dateMs(),
-            leaps);
+            leaps,
+            seenLeaps);
     savedInEpoch = true;
     stored = next;
     shard.put(StoreKeys.META, next.toBytes());

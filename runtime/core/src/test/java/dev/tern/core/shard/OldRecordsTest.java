@@ -55,6 +55,7 @@ final class OldRecordsTest {
                 0,
                 0,
                 0,
+                DateLeaps.NONE,
                 DateLeaps.NONE));
   }
 

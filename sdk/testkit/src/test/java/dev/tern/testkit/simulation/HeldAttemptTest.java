@@ -21,9 +21,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,6 +42,15 @@ final class HeldAttemptTest {
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private long clockErrorMs;
+  private boolean leapToldLate;
+
+  /** The clock is a second guard, and must not hide a fault in what the shards save. */
+  @AfterEach
+  void onlyALeapThatWasToldLateNeedsTheClock() {
+    if (!leapToldLate) {
+      assertThat(scenario.cluster.count(HostStats.Event.CALL_OLD_BY_CLOCK)).isZero();
+    }
+  }
 
   static Stream<Arguments> calls() {
     return Stream.of(Kind.values())
@@ -244,6 +255,7 @@ final class HeldAttemptTest {
   /** The actor's region has forgotten the first call by the time that it hears of the leap. */
   @Test
   void norIfTheLeapWasInARegionThatWasCutOff() {
+    leapToldLate = true;
     Request keyed = first(Kind.SINGLE, true);
     scenario.settled(scenario.inWest, keyed);
     scenario.partition();
@@ -256,6 +268,40 @@ final class HeldAttemptTest {
 
     assertThat(scenario.settled(scenario.inEast, held)).isEqualTo(CallDates.TOO_OLD);
     assertThat(log(Kind.SINGLE)).containsExactly(1L);
+  }
+
+  /** If the leap came while its nodes were down, not one of them has ever seen it. */
+  @ParameterizedTest
+  @CsvSource({"SINGLE, false", "MULTI, true", "TASK, true"})
+  void norIfAllNodesOfThatRegionThenRestart(Kind kind, boolean leapsWhileDown) {
+    leapToldLate = true;
+    CallMessage.Call held = repeatInEastWhileCutOffAndAhead(kind, leapsWhileDown);
+    restartEast(40 * MINUTE_MS);
+    scenario.world.runForMs(HOUR_MS);
+    scenario.heal();
+    forget(kind);
+
+    deliver(scenario.inEast, held);
+
+    assertThat(log(kind)).containsExactly(1L, 9L);
+  }
+
+  /** The repeat's date is not yet old when it arrives, and only the east's shards know why. */
+  @ParameterizedTest
+  @CsvSource({"SINGLE, true", "MULTI, false", "TASK, false"})
+  void norIfTheyRestartWithRightClocks(Kind kind, boolean leapsWhileDown) {
+    CallMessage.Call held = repeatInEastWhileCutOffAndAhead(kind, leapsWhileDown);
+    restartEast(0);
+    scenario.heal();
+    scenario.world.runForMs(22 * MINUTE_MS);
+    scenario.settled(scenario.newClientInWest(), append(kind, 9));
+
+    for (int minutes = 0; minutes < 30; minutes++) {
+      deliver(scenario.inEast, held);
+      scenario.world.runForMs(MINUTE_MS);
+    }
+
+    assertThat(log(kind)).containsExactly(1L, 9L);
   }
 
   /** As an HTTP caller with a right clock dates its calls. */
@@ -402,6 +448,38 @@ final class HeldAttemptTest {
     scenario.cluster.internet().onCall((_, call) -> attempts.add(call));
     scenario.settled(client, request);
     return attempts.getFirst();
+  }
+
+  private CallMessage.Call repeatInEastWhileCutOffAndAhead(Kind kind, boolean leapsWhileDown) {
+    Request keyed = first(kind, true);
+    scenario.settled(scenario.inWest, keyed);
+    scenario.partition();
+    if (leapsWhileDown) {
+      restartEast(40 * MINUTE_MS);
+    } else {
+      scenario.east.nodes().forEach(node -> node.process().stepWallClock(40 * MINUTE_MS));
+    }
+    scenario.world.runForMs(2 * MINUTE_MS);
+    return heldOnItsWay(keyed);
+  }
+
+  /** No attempt of this call reaches a node. */
+  private CallMessage.Call heldOnItsWay(Request request) {
+    SimClient passing = scenario.east.connect(CallerSettings.defaults());
+    scenario.world.runForMs(1000);
+    scenario.cluster.links().add((from, _) -> from == passing.process());
+    CallMessage.Call held = make(passing, request);
+    passing.process().kill();
+    return held;
+  }
+
+  private void restartEast(long errorMs) {
+    for (SimNode node : scenario.east.nodes()) {
+      node.crash();
+      node.setClockErrorMs(errorMs);
+      node.start();
+    }
+    scenario.world.runForMs(20_000);
   }
 
   private void deliver(SimClient client, CallMessage.Call held) {

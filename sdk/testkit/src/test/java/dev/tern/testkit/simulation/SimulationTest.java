@@ -26,6 +26,7 @@ final class SimulationTest {
           "host: CHECKSUM_MISMATCH",
           "host: RESULTS_MISSING",
           "host: OUTCOME_OUTDATED",
+          "host: CALL_OLD_BY_CLOCK",
           "host: TASK_STRANDED",
           "host: TASK_MAYBE_FORGOTTEN");
 
