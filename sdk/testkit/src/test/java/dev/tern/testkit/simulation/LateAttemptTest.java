@@ -42,7 +42,7 @@ final class LateAttemptTest {
     }
 
     Request payment = TreasuryRef.Requests.change("far", 90);
-    scenario.inWest.caller().call(payment, CallId.named("pay-out"), floor, _ -> {});
+    scenario.west.nodes().getFirst().callAsTask(payment, CallId.named("pay-out"), floor, _ -> {});
     scenario.world.runForMs(2000);
 
     var balance =
