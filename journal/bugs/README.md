@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) say what to do about those that are open,
 and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
 
-Of 411 bugs, 367 are fixed, 28 are partly fixed and 8 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
+Of 413 bugs, 374 are fixed, 26 are partly fixed and 5 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -188,7 +188,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W10](W10-a-watch-shows-a-lost-value.md) | After an accepted loss, a watch went on showing the lost value. | fixed | |
 | [E14](E14-a-stop-breaks-a-class.md) | A stop in a static initializer had sound calls rejected until a restart. | fixed | |
 | [K11](K11-old-caller-erased-a-component.md) | An old caller that passed a record back erased its new component. | fixed | |
-| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes was applied again. | **partly fixed** |  |
+| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes was applied again. | fixed | |
 | [W20](W20-timely-repeat-sent-too-late.md) | A key that was repeated in time was sent too late, and applied twice. | fixed | |
 | [E31](E31-an-outage-makes-an-update-look-young.md) | After its region was long down, a task repeated an update that its receiver had forgotten. | fixed | |
 | [E30](E30-an-unheard-update-strands-its-task.md) | A task whose update may have been applied unheard could not be finished after 16 minutes. | fixed | |
@@ -225,8 +225,9 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [G221](G221-a-sighting-waited-a-round-to-be-saved.md) | A sighting waited a whole round to be saved, so a snapshot of 3 s ago passed for sound. | fixed | |
 | [G220](G220-a-lost-regions-names-were-granted-before-its-restore.md) | After the directory went back, a lost region's actors were created again before their restore. | fixed | |
 | [E220](E220-a-long-cut-strands-a-task-with-no-key.md) | A cut of over 16 minutes left a task with no key half done for good. | fixed | |
-| [D430](D430-a-backups-reader-missed-a-trades-part.md) | A backup's reader missed one part of a confirmed trade. | **partly fixed** | None. |
+| [D430](D430-a-backups-reader-missed-a-trades-part.md) | A backup's reader missed one part of a confirmed trade. | fixed | |
 | [M400](M400-a-recovered-update-lacked-its-hold.md) | A task's update was applied twice, after a neighbour had passed it on without its hold. | fixed | |
+| [D640](D640-a-restore-tore-trades.md) | The restore of one region left its trades with others half applied. | fixed | `RestoredTradesTest` |
 
 ## 4. Other security holes, crashes and hangs
 
@@ -327,6 +328,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E222](E222-unfinished-tasks-had-no-bound.md) | A host's unfinished tasks had no bound. | fixed | |
 | [E221](E221-a-tasks-work-ended-node-after-node.md) | One task's blocking work ended one node after another. | **partly fixed** | |
 | [E300](E300-spinning-work-stalled-its-own-watch.md) | Blocking work that spun could stall the thread that makes it give way. | fixed | |
+| [S660](S660-a-relay-request-hung-a-starting-node.md) | A node that was asked to relay while it started never finished starting. | fixed | `OpeningPortsTest` |
 
 ## 5. Other broken promises
 
@@ -424,10 +426,10 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D370](D370-a-shared-object-with-an-unmodifiable-list.md) | A sound update was rejected if an object that is held twice had an unmodifiable list. | fixed | |
 | [K350](K350-ready-with-no-lease.md) | A host with no lease called itself ready for tentative calls. | fixed | |
 | [L410](L410-queries-of-an-absent-name-load-the-directory.md) | Every query of an absent name is written to the directory's log. | **open, not tried** | None. |
-| [D431](D431-a-wake-up-mark-is-dropped-before-its-header.md) | A coordinator's wake-up mark can be dropped before its header is saved. | **open, not tried** | None. |
-| [D432](D432-a-repeating-reminder-waits-out-a-wrong-date.md) | A repeating reminder waits out a date that was wrong. | **open, not tried** | None. |
+| [D431](D431-a-wake-up-mark-is-dropped-before-its-header.md) | A coordinator's wake-up mark can be dropped before its header is saved. | fixed | |
+| [D432](D432-a-repeating-reminder-waits-out-a-wrong-date.md) | A repeating reminder waits out a date that was wrong. | fixed | |
 | [M401](M401-a-stored-view-of-no-journal.md) | A stored view of an empty journal kept its copy from loading. | fixed | |
-| [K440](K440-a-returning-node-drops-its-live-neighbours.md) | A node that returns from isolation drops its live neighbours, and tentative updates are lost. | **open, not tried** | None. |
+| [K440](K440-a-returning-node-drops-its-live-neighbours.md) | A node that returns from isolation drops its live neighbours, and tentative updates are lost. | fixed | |
 
 ## 6. Faults of the checks
 

@@ -1,4 +1,4 @@
-# S660. A node that was asked to relay while it started never finished starting.
+# S660. A node that was asked to relay while it started never finished starting
 
 Found by starting five regions of three nodes on two busy cores. Two starts of three hung, and one of those was traced.
 
