@@ -5,6 +5,8 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.FeedBatch;
+import dev.tern.core.data.FeedStep;
 import dev.tern.core.data.StateReader;
 import dev.tern.core.schema.AddedFields;
 import dev.tern.core.schema.SchemaHistory;
@@ -67,6 +69,13 @@ public final class StoredActors<A> {
    */
   public record StatePage<A>(
       List<ActorState<A>> actors, @Nullable String cursor, double progress) {}
+
+  /**
+   * An actor as it was after a change.
+   *
+   * @param state null if it has been deleted
+   */
+  public record Change<A>(String key, long version, @Nullable A state) {}
 
   private final ActorType<A> type;
   private final StateReader reader;
@@ -133,6 +142,49 @@ public final class StoredActors<A> {
     return whole(cursor -> reader.scan(type, prefix, false, cursor), StateReader.ScanStep::cursor)
         .flatMap(it -> it.rows().stream())
         .map(it -> it.actor().key());
+  }
+
+  /**
+   * The next batch of the change feed, which gives every actor, and each again when it has changed.
+   * If this is {@link Refused}, ask again with the same cursor. Pause after one that has caught up.
+   *
+   * @param cursor null to begin
+   */
+  public CompletableFuture<FeedBatch<Change<A>>> changes(@Nullable String cursor) {
+    return decoded(
+        cursor == null ? FeedStep.first(reader, type, true) : FeedStep.after(reader, type, cursor));
+  }
+
+  /** Begins a feed that leaves out whatever has changed before it first catches up. */
+  public CompletableFuture<FeedBatch<Change<A>>> changesFromNow() {
+    return decoded(FeedStep.first(reader, type, false));
+  }
+
+  /** The endless stream of those batches. It blocks and throws as {@link #stream} does. */
+  public Stream<FeedBatch<Change<A>>> follow(@Nullable String cursor) {
+    return Stream.iterate(
+        patiently(() -> changes(cursor), System.nanoTime()).join(),
+        last -> {
+          long pauseMs = last.caughtUp() ? FeedBatch.PAUSE_MS : 0;
+          return CompletableFuture.completedFuture(last.cursor())
+              .thenComposeAsync(
+                  next -> patiently(() -> changes(next), System.nanoTime()),
+                  CompletableFuture.delayedExecutor(pauseMs, TimeUnit.MILLISECONDS))
+              .join();
+        });
+  }
+
+  private CompletableFuture<FeedBatch<Change<A>>> decoded(
+      CompletableFuture<FeedBatch<ActorRow>> step) {
+    return step.thenCombineAsync(
+        decoder(),
+        (batch, decode) ->
+            batch.map(
+                row ->
+                    new Change<>(
+                        row.actor().key(),
+                        row.version(),
+                        row.exists() ? decode.apply(row).state() : null)));
   }
 
   private static <P> Stream<P> whole(

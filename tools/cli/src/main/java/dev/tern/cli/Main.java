@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       CallCommand.class,
       GetCommand.class,
       ExportCommand.class,
+      FollowCommand.class,
       StatusCommand.class,
       LettersCommand.class,
       TasksCommand.class,

@@ -51,10 +51,15 @@ final class StateRequests implements AutoCloseable {
     return send("GET", path, BodyPublishers.noBody());
   }
 
+  /** A read that has a body. */
+  HttpResponse<byte[]> ask(String path, byte[] body) throws InterruptedException {
+    return send("POST", path, BodyPublishers.ofByteArray(body));
+  }
+
   /** Returns a success or a rejection. The request must be harmless to repeat. */
   HttpResponse<byte[]> post(String path, byte[] body) throws InterruptedException {
     try {
-      return send("POST", path, BodyPublishers.ofByteArray(body));
+      return ask(path, body);
     } catch (LocalClusterException e) {
       throw new LocalClusterException(
           e.getMessage() + "\nSee with --dry-run whether it was applied.", e);

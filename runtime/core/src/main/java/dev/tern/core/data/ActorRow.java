@@ -8,8 +8,9 @@ import dev.tern.core.ActorId;
  * What is stored of one actor.
  *
  * @param state empty unless the actor is live, and its state was asked for
+ * @param era that of the {@link Lineage} of the host that read it, or 0
  */
-public record ActorRow(ActorId actor, Presence presence, long version, byte[] state) {
+public record ActorRow(ActorId actor, Presence presence, long version, byte[] state, int era) {
   /** Ordinals are on the wire. */
   public enum Presence {
     /** No update of it has been confirmed. */
@@ -27,12 +28,12 @@ public record ActorRow(ActorId actor, Presence presence, long version, byte[] st
   /** An actor as its owner has it. */
   public static ActorRow of(ActorId actor, long version, boolean deleted, byte[] state) {
     return version == 0 || deleted
-        ? new ActorRow(actor, deleted ? Presence.DELETED : Presence.ABSENT, version, NO_STATE)
-        : new ActorRow(actor, Presence.LIVE, version, state);
+        ? new ActorRow(actor, deleted ? Presence.DELETED : Presence.ABSENT, version, NO_STATE, 0)
+        : new ActorRow(actor, Presence.LIVE, version, state, 0);
   }
 
   public static ActorRow unsettled(ActorId actor) {
-    return new ActorRow(actor, Presence.UNSETTLED, 0, NO_STATE);
+    return new ActorRow(actor, Presence.UNSETTLED, 0, NO_STATE, 0);
   }
 
   public boolean exists() {
@@ -40,7 +41,13 @@ public record ActorRow(ActorId actor, Presence presence, long version, byte[] st
   }
 
   public ActorRow withStateIf(boolean wanted) {
-    return wanted ? this : new ActorRow(actor, presence, version, NO_STATE);
+    return wanted ? this : new ActorRow(actor, presence, version, NO_STATE, era);
+  }
+
+  public ActorRow readIn(Lineage lineage) {
+    return lineage.era() == era
+        ? this
+        : new ActorRow(actor, presence, version, state, lineage.era());
   }
 
   /** About what it takes in a message. */
@@ -50,11 +57,18 @@ public record ActorRow(ActorId actor, Presence presence, long version, byte[] st
 
   public static ActorRow read(Input in) {
     return new ActorRow(
-        ActorId.read(in), in.readEnum(Presence.ALL), in.readVarLong(), in.readBytes());
+        ActorId.read(in),
+        in.readEnum(Presence.ALL),
+        in.readVarLong(),
+        in.readBytes(),
+        in.readVarInt());
   }
 
   public Output write(Output out) {
     actor.write(out);
-    return out.writeByte(presence.ordinal()).writeVarLong(version).writeBytes(state);
+    return out.writeByte(presence.ordinal())
+        .writeVarLong(version)
+        .writeBytes(state)
+        .writeVarLong(era);
   }
 }

@@ -17,9 +17,14 @@ public record StateQuery(ActorType<?> type, int id) implements ActorMethod {
   /** The values of added fields, which a client needs to load a state as its host would. */
   public static final int ADDED_FIELDS = 18;
 
+  /** From {@link LogRead}s to {@link ChangedRows}. The actor's key only names the shard. */
+  public static final int CHANGES = 20;
+
   /** Null unless the id is one of the above. A method of the type's own comes first. */
   public static @Nullable StateQuery of(@Nullable ActorType<?> type, int id) {
-    return id >= GET && id <= ADDED_FIELDS && type != null && type.method(id) == null
+    return ((id >= GET && id <= ADDED_FIELDS) || id == CHANGES)
+            && type != null
+            && type.method(id) == null
         ? new StateQuery(type, id)
         : null;
   }
@@ -30,7 +35,12 @@ public record StateQuery(ActorType<?> type, int id) implements ActorMethod {
 
   @Override
   public String name() {
-    return id == GET ? "(get)" : id == SCAN ? "(scan)" : "(added fields)";
+    return switch (id) {
+      case GET -> "(get)";
+      case SCAN -> "(scan)";
+      case CHANGES -> "(changes)";
+      default -> "(added fields)";
+    };
   }
 
   @Override

@@ -65,6 +65,16 @@ public final class StateReader {
    */
   public CompletableFuture<ScanStep> scan(
       ActorType<?> type, String prefix, boolean states, @Nullable String cursor) {
+    return scanWithDeleted(type, prefix, states, cursor)
+        .thenApply(
+            it ->
+                new ScanStep(
+                    it.rows.stream().filter(ActorRow::exists).toList(), it.cursor, it.progress));
+  }
+
+  /** As {@link #scan}, with rows for the actors that are deleted or absent too. */
+  CompletableFuture<ScanStep> scanWithDeleted(
+      ActorType<?> type, String prefix, boolean states, @Nullable String cursor) {
     byte[] start = prefix.getBytes(StandardCharsets.UTF_8);
     byte[] scope = ActorId.of(type.id(), prefix).bytes();
     if (start.length > Limits.KEY_BYTES || !Utf8.canEncode(prefix)) {
@@ -81,31 +91,41 @@ public final class StateReader {
             .limit(at.width())
             .map(it -> read(type, it.shard(), new ScanRange(type.id(), start, states, it.from())))
             .toList();
-    return CompletableFuture.allOf(pages.toArray(CompletableFuture<?>[]::new))
-        .handle((_, _) -> join(at, pages, scope));
+    return whenAllEnd(pages).thenApply(_ -> join(at, pages, scope));
+  }
+
+  /** Succeeds even if some of them fail. */
+  static CompletableFuture<?> whenAllEnd(List<? extends CompletableFuture<?>> all) {
+    return CompletableFuture.allOf(all.toArray(CompletableFuture<?>[]::new)).handle((_, _) -> all);
   }
 
   private CompletableFuture<ShardRows> read(ActorType<?> type, int shard, ScanRange range) {
-    StateQuery scan = new StateQuery(type, StateQuery.SCAN);
-    String key = keysOfShards.computeIfAbsent(type.id(), StateReader::findKeys)[shard];
-    return ask(scan.request(key, range.toArguments()))
-        .thenCompose(result -> followMoves(type, range, ShardRows.read(result)));
+    return askShard(new StateQuery(type, StateQuery.SCAN), shard, range.toArguments())
+        .thenApply(ShardRows::read)
+        .thenCompose(
+            page ->
+                followMoves(type, range.states(), page.rows())
+                    .thenApply(rows -> new ShardRows(rows, page.next(), page.regions())));
+  }
+
+  CompletableFuture<byte[]> askShard(StateQuery query, int shard, byte[] arguments) {
+    String key = keysOfShards.computeIfAbsent(query.type().id(), StateReader::findKeys)[shard];
+    return ask(query.request(key, arguments));
   }
 
   /** An actor that no region held when it was read is asked for by name. */
-  private CompletableFuture<ShardRows> followMoves(
-      ActorType<?> type, ScanRange range, ShardRows page) {
-    List<ActorRow> rows = new ArrayList<>(page.rows());
+  CompletableFuture<List<ActorRow>> followMoves(
+      ActorType<?> type, boolean states, List<ActorRow> read) {
+    List<ActorRow> rows = new ArrayList<>(read);
     List<CompletableFuture<?>> asked = new ArrayList<>();
     for (int i = 0; i < rows.size(); i++) {
       int index = i;
       if (rows.get(i).presence() == ActorRow.Presence.UNSETTLED) {
         String key = rows.get(i).actor().key();
-        asked.add(get(type, key, range.states()).thenAccept(it -> rows.set(index, it)));
+        asked.add(get(type, key, states).thenAccept(it -> rows.set(index, it)));
       }
     }
-    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> new ShardRows(rows, page.next(), page.regions()));
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> rows);
   }
 
   private static ScanStep join(
@@ -132,7 +152,7 @@ public final class StateReader {
         continue;
       }
       positionBytes += growth;
-      page.rows().stream().filter(ActorRow::exists).forEach(rows::add);
+      rows.addAll(page.rows());
       if (next != null) {
         open.add(new ShardPosition(before.shard(), next));
       }
@@ -165,7 +185,7 @@ public final class StateReader {
     return result;
   }
 
-  private static <T> CompletableFuture<T> invalid(String reason) {
+  static <T> CompletableFuture<T> invalid(String reason) {
     return CompletableFuture.failedFuture(
         Target.failureOf(new Answer.Invalid(Answer.Flaw.MALFORMED, reason)));
   }

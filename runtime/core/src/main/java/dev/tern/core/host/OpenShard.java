@@ -60,6 +60,7 @@ final class OpenShard {
   private final VerdictArchiveSweep archives;
   private final InheritedReceiptTransfer estate;
   private final KeyHorizon horizon;
+  private final Counterparts counterparts;
   private final ShardScans scans;
   private final UnknownRegions unknownRegions;
   private final UnjournaledKeyWait earlierKeys;
@@ -90,7 +91,8 @@ final class OpenShard {
     this.estate = new InheritedReceiptTransfer(shard);
     this.horizon = new KeyHorizon(shard, catalog, copies);
     shard.memories().holdIf(horizon::holds);
-    this.scans = new ShardScans(shard);
+    this.counterparts = new Counterparts(shard);
+    this.scans = new ShardScans(shard, counterparts);
     this.unknownRegions = new UnknownRegions(shard);
     this.earlierKeys = new UnjournaledKeyWait(shard, this::call);
     this.tails = new TailRecovery(shard, catalog, copies);
@@ -150,6 +152,8 @@ final class OpenShard {
           "the call is for an earlier region at these addresses; try again");
     } else if (atOwner && !shard.witnesses().trusted()) {
       attempt.answer(RollbackDetector.UNTRUSTED);
+    } else if (attempt.method() instanceof StateQuery it && it.id() == StateQuery.CHANGES) {
+      new ShardChanges(shard, ownership, counterparts).call(attempt);
     } else if (attempt.method() instanceof StateQuery it && it.id() != StateQuery.GET) {
       scans.call(attempt);
     } else if (atOwner) {
@@ -311,7 +315,7 @@ final class OpenShard {
 
   void receive(int from, ShardMessage message) {
     switch (message) {
-      case ShardMessage.Returned it when scans.takes(it) -> {}
+      case ShardMessage.Returned it when counterparts.takes(it) -> {}
       case ShardMessage.FetchEstate request -> estate.serve(from, request);
       case ShardMessage.EstatePage page -> estate.take(page);
       case ShardMessage.AwaitJournals request -> {

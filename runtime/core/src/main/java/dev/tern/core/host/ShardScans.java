@@ -4,14 +4,12 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
-import dev.tern.core.call.CallMessage;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.Lineage;
 import dev.tern.core.data.ScanRange;
 import dev.tern.core.data.ShardRows;
 import dev.tern.core.data.StateQuery;
-import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.link.ShardMessage;
 import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.Shard;
@@ -19,9 +17,7 @@ import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +34,10 @@ final class ShardScans {
   private static final byte[] HOMES = StoreKeys.images(StoreKeys.Role.HOME);
 
   private final Shard shard;
-  private final Map<Long, Consumer<Answer>> askedAbroad = new HashMap<>();
+  private final Counterparts counterparts;
 
-  ShardScans(Shard shard) {
+  ShardScans(Shard shard, Counterparts counterparts) {
+    this.counterparts = counterparts;
     this.shard = shard;
   }
 
@@ -71,15 +68,6 @@ final class ShardScans {
     read(attempt, range, range.seek(range.from()), new ArrayList<>(), MOST_READS, gather);
   }
 
-  /** Returns false if the answer is not to a scan. */
-  boolean takes(ShardMessage.Returned returned) {
-    Consumer<Answer> then = askedAbroad.isEmpty() ? null : askedAbroad.remove(returned.ticket());
-    if (then != null) {
-      then.accept(returned.answer());
-    }
-    return then != null;
-  }
-
   private Consumer<ShardRows> gathering(CallAttempt attempt, int count) {
     int regions = topology().regions().size();
     List<ShardRows> pages = new ArrayList<>();
@@ -94,26 +82,20 @@ final class ShardScans {
   }
 
   private void ask(int region, CallAttempt attempt, Consumer<ShardRows> then) {
-    long ticket = shard.nextTicket();
     String name = Objects.requireNonNull(topology().region(region)).name();
-    Consumer<String> refuse =
-        why -> attempt.refuse(Answer.Cause.REGION_UNREACHABLE, name + " was not read: " + why);
-    var forward = new ShardMessage.Forward(attempt.call().withTicket(ticket), Location.UNKNOWN);
-    if (!shard.reaches(region) || !shard.send(region, forward)) {
-      refuse.accept("it cannot be reached; try again later");
-      return;
-    }
-    askedAbroad.put(
-        ticket,
+    counterparts.ask(
+        region,
+        attempt,
         answer -> {
           switch (answer) {
             case Answer.Confirmed it ->
                 then.accept(ShardRows.read(Objects.requireNonNull(it.result())));
-            case Answer.Refused it -> refuse.accept(it.reason());
+            case Answer.Refused it ->
+                attempt.refuse(
+                    Answer.Cause.REGION_UNREACHABLE, name + " was not read: " + it.reason());
             default -> attempt.answer(answer);
           }
         });
-    shard.schedule(CallMessage.REPLY_WITHIN_MS, () -> askedAbroad.remove(ticket));
   }
 
   private void read(
@@ -141,12 +123,16 @@ final class ShardScans {
   }
 
   /** Returns how many of the page's bytes were in the range. */
-  private static int sift(Store.Page page, ScanRange range, List<ActorRow> rows) {
+  private int sift(Store.Page page, ScanRange range, List<ActorRow> rows) {
+    Lineage lineage = Lineage.of(topology());
     int bytes = 0;
     for (Store.Entry entry : page.entries()) {
       ActorId actor = StoreKeys.actorOf(entry.key());
       if (range.includes(actor)) {
-        rows.add(OwnershipHeader.rowOf(actor, entry.value()).withStateIf(range.states()));
+        rows.add(
+            OwnershipHeader.rowOf(actor, entry.value())
+                .withStateIf(range.states())
+                .readIn(lineage));
         bytes += entry.sizeBytes();
       }
     }

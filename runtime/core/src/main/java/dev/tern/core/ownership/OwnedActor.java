@@ -11,6 +11,7 @@ import dev.tern.core.CallId;
 import dev.tern.core.Check;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.Lineage;
 import dev.tern.core.data.StateQuery;
 import dev.tern.core.directory.Location;
 import dev.tern.core.effects.ActorEffects;
@@ -211,6 +212,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     }
     ActorRow row =
         ActorRow.of(id, version, LiveState.isDeleted(savedState()), savedState())
+            .readIn(Lineage.of(shard.site().cluster().topology()))
             .withStateIf(attempt.call().arguments().length == 0);
     Answer answer = new Answer.Confirmed(version, row.write(new Output(row.sizeBytes())).toBytes());
     if (home.settled()) {
@@ -288,6 +290,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     if (of != null && of.version() != version) {
       Check.that(of.version() > version, "the version of an actor fell");
       version = of.version();
+      shard.meta().changeLogs().note(id, state.length);
       if (of.hasEffects() || type.expiryMs() > 0) {
         openAffairs().updated(of);
       }

@@ -47,7 +47,10 @@ public record OwnershipHeader(Standing standing, Location location) {
 
   /** A stored actor or pointer, as an operator sees it. A claim alone says nothing of an actor. */
   public static ActorRow rowOf(ActorId actor, byte[] stored) {
-    StoredState image = StoredState.load(stored);
+    return rowOf(actor, StoredState.load(stored));
+  }
+
+  static ActorRow rowOf(ActorId actor, StoredState image) {
     Input in = new Input(image.header());
     OwnershipHeader header = read(in);
     if (header.standing != Standing.RESIDENT && header.location.generation() > 1) {

@@ -9,6 +9,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.Activations;
+import dev.tern.core.data.ActorRow;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.effects.ActorEffects;
@@ -104,6 +105,7 @@ public final class OwnershipRecord extends Activation {
       affairs.arrived(shiftS);
     }
     write(arrival.state(), null);
+    shard.meta().changeLogs().note(id, arrival.state().length);
     List<byte[]> verdicts = new ArrayList<>(arrival.verdicts());
     verdicts.removeIf(ownership.tasks()::adopt);
     Sequencer sequencer = resident().sequencer();
@@ -299,6 +301,11 @@ public final class OwnershipRecord extends Activation {
         location.generation(),
         occupied() ? resident().savedVersion() : 0,
         occupied() && LiveState.isDeleted(state()));
+  }
+
+  /** The actor as of the open batch, as an operator sees it. */
+  public ActorRow row() {
+    return occupied() ? OwnershipHeader.rowOf(id, image()) : ActorRow.unsettled(id);
   }
 
   boolean singleInstance() {

@@ -106,6 +106,9 @@ public final class Outbox {
             if (shard.witnesses().restore(entry) || shard.lapses().unsaved().restore(entry)) {
               continue;
             }
+            if (shard.meta().changeLogs().restore(entry)) {
+              continue;
+            }
             Sender sender =
                 new Sender(StoreKeys.roleOf(entry.key()), StoreKeys.actorOf(entry.key()));
             if (senders.isEmpty() || !senders.getLast().equals(sender)) {

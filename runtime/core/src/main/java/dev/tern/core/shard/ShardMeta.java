@@ -159,6 +159,7 @@ public final class ShardMeta {
   private final ShardClock clock;
   private final LetterHolds letterHolds;
   private final StoredCopies storedCopies;
+  private final ChangeLogs changeLogs;
   private Stored stored = Stored.FRESH;
   private long writtenOffS;
   private ExpiredTaskDays forgottenDays = ExpiredTaskDays.NONE;
@@ -174,6 +175,7 @@ public final class ShardMeta {
     this.shard = shard;
     this.clock = clock;
     this.storedCopies = new StoredCopies(shard);
+    this.changeLogs = new ChangeLogs(shard);
     this.letterHolds =
         new LetterHolds(
             shard, () -> save(stored.hasMemories(), stored.heir(), stored.topologyVersion()));
@@ -210,6 +212,10 @@ public final class ShardMeta {
 
   public StoredCopies storedCopies() {
     return storedCopies;
+  }
+
+  public ChangeLogs changeLogs() {
+    return changeLogs;
   }
 
   public LetterHolds letterHolds() {

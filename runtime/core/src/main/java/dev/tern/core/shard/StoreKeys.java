@@ -28,6 +28,7 @@ public final class StoreKeys {
     }
   }
 
+  private static final char CHANGES = 'f';
   private static final char MEMORY = 'o';
   private static final char ALARM = 'r';
   private static final char ARCHIVE = 'v';
@@ -121,6 +122,28 @@ public final class StoreKeys {
 
   static boolean isCopyList(byte[] key) {
     return key.length == 3 && Arrays.equals(key, copyList(key[2]));
+  }
+
+  /** The bounds of a type's {@link ChangeLog}, which that scan finds too. */
+  static byte[] changeLog(int type) {
+    return new Output(6).writeByte('w').writeByte(CHANGES).writeInt(type).toBytes();
+  }
+
+  static boolean isChangeLog(byte[] key) {
+    return key.length == 6 && Arrays.equals(key, changeLog(typeOfChangeLog(key)));
+  }
+
+  static int typeOfChangeLog(byte[] key) {
+    return new Input(key, 2, Integer.BYTES).readInt();
+  }
+
+  /** The page of that log which begins at a position. A backup leaves it out. */
+  static byte[] changes(int type, long start) {
+    return new Output(13).writeByte(CHANGES).writeInt(type).writeLong(start).toBytes();
+  }
+
+  static long startOfChanges(byte[] key) {
+    return new Input(key, key.length - Long.BYTES, Long.BYTES).readLong();
   }
 
   public static byte[] outboxes() {

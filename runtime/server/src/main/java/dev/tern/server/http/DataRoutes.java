@@ -1,5 +1,7 @@
 package dev.tern.server.http;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tern.api.InDoubt;
 import dev.tern.api.Invalid;
 import dev.tern.api.Rejected;
@@ -8,8 +10,12 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Catalog;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.FeedBatch;
+import dev.tern.core.data.FeedRestart;
+import dev.tern.core.data.FeedStep;
 import dev.tern.core.data.StateReader;
 import dev.tern.server.json.StateJson;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,7 +25,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
-/** The paths under {@code /v1/admin/actors}, on one loop. JSON is written beside that loop. */
+/** The paths that reach stored states, on one loop. JSON is written beside that loop. */
 final class DataRoutes {
   private static final String JSON_LINES = "application/jsonl";
 
@@ -115,6 +121,32 @@ final class DataRoutes {
                             ? CompletableFuture.completedFuture(plan.response(null))
                             : reader.call(plan.request()).thenApply(plan::response),
                     gateway.endpoint()::execute));
+  }
+
+  /** One step of a change feed. The body is its cursor, or empty. */
+  CompletableFuture<Response> changes(RequestTarget target, byte[] body) {
+    ActorType<?> type = typeIn(target);
+    target.allowOnly(List.of("from"));
+    boolean whole = target.choice("from", List.of("start", "now")).equals("start");
+    String cursor = new String(body, StandardCharsets.UTF_8).strip();
+    return within(
+        pages,
+        () ->
+            (cursor.isEmpty()
+                    ? FeedStep.first(reader, type, whole)
+                    : FeedStep.after(reader, type, cursor))
+                .thenApply(batch -> Map.entry(batch, json(type, true)))
+                .thenApplyAsync(it -> batch(it.getKey(), it.getValue())));
+  }
+
+  private static Response batch(FeedBatch<ActorRow> batch, StateJson json) {
+    ObjectNode head = JsonNodeFactory.instance.objectNode().put("round", batch.round());
+    if (batch.restart() instanceof FeedRestart why) {
+      head.put("restart", why.name().toLowerCase(Locale.ROOT));
+    }
+    head.put("caughtUp", batch.caughtUp()).put("cursor", batch.cursor());
+    Output lines = new Output().writeRaw((head + "\n").getBytes(StandardCharsets.UTF_8));
+    return new Response(200, JSON_LINES, lines.writeRaw(json.lines(batch.changes())).toBytes());
   }
 
   private StateJson json(ActorType<?> type, boolean states) {

@@ -162,6 +162,9 @@ final class Router {
     if (DataRoutes.answers(target)) {
       return data.restore(target, body);
     }
+    if (target.isUnder("admin", 2) && target.path().get(2).equals("changes")) {
+      return data.changes(target, body);
+    }
     if (target.isUnder("admin", 4) && target.path().get(2).equals("letters")) {
       return switch (target.path().get(5)) {
         case "retry" -> operator.deadLetters(target, DeadLetterOrder.Action.RETRY);

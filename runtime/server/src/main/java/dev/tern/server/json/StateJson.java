@@ -60,6 +60,8 @@ public final class StateJson {
         json.writeNumberField("version", row.version());
         if (error != null) {
           json.writeStringField("error", error);
+        } else if (row.presence() == ActorRow.Presence.DELETED) {
+          json.writeBooleanField("deleted", true);
         } else if (states) {
           json.writeFieldName("state");
           new ToJson(asLoaded(row.state()), json).copy(type.state(), 0);

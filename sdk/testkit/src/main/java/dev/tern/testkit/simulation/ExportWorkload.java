@@ -22,7 +22,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exports the probes during a storm. Each actor must come once, and be no older than the export.
+ * Exports the probes during a storm. Each actor must come once, and be no older than the export. Or
+ * it follows their changes.
  */
 final class ExportWorkload {
   private static final long POLL_MS = 50;
@@ -32,12 +33,15 @@ final class ExportWorkload {
 
   private final World world;
   private final HistoryRecorder recorder;
+  private final Supplier<List<SimClient>> clients;
   private final StateReader reader;
   private final List<String> unfinished = new ArrayList<>();
+  private @Nullable FeedConsumer feed;
 
   ExportWorkload(World world, HistoryRecorder recorder, Supplier<List<SimClient>> clients) {
     this.world = world;
     this.recorder = recorder;
+    this.clients = clients;
     this.reader =
         new StateReader(
             (query, then) -> {
@@ -56,30 +60,52 @@ final class ExportWorkload {
     }
   }
 
-  List<String> unfinished() {
-    return unfinished;
+  void followWithinMs(long ms) {
+    ActorType<?> type = world.chance(0.7) ? SingleProbeType.INSTANCE : MultiProbeType.INSTANCE;
+    feed = new FeedConsumer(world, type, clients, () -> confirmed(type));
+    feed.beginWithinMs(ms);
+  }
+
+  List<?> unfinished() {
+    return feed == null || feed.tryEnd() ? unfinished : List.of(feed);
+  }
+
+  /** The highest version of each probe that a client has been told of. */
+  private Map<ActorId, Long> confirmed(ActorType<?> type) {
+    Map<ActorId, Long> versions = new LinkedHashMap<>();
+    for (Operation operation :
+        recorder.operations().values().stream().flatMap(List::stream).toList()) {
+      for (ObservedAnswer heard : operation.heard()) {
+        if (heard.answer() instanceof Answer.Confirmed it
+            && !operation.byTask()
+            && operation.subject().instances() == type.instances()) {
+          versions.merge(ActorId.of(type.id(), operation.subject().key()), it.version(), Math::max);
+        }
+      }
+    }
+    return versions;
+  }
+
+  static void demand(String promise, Map<ActorId, Long> confirmed, Map<ActorId, Long> given) {
+    confirmed.forEach(
+        (actor, version) -> {
+          if (given.getOrDefault(actor, 0L) < version) {
+            throw new Violation(
+                promise,
+                "%s was confirmed at version %d, and came at %s"
+                    .formatted(actor, version, given.get(actor)));
+          }
+        });
   }
 
   private final class RunningExport {
     private final ActorType<?> type;
-    private final Map<ActorId, Long> confirmedBefore = new LinkedHashMap<>();
+    private final Map<ActorId, Long> confirmedBefore;
     private final Map<ActorId, Long> exported = new HashMap<>();
 
     RunningExport(ActorType<?> type) {
       this.type = type;
-      recorder.operations().values().stream()
-          .flatMap(List::stream)
-          .filter(it -> it.subject().instances() == type.instances())
-          .forEach(this::note);
-    }
-
-    private void note(Operation operation) {
-      for (ObservedAnswer heard : operation.heard()) {
-        if (heard.answer() instanceof Answer.Confirmed it && !operation.byTask()) {
-          confirmedBefore.merge(
-              ActorId.of(type.id(), operation.subject().key()), it.version(), Math::max);
-        }
-      }
+      this.confirmedBefore = confirmed(type);
     }
 
     void step(@Nullable String cursor) {
@@ -112,15 +138,7 @@ final class ExportWorkload {
         step(step.cursor());
         return;
       }
-      confirmedBefore.forEach(
-          (actor, version) -> {
-            if (exported.getOrDefault(actor, 0L) < version) {
-              throw new Violation(
-                  "Export",
-                  "%s was confirmed at version %d, and came at %s"
-                      .formatted(actor, version, exported.get(actor)));
-            }
-          });
+      demand("Export", confirmedBefore, exported);
       unfinished.remove("the export of " + type.name());
     }
   }

@@ -213,6 +213,9 @@ public final class Simulation {
     if (seed % 8 == 4) {
       exports.beginWithinMs(1000 + shape.stormMs());
     }
+    if (seed % 12 == 2 || seed % 12 == 4) {
+      exports.followWithinMs(1000 + shape.stormMs() / 4);
+    }
     if (hasMarket(seed)) {
       market = new Market(cluster, workload::clients);
       market.runUntilMs(world.millis() + 1000 + shape.stormMs());

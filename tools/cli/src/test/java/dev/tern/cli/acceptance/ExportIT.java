@@ -15,12 +15,15 @@ import dev.tern.core.state.StateRestore;
 import dev.tern.lanternfall.Player;
 import dev.tern.lanternfall.PlayerRef;
 import dev.tern.lanternfall.PlayerType;
+import dev.tern.lanternfall.probe.SingleLogRef;
+import dev.tern.lanternfall.probe.SingleLogType;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.Credentials;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -142,6 +145,36 @@ class ExportIT {
       assertThat(served(() -> players.restore(earlier, 4))).isEqualTo(5);
     }
     assertThat(served(() -> player(0, "p3").gold())).isEqualTo(105);
+  }
+
+  @Test
+  void theFeedGoesOnFromItsCursorThroughAnyClient(@TempDir Path folder) throws IOException {
+    Path cursor = folder.resolve("cursor");
+    String follow = "follow SingleLog --until-caught-up --cursor-file " + cursor;
+    append("a", "first");
+    assertThat(printed(follow)).contains("{\"key\":\"a\",\"version\":1,\"state\":{");
+
+    append("b", "second");
+    try (TernClient admin = connect(Role.ADMIN);
+        TernClient service = connect(Role.SERVICE)) {
+      var batches = admin.stored(SingleLogType.INSTANCE).follow(Files.readString(cursor));
+      assertThat(batches.flatMap(it -> it.changes().stream()).findFirst().orElseThrow().key())
+          .isEqualTo("b");
+      assertThatThrownBy(() -> service.stored(SingleLogType.INSTANCE).changes(null).join())
+          .hasMessageContaining("role admin");
+    }
+    assertThat(printed(follow))
+        .contains("second")
+        .doesNotContain("first")
+        .endsWith("{\"round\":1,\"caughtUp\":true}\n");
+    assertFails("follow Player --cursor-file " + cursor, 1, "no cursor");
+    assertThat(printed("follow Player --until-caught-up"))
+        .contains("{\"key\":\"closed\",\"version\":1,\"deleted\":true}");
+  }
+
+  private void append(String log, String entry) {
+    var client = cluster.client(cluster.local().regions().getLast());
+    served(() -> SingleLogRef.of(client, log).withIdempotencyKey("once").append(entry));
   }
 
   private String printed(String command) {

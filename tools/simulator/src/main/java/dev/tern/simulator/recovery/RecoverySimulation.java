@@ -9,6 +9,8 @@ import dev.tern.simulator.recovery.RecoveryWorkload.SentCall;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.invariant.Violation;
+import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.simulation.FeedConsumer;
 import dev.tern.testkit.simulation.SeedReport;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ public final class RecoverySimulation {
   private final World world;
   private final DisasterScript script;
   private final RecoveryWorkload workload;
+  private @Nullable FeedConsumer feed;
 
   private RecoverySimulation(long seed) {
     this.world = new World(seed);
@@ -47,8 +50,12 @@ public final class RecoverySimulation {
     world.traceTo(trace);
     Throwable failure = null;
     try {
+      if (seed % 3 == 1) {
+        simulation.followChanges();
+      }
       simulation.script.run();
       simulation.settle();
+      simulation.checkFeed();
       simulation.check();
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failure = e;
@@ -58,6 +65,36 @@ public final class RecoverySimulation {
       counters.put("host: " + event, simulation.count(event));
     }
     return new SeedReport(seed, failure, world.digest(), world.millis(), world.turns(), counters);
+  }
+
+  private void followChanges() {
+    feed =
+        new FeedConsumer(
+            world, SingleProbeType.INSTANCE, () -> script.current().clients(), Map::of);
+    feed.beginWithinMs(5000);
+  }
+
+  /** Whatever was taken back, the feed's last round must end with the versions that there are. */
+  private void checkFeed() {
+    if (!(feed instanceof FeedConsumer consumer)) {
+      return;
+    }
+    await(() -> consumer.tryEnd() ? List.of() : List.of(consumer));
+    SimClient client = script.current().clients().getFirst();
+    List<Supplier<SentCall>> reads = new ArrayList<>();
+    for (TrackedActor actor : workload.actors()) {
+      if (!actor.multi) {
+        reads.add(() -> workload.read(actor, client, View.LATEST));
+      }
+    }
+    for (SentCall read : insist(reads)) {
+      long given = consumer.versions().getOrDefault(read.actor.id(), 0L);
+      if (read.answer instanceof Answer.Confirmed it && it.version() != given) {
+        throw new Violation(
+            "ChangeFeed",
+            "%s is at version %d, and came at %d".formatted(read.actor, it.version(), given));
+      }
+    }
   }
 
   /** With the faults over, all that was begun must end, and every actor work from everywhere. */
@@ -109,7 +146,7 @@ public final class RecoverySimulation {
   }
 
   /** Makes each call again and again until it is confirmed. */
-  private void insist(List<Supplier<SentCall>> calls) {
+  private List<SentCall> insist(List<Supplier<SentCall>> calls) {
     List<SentCall> latest = new ArrayList<>(calls.stream().map(Supplier::get).toList());
     await(
         () -> {
@@ -123,6 +160,7 @@ public final class RecoverySimulation {
           }
           return unconfirmed;
         });
+    return latest;
   }
 
   private void awaitReady() {

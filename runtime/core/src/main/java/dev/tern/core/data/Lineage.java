@@ -1,0 +1,30 @@
+package dev.tern.core.data;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.directory.Topology;
+
+/**
+ * What must stay the same for a change feed to go on from its cursor.
+ *
+ * @param cluster tells one cluster from another, even from one that it was restored into
+ * @param era rises whenever actors may have gone back to earlier versions
+ * @param regions how many have ever joined
+ */
+public record Lineage(long cluster, int era, int regions) {
+  public static Lineage of(Topology topology) {
+    long cluster = 0;
+    for (Topology.Region region : topology.regions()) {
+      cluster = cluster == 0 ? region.token() : cluster;
+    }
+    return new Lineage(cluster, topology.era(), topology.regions().size());
+  }
+
+  static Lineage read(Input in) {
+    return new Lineage(in.readLong(), in.readVarInt(), in.readVarInt());
+  }
+
+  Output write(Output out) {
+    return out.writeLong(cluster).writeVarLong(era).writeVarLong(regions);
+  }
+}

@@ -1,0 +1,98 @@
+package dev.tern.cli;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tern.core.data.FeedBatch;
+import dev.tern.local.LocalClusterException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "follow",
+    description = "Print every actor of a type as JSON Lines, and each again when it has changed.",
+    sortOptions = false)
+final class FollowCommand implements Callable<Integer> {
+  @ArgGroup(multiplicity = "1")
+  CallCommand.Where where;
+
+  @Mixin AuthorityOption authority;
+
+  @Option(
+      names = "--cursor-file",
+      paramLabel = "FILE",
+      description = "Go on from the cursor in this file, if there is one, and keep it up to date.")
+  @Nullable Path cursorFile;
+
+  @Option(names = "--from-now", description = "Leave out the actors that do not change.")
+  boolean fromNow;
+
+  @Option(names = "--until-caught-up", description = "Exit once all earlier changes are printed.")
+  boolean once;
+
+  @Parameters(index = "0", paramLabel = "TYPE", description = "As in Player.")
+  String typeName;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    String path =
+        "/v1/admin/changes/" + CallCommand.escape(typeName) + (fromNow ? "?from=now" : "");
+    Duration patience = once ? Duration.ofMinutes(1) : Duration.ofDays(1);
+    try (StateRequests requests = new StateRequests(where, authority, patience)) {
+      String cursor =
+          cursorFile != null && Files.exists(cursorFile) ? Files.readString(cursorFile) : "";
+      boolean roundCaughtUp = false;
+      while (!(once && roundCaughtUp)) {
+        var batch = requests.ask(path, cursor.getBytes(StandardCharsets.UTF_8));
+        if (!(StateRequests.json(batch) instanceof ObjectNode head && head.has("cursor"))) {
+          throw new LocalClusterException("The answer has no cursor. Is that a node?");
+        }
+        String next = head.remove("cursor").asText();
+        boolean caughtUp = head.path("caughtUp").asBoolean();
+        ExportCommand.print(afterFirstLine(batch.body()));
+        if (head.has("restart") || (caughtUp && !roundCaughtUp)) {
+          ExportCommand.print((head + "\n").getBytes(StandardCharsets.UTF_8));
+          roundCaughtUp = caughtUp;
+        }
+        if (cursorFile != null && !next.equals(cursor)) {
+          replace(cursorFile, next);
+        }
+        cursor = next;
+        Thread.sleep(caughtUp && !once ? FeedBatch.PAUSE_MS : 0);
+      }
+      return 0;
+    } catch (IOException e) {
+      throw new LocalClusterException("The cursor cannot be kept in " + cursorFile + ": " + e, e);
+    }
+  }
+
+  private static byte[] afterFirstLine(byte[] lines) {
+    int end = 0;
+    while (end < lines.length - 1 && lines[end] != '\n') {
+      end++;
+    }
+    return Arrays.copyOfRange(lines, end + 1, lines.length);
+  }
+
+  private static void replace(Path file, String cursor) throws IOException {
+    Path fresh = file.resolveSibling(file.getFileName() + ".new");
+    Files.writeString(
+        fresh,
+        cursor,
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.DSYNC);
+    Files.move(fresh, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+}
