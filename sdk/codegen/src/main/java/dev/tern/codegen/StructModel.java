@@ -16,7 +16,7 @@ import javax.lang.model.element.TypeElement;
  * @param name with its type arguments, since each use of a generic one has its own codec
  * @param members in the order of their declaration
  */
-record StructModel(TypeElement element, TypeName name, List<Member> members) {
+record StructModel(TypeElement element, TypeName name, List<Member> members, List<Migration> migrations) {
   /**
    * One stored field.
    *
@@ -36,6 +36,14 @@ record StructModel(TypeElement element, TypeName name, List<Member> members) {
       boolean refilled,
       boolean frozen,
       boolean inSource) {}
+
+  /** The static method of {@code owner} that computes a member from fields that are gone. */
+  record Migration(ClassName owner, Member target, List<Member> sources) {}
+
+  /** The fields that are read only for its migrations. */
+  List<Member> migrated() {
+    return migrations.stream().flatMap(it -> it.sources.stream()).distinct().sorted(Comparator.comparing(Member::storedName)).toList();
+  }
 
   ClassName rawName() {
     return ClassName.get(element);

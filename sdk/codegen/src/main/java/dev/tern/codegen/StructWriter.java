@@ -47,6 +47,7 @@ final class StructWriter {
     this.constants = constants;
     this.name = struct.name();
     struct.members().forEach(this::declareConstants);
+    struct.migrated().forEach(old -> declareField(old, CodeBlock.of(".migratingTo($S)", targetsOf(old))));
   }
 
   TypeSpec write() {
@@ -57,20 +58,24 @@ final class StructWriter {
         .addMethod(writeMethod())
         .addMethod(readMethod())
         .addMethods(checkMethods())
+        .addMethods(struct.migrations().isEmpty() ? List.of() : List.of(migratedMethod()))
         .build();
   }
 
-  private void declareConstants(Member member) {
-    String label = ValueType.wordFor(name) + "_" + member.name();
+  private void declareField(Member member, CodeBlock suffix) {
     CodeBlock field =
         CodeBlock.of(
-            "$T.of($S, $S, $S, $L.shape())",
+            "$T.of($S, $S, $S, $L.shape())$L",
             Field.class,
             struct.rawName().simpleName(),
             member.name(),
             member.storedName(),
-            codec(member));
-    fields.put(member, constants.declare(ClassName.get(Field.class), label, field));
+            codec(member), suffix);
+    fields.put(member, constants.declare(ClassName.get(Field.class), label(member), field));
+  }
+
+  private void declareConstants(Member member) {
+    declareField(member, CodeBlock.of(""));
     CodeBlock handle =
         CodeBlock.of(
             "$T.handle($T.lookup(), $T.class, $S, $T.class)",
@@ -80,7 +85,25 @@ final class StructWriter {
             member.name(),
             member.erased());
     handles.put(
-        member, constants.declare(ClassName.get(VarHandle.class), label + "_handle", handle));
+        member, constants.declare(ClassName.get(VarHandle.class), label(member) + "_handle", handle));
+  }
+
+  private String label(Member member) {
+    return ValueType.wordFor(name) + "_" + member.name();
+  }
+
+  private String targetsOf(Member old) {
+    return struct.migrations().stream()
+        .filter(it -> it.sources().contains(old))
+        .map(it -> it.target().storedName())
+        .sorted()
+        .collect(Collectors.joining(","));
+  }
+
+  private MethodSpec migratedMethod() {
+    return TypeWriter.override("migrated", ParameterizedTypeName.get(List.class, Field.class))
+        .addStatement("return $T.of($L)", List.class, struct.migrated().stream().map(fields::get).collect(CodeBlock.joining(",$W")))
+        .build();
   }
 
   private MethodSpec shapeMethod() {
@@ -110,7 +133,10 @@ final class StructWriter {
                 "if ($T.begin(value, $T.class, $L, out, depth))",
                 Structs.class,
                 struct.rawName(),
-                struct.members().size());
+                struct.members().size() + struct.migrated().size());
+    for (Member old : struct.migrated()) {
+      method.addStatement("$T.writeMark($L, out)", Migrations.class, fields.get(old));
+    }
     for (Member member : struct.storedOrder()) {
       method
           .addStatement("$L.writeHeader(out)", fields.get(member))
@@ -179,6 +205,11 @@ final class StructWriter {
     } else {
       method.addStatement("$T value = target != null ? target : new $T()", name, name);
     }
+    for (Member old : struct.migrated()) {
+      method.addStatement("$T $LOld = $L", old.type().java(), old.name(), absent(old));
+      method.addStatement("boolean $LFound = false", old.name());
+    }
+    struct.migrations().forEach(it -> method.addStatement("boolean $LKept = false", it.target().name()));
     method
         .addStatement("$T unknown = null", UnknownFields.Remainder.class)
         .addStatement("int start = in.position(), stored = left, known = left")
@@ -191,9 +222,13 @@ final class StructWriter {
       method
           .beginControlFlow("case $L ->", Field.idOf(member.storedName()))
           .addStatement("$T from = $L.open(tag, fields)", Input.class, fields.get(member))
-          .addStatement(set(member))
-          .endControlFlow();
+          .addStatement(set(member));
+      if (struct.migrations().stream().anyMatch(it -> it.target().equals(member))) {
+        method.addStatement("$LKept |= fields == in", member.name());
+      }
+      method.endControlFlow();
     }
+    struct.migrated().forEach(old -> readOld(old, method));
     method
         .beginControlFlow("default ->")
         .addStatement(
@@ -208,6 +243,7 @@ final class StructWriter {
             AddedValues.class)
         .addStatement("left = fields == null ? 0 : $T.read(fields)", Sizes.class)
         .endControlFlow();
+    struct.migrations().forEach(it -> migrate(it, method));
     if (!struct.isRecord()) {
       return method
           .addStatement("return $T.attach(value, unknown, in)", UnknownFields.class)
@@ -225,6 +261,29 @@ final class StructWriter {
             "throw $T.declined($S, objection)", Structs.class, struct.rawName().simpleName())
         .endControlFlow()
         .build();
+  }
+
+  private void readOld(Member old, MethodSpec.Builder method) {
+    method
+        .beginControlFlow("case $L ->", Field.idOf(old.storedName()))
+        .addStatement("known--")
+        .beginControlFlow("if (!$T.isMark(tag))", Migrations.class)
+        .addStatement("$LOld = $L.read($L.open(tag, fields), depth + 1)", old.name(), codec(old), fields.get(old))
+        .addStatement("$LFound = true", old.name())
+        .endControlFlow()
+        .endControlFlow();
+  }
+
+  private void migrate(StructModel.Migration migration, MethodSpec.Builder method) {
+    Member target = migration.target();
+    List<String> olds = migration.sources().stream().map(Member::name).toList();
+    method
+        .beginControlFlow("if (!$LKept && ($LFound))", target.name(), String.join("Found || ", olds))
+        .addStatement(
+            "$T from = $T.asStored($L, $T.$L($LOld), depth + 1)",
+            Input.class, Migrations.class, codec(target), migration.owner(), target.name(), String.join("Old, ", olds))
+        .addStatement(set(target))
+        .endControlFlow();
   }
 
   private CodeBlock tagIsDropped() {

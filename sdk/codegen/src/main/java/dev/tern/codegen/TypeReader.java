@@ -288,7 +288,8 @@ final class TypeReader {
     if (!structs.containsKey(name)) {
       // Entered before its members are read, as they may lead back to it.
       List<StructModel.Member> members = new ArrayList<>();
-      structs.put(name, new StructModel(element, name, members));
+      StructModel model = new StructModel(element, name, members, new ArrayList<>());
+      structs.put(name, model);
       int outerNesting = nesting;
       nesting = 0;
       unfolding.add(element);
@@ -298,7 +299,8 @@ final class TypeReader {
       } else {
         addFields(element, type, where, members);
       }
-      checkIds(members, element);
+      new MigrationReader(this, model, mistakes).readAll();
+      checkIds(Stream.concat(members.stream(), model.migrated().stream()).toList(), element);
       unfolding.removeLast();
       nesting = outerNesting;
     }

@@ -204,11 +204,7 @@ final class BuildGate {
     if (!history.upgraded() || !history.losesFieldTo(schema)) {
       return "";
     }
-    List<String> behind =
-        topology.regions().stream()
-            .filter(it -> !it.standing().gone() && !history.upToDate().contains(it.id()))
-            .map(Topology.Region::name)
-            .toList();
+    List<String> behind = topology.onOlderBuilds();
     return behind.isEmpty()
         ? ""
         : "This build drops a field, and serves once every host runs the last build that was recorded, which may have moved its value. That is not yet known of %s. Start this node on that build, and finish its rollout first. If you have gone back from it, roll out a new one."

@@ -24,8 +24,8 @@ public final class FeedStep {
   /** For each shard at the first asking, before it is known which have much to give. */
   private static final int FIRST_ROOM_BYTES = 8 << 10;
 
-  /** Shared by those that have, at the second. */
-  private static final int SECOND_ROOM_BYTES = 16 << 20;
+  /** Shared by those that have, at the second. The third is for actors larger than was listed. */
+  private static final int LATER_ROOM_BYTES = 8 << 20;
 
   private record ShardRead(int shard, List<LogRead> reads) {}
 
@@ -95,6 +95,7 @@ public final class FeedStep {
     }
     return read(logsAt(it -> it != FeedCursor.EMPTIED))
         .thenCompose(_ -> read(someUnfinished()))
+        .thenCompose(_ -> read(someUnfinished()))
         .thenApply(_ -> end(trouble == null && unfinished.isEmpty()));
   }
 
@@ -119,7 +120,7 @@ public final class FeedStep {
 
   private List<ShardRead> someUnfinished() {
     List<ShardRead> some = new ArrayList<>();
-    for (long bytes = 0; bytes < SECOND_ROOM_BYTES && !unfinished.isEmpty(); ) {
+    for (long bytes = 0; bytes < LATER_ROOM_BYTES && !unfinished.isEmpty(); ) {
       some.add(unfinished.remove());
       bytes += some.getLast().reads.getFirst().roomBytes();
     }
@@ -171,7 +172,7 @@ public final class FeedStep {
         page.rows().forEach(this::take);
         cursor.advance(shard, region, page.next());
         if (page.wantedBytes() > 0) {
-          unfinished.add(
+          unfinished.addFirst(
               new ShardRead(shard, List.of(new LogRead(region, page.next(), page.wantedBytes()))));
         }
       }

@@ -20,13 +20,24 @@ public record StateQuery(ActorType<?> type, int id) implements ActorMethod {
   /** From {@link LogRead}s to {@link ChangedRows}. The actor's key only names the shard. */
   public static final int CHANGES = 20;
 
+  /** Saves the actor anew if it has a field to migrate. That is harmless to repeat. */
+  public static final int MIGRATE = 21;
+
+  /** The latest schema. It is refused until every host of every region runs that. */
+  public static final int SETTLED_SCHEMA = 22;
+
   /** Null unless the id is one of the above. A method of the type's own comes first. */
   public static @Nullable StateQuery of(@Nullable ActorType<?> type, int id) {
-    return ((id >= GET && id <= ADDED_FIELDS) || id == CHANGES)
+    return ((id >= GET && id <= ADDED_FIELDS) || (id >= CHANGES && id <= SETTLED_SCHEMA))
             && type != null
             && type.method(id) == null
         ? new StateQuery(type, id)
         : null;
+  }
+
+  /** If not, a shard answers it. */
+  public boolean isOfOneActor() {
+    return id == GET || id == MIGRATE;
   }
 
   Request request(String key, byte[] arguments) {
@@ -39,6 +50,8 @@ public record StateQuery(ActorType<?> type, int id) implements ActorMethod {
       case GET -> "(get)";
       case SCAN -> "(scan)";
       case CHANGES -> "(changes)";
+      case MIGRATE -> "(migrate)";
+      case SETTLED_SCHEMA -> "(schema)";
       default -> "(added fields)";
     };
   }

@@ -162,6 +162,14 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
     return regions.stream().mapToInt(Region::id).filter(it -> it != id && !gone(it)).toArray();
   }
 
+  /** The names of the regions that are not known to run only the last build. */
+  public List<String> onOlderBuilds() {
+    return regions.stream()
+        .filter(it -> schemas.upgraded() && !gone(it.id) && !schemas.upToDate().contains(it.id))
+        .map(Region::name)
+        .toList();
+  }
+
   public boolean lost(int id) {
     return region(id) instanceof Region it && it.standing().lost();
   }

@@ -145,6 +145,7 @@ final class OpenShard {
         type.instances() == Instances.SINGLE
             || (task && call.id().named())
             || attempt.method() instanceof StateQuery
+            || attempt.method() instanceof StateRestore
             || (attempt.isQuery() && call.view() == View.LATEST);
     if (!attempt.forwarded() && !isFor(call.region())) {
       attempt.refuse(
@@ -154,7 +155,7 @@ final class OpenShard {
       attempt.answer(RollbackDetector.UNTRUSTED);
     } else if (attempt.method() instanceof StateQuery it && it.id() == StateQuery.CHANGES) {
       new ShardChanges(shard, ownership, counterparts).call(attempt);
-    } else if (attempt.method() instanceof StateQuery it && it.id() != StateQuery.GET) {
+    } else if (attempt.method() instanceof StateQuery it && !it.isOfOneActor()) {
       scans.call(attempt);
     } else if (atOwner) {
       if (attempt.forwarded() || unknownRegions.admits(attempt, this::call)) {

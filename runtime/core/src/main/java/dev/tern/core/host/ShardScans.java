@@ -48,6 +48,10 @@ final class ShardScans {
       attempt.answer(new Answer.Confirmed(0, fields.toBytes()));
       return;
     }
+    if (attempt.method().id() == StateQuery.SETTLED_SCHEMA) {
+      attempt.answer(settledSchema());
+      return;
+    }
     ScanRange range;
     try {
       range = ScanRange.read(attempt.call().actor().type(), attempt.call().arguments());
@@ -66,6 +70,19 @@ final class ShardScans {
       ask(region, attempt, gather);
     }
     read(attempt, range, range.seek(range.from()), new ArrayList<>(), MOST_READS, gather);
+  }
+
+  private Answer settledSchema() {
+    List<String> behind = topology().onOlderBuilds();
+    if (!behind.isEmpty()) {
+      return new Answer.Refused(
+          Answer.Cause.REGION_UNREACHABLE,
+          "some host of %s may run an older build, and store old fields; finish the upgrade first"
+              .formatted(String.join(", ", behind)));
+    }
+    Output schema = new Output();
+    topology().schemas().latest().write(schema);
+    return new Answer.Confirmed(0, schema.toBytes());
   }
 
   private Consumer<ShardRows> gathering(CallAttempt attempt, int count) {

@@ -182,7 +182,7 @@ public final class AddedFields {
   }
 
   private static @Nullable Field fieldOf(Shape.Struct struct, String storedName) {
-    return struct.fields().get().stream()
+    return struct.readableFields().stream()
         .filter(it -> it.storedName().equals(storedName))
         .findFirst()
         .orElse(null);

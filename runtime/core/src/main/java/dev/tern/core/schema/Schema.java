@@ -66,6 +66,25 @@ public final class Schema {
                 .anyMatch(SchemaComparison.Conflict::outdated));
   }
 
+  /** The state of the type with this stored name. */
+  public Optional<Shape.Struct> stateOf(String type) {
+    return types().stream().filter(it -> it.name.equals(type)).map(StoredType::state).findAny();
+  }
+
+  /** By a type's stored name, the old fields that this schema migrates and a later build drops. */
+  public Map<String, Set<String>> migrationsEndedBy(Schema build) {
+    Set<String> ended = SchemaComparison.between(this, build).endedMigrations();
+    Map<String, Set<String>> byType = new TreeMap<>();
+    for (StoredType type : types()) {
+      Set<String> own = new TreeSet<>(ended);
+      own.retainAll(Migrations.within(type.state));
+      if (!own.isEmpty()) {
+        byType.put(type.name, own);
+      }
+    }
+    return byType;
+  }
+
   private static StoredType stored(ActorType<?> type) {
     return new StoredType(
         type.storedName(),
@@ -181,11 +200,11 @@ public final class Schema {
         in.readList(_ -> new ActorMethod.Parameter(in.readString(), shapes.read(in))));
   }
 
-  static Schema read(Input in) {
+  public static Schema read(Input in) {
     return new Schema(in.readBytes(), in.readLong());
   }
 
-  void write(Output out) {
+  public void write(Output out) {
     out.writeBytes(bytes).writeLong(fingerprint);
   }
 

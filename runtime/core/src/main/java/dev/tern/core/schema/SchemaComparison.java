@@ -34,6 +34,7 @@ final class SchemaComparison {
 
   private final List<Conflict> conflicts = new ArrayList<>();
   private final List<String> droppedConstants = new ArrayList<>();
+  private final Set<String> endedMigrations = new TreeSet<>();
   private final Set<List<StructKey>> compared = new HashSet<>();
 
   /** Whether both schemas have all marks, so that the lack of one means something. */
@@ -54,6 +55,11 @@ final class SchemaComparison {
   /** Says which constants the recorded schema has, and the build has dropped. */
   List<String> droppedConstants() {
     return droppedConstants;
+  }
+
+  /** The old fields that the recorded schema migrates, and the build has dropped. */
+  Set<String> endedMigrations() {
+    return endedMigrations;
   }
 
   /** The conflicts that are due to a new field in a parameter. */
@@ -209,6 +215,9 @@ final class SchemaComparison {
       Optional<Field> same = named(now.fields().get(), Field::name, field.name());
       if (same.isPresent()) {
         compareFields(at, field, same.get());
+        compareMigrations(at, old, field, same.get());
+      } else if (field.isMigrated() && now.dropped().contains(field.name())) {
+        endedMigrations.add(Migrations.nameOf(field));
       } else if (drops(now.dropped(), field.name())) {
         givenUp.add(
             "the field %s, which is stored as %s. A value that no update has moved elsewhere is never read again"
@@ -218,11 +227,27 @@ final class SchemaComparison {
             new Conflict(
                 "This build lacks the field %s, which is stored as %s"
                     .formatted(at, field.shape().describe()),
-                "If you renamed it, mark the new field @RenamedFrom(\"%1$s\"). To give its values up, mark %2$s @Dropped(\"%1$s\")"
+                (field.isMigrated()
+                        ? "Keep its @MigratedFrom method until 'tern migrate' leaves none, and then mark %2$s @Dropped(\"%1$s\")"
+                        : "If you renamed it, mark the new field @RenamedFrom(\"%1$s\"). To give its values up, mark %2$s @Dropped(\"%1$s\")")
                     .formatted(field.name(), now.name()),
                 carries,
                 false));
       }
+    }
+  }
+
+  /** A value that is saved with the new fields loses the old one, so they must come together. */
+  private void compareMigrations(String path, Shape.Struct recorded, Field old, Field now) {
+    List<String> targets = List.of(now.migratedTo().split(","));
+    if (old.isMigrated() && !old.migratedTo().equals(now.migratedTo())) {
+      stranded(
+          "%s has been migrated to %s, and some actors no longer have it".formatted(path, old.migratedTo()),
+          "Keep it in @MigratedFrom for just those fields, or drop it");
+    } else if (!old.isMigrated() && recorded.fields().get().stream().anyMatch(it -> targets.contains(it.name()))) {
+      stranded(
+          "This build migrates %s to a field that is stored already, and would not be computed".formatted(path),
+          "Migrate it to a field of a new name");
     }
   }
 
@@ -256,7 +281,7 @@ final class SchemaComparison {
       stranded(
           "%s is stored as %s, and this build reads it as %s"
               .formatted(path, old.shape().describe(), now.shape().describe()),
-          "A number may be widened, as from int to long, but no other type may change. Keep the field as it is stored, add one of another name, and move the value over in an update; or, to give its values up, remove it and mark %s @Dropped(\"%s\")"
+          "A number may be widened, as from int to long, but no other type may change. Replace it by a field of another name, and compute that in a method marked @MigratedFrom(\"%2$s\") that takes the stored type; or, to give its values up, remove it and mark %1$s @Dropped(\"%2$s\")"
               .formatted(now.owner(), old.name()));
     }
   }

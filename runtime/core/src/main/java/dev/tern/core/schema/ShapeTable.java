@@ -35,7 +35,7 @@ final class ShapeTable {
   /** Generated code makes a new {@link Shape.Struct} each time, but always of the same fields. */
   record StructKey(String name, List<Field> fields, List<String> dropped) {
     StructKey(Shape.Struct struct) {
-      this(struct.name(), struct.fields().get(), struct.dropped());
+      this(struct.name(), struct.readableFields(), struct.dropped());
     }
   }
 
@@ -43,6 +43,7 @@ final class ShapeTable {
   private static final String CLASS = "class ";
 
   private static final String SEALED = "sealed ";
+  private static final String MIGRATED_TO = ">";
 
   private final Map<StructKey, Integer> written = new HashMap<>();
   private final List<Shape.Struct> read = new ArrayList<>();
@@ -91,20 +92,22 @@ final class ShapeTable {
     if (earlier == null) {
       writeNames(struct.dropped(), out.writeString(prefix + struct.name()));
       out.writeList(
-          struct.fields().get().stream().sorted(Comparator.comparing(Field::storedName)).toList(),
+          struct.readableFields().stream().sorted(Comparator.comparing(Field::storedName)).toList(),
           (field, _) -> writeField(field, out));
     }
   }
 
   private void writeField(Field field, Output out) {
-    write(field.shape(), out.writeString(field.storedName()));
+    String suffix = field.isMigrated() ? MIGRATED_TO + field.migratedTo() : "";
+    write(field.shape(), out.writeString(field.storedName() + suffix));
     if (marks == TypeQualifiers.INITIAL_VALUES) {
       out.writeString("");
     }
   }
 
   private Field readField(String owner, Input in) {
-    Field field = Field.of(owner, in.readString(), read(in));
+    String[] names = in.readString().split(MIGRATED_TO, 2);
+    Field field = Field.of(owner, names[0], read(in)).migratingTo(names.length > 1 ? names[1] : "");
     if (marks == TypeQualifiers.INITIAL_VALUES) {
       in.readString();
     }

@@ -395,7 +395,7 @@ final class ActorObject {
       context.delete();
     } else if (isUpdate(turn.method())) {
       type.invoke(target, turn.method(), turn.arguments(), context, scratch);
-    } else {
+    } else if (turn.method() != RecordedUpdate.REWRITE) {
       throw new Malformed("this build of " + type.name() + " has no such update");
     }
     if (context.deletes()) {

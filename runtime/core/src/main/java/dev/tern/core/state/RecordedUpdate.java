@@ -25,6 +25,9 @@ public record RecordedUpdate(
   /** The method that only deletes its actor. No generated method has this id. */
   public static final int DELETE = 1;
 
+  /** The method that does nothing, so that its actor is saved as it loads. */
+  public static final int REWRITE = 21;
+
   private static final long WITHDRAWAL = Long.MAX_VALUE;
 
   public RecordedUpdate(

@@ -126,6 +126,15 @@ final class ChangeFeedTest {
   }
 
   @Test
+  void soDoesOneThatHasGrownSinceItWasListed() {
+    begin(true);
+    append(scenario.inEast, "a", 50_000);
+    append(scenario.inEast, "a", 900_000);
+
+    assertThat(catchUp()).isEqualTo(Map.of("a", 2L));
+  }
+
+  @Test
   void aCursorServesOnlyItsOwnTypeAndCluster() {
     begin(false);
     Scenario other = new Scenario(Wiring.DIRECT, 2);

@@ -12,6 +12,11 @@ public interface CompoundCodec<T> extends Codec<T> {
    */
   @Nullable T readInto(@Nullable T target, Input in, int depth);
 
+  /** The old fields of a record or class, which it reads only to compute new ones. */
+  default List<Field> migrated() {
+    return List.of();
+  }
+
   @Override
   default @Nullable T read(Input in, int depth) {
     return in.sharing() instanceof SharedReading sharing

@@ -11,9 +11,10 @@ import java.util.Arrays;
  * @param storedName the name that it was first deployed under
  * @param tag 24 bits of the stored name's hash, then the first byte of the type's signature
  * @param typeArguments the rest of the signature, which is empty for most types
+ * @param migratedTo empty, unless it is no longer declared, and these fields are computed from it
  */
 public record Field(
-    String owner, String name, String storedName, Shape shape, int tag, byte[] typeArguments) {
+    String owner, String name, String storedName, Shape shape, int tag, byte[] typeArguments, String migratedTo) {
 
   /**
    * Says of a struct in a call that its caller left out the optional fields which it lacks, as JSON
@@ -29,7 +30,15 @@ public record Field(
     byte[] signature = Signatures.write(shape, new Output()).toBytes();
     int tag = idOf(storedName) << 8 | signature[0];
     return new Field(
-        owner, name, storedName, shape, tag, Arrays.copyOfRange(signature, 1, signature.length));
+        owner, name, storedName, shape, tag, Arrays.copyOfRange(signature, 1, signature.length), "");
+  }
+
+  public Field migratingTo(String storedNames) {
+    return new Field(owner, name, storedName, shape, tag, typeArguments, storedNames);
+  }
+
+  public boolean isMigrated() {
+    return !migratedTo.isEmpty();
   }
 
   /**
@@ -85,6 +94,9 @@ public record Field(
   private Input convert(int storedTag, int start, Input in) {
     Input rest = new Input(in.array(), start, in.position() - start + in.remaining());
     Shape stored = Signatures.read(storedTag & 0xFF, rest, 0);
+    if (Migrations.isMark(storedTag)) {
+      throw new Malformed("a later build has migrated %s.%s; upgrade this one".formatted(owner, name));
+    }
     if (!Widening.convertible(stored, shape)) {
       throw changedType(stored, "; restore its type, or give it a new name");
     }

@@ -201,6 +201,13 @@ public sealed interface Shape {
     public Struct(String name, Supplier<List<Field>> fields) {
       this(name, fields, List.of(), false);
     }
+
+    /** Its fields, and those that it {@linkplain Field#isMigrated migrates}. */
+    public List<Field> readableFields() {
+      return codec instanceof CompoundCodec<?> it && !it.migrated().isEmpty()
+          ? Stream.concat(fields.get().stream(), it.migrated().stream()).toList()
+          : fields.get();
+    }
   }
 
   /** A count, and the elements. */

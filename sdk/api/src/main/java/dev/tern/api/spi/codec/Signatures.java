@@ -18,6 +18,10 @@ final class Signatures {
   private static final int MAP = 19;
   private static final int OPTIONAL = 20;
 
+
+  /** Of a field that has no value any more; see {@link Migrations}. */
+  static final int MIGRATED = 63;
+
   private static final int MAX_TYPE_DEPTH = 16;
 
   private Signatures() {}
@@ -52,7 +56,7 @@ final class Signatures {
       case SET -> new Shape.SetOf(argument(in, depth), false);
       case MAP -> new Shape.MapOf(argument(in, depth), argument(in, depth), false);
       case OPTIONAL -> new Shape.OptionalOf(argument(in, depth));
-      default -> leaf(code);
+      default -> code == MIGRATED && depth == 0 ? Primitive.VOID : leaf(code);
     };
   }
 

@@ -1,0 +1,91 @@
+package dev.tern.api.spi.codec;
+
+/**
+ * The bytes of {@link dev.tern.api.MigratedFrom}. A mark is written in place of each old field. A
+ * build that still declares that field cannot read the mark, so it never works on a stale value.
+ */
+public final class Migrations {
+  private Migrations() {}
+
+  public static boolean isMark(int tag) {
+    return (tag & 0xFF) == Signatures.MIGRATED;
+  }
+
+  public static void writeMark(Field old, Output out) {
+    out.writeInt(Field.idIn(old.tag()) << 8 | Signatures.MIGRATED);
+  }
+
+  /** Where to read a computed value from, so that it is just as a later load will give it. */
+  public static <T> Input asStored(Codec<T> codec, @Nullable T value, int depth) {
+    Output out = new Output();
+    out.setStateWriting(StateWriting.byFields());
+    codec.write(value, out, depth);
+    return new Input(out.array(), 0, out.size());
+  }
+
+  /** What an old field is called when an operator is told of it. */
+  public static String nameOf(Field old) {
+    return old.owner() + "." + old.storedName();
+  }
+
+  /** The names of the old fields that a value of this shape may have, at any depth. */
+  public static Set<String> within(Shape shape) {
+    Set<Field> met = Collections.newSetFromMap(new IdentityHashMap<>());
+    collect(shape, met);
+    return met.stream().filter(Field::isMigrated).map(Migrations::nameOf).collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** The names of those that a state still has. It runs none of the actor's code. */
+  public static Set<String> dueIn(Shape.Struct shape, byte[] state) {
+    Set<String> due = new TreeSet<>();
+    if (state.length > 0) {
+      walk(shape, shape, new Input(state), 0, due);
+    }
+    return due;
+  }
+
+  private static void collect(Shape shape, Set<Field> met) {
+    if (shape.bare() instanceof Shape.Struct struct) {
+      for (Field field : struct.readableFields()) {
+        if (met.add(field)) {
+          collect(field.shape(), met);
+        }
+      }
+    }
+    shape.arguments().forEach(it -> collect(it, met));
+  }
+
+  private static void walk(Shape stored, Shape declared, Input in, int depth, Set<String> due) {
+    if (!stored.sameKind(declared) || !holdsStruct(stored)) {
+      Signatures.skip(stored, in, depth);
+    } else if (declared.bare() instanceof Shape.Struct struct) {
+      for (int left = Structs.begin(in, depth); left > 0; left--) {
+        walkField(struct, in, depth + 1, due);
+      }
+    } else {
+      for (int left = Sizes.read(in); left > 0; left--) {
+        for (int i = 0; i < stored.arguments().size(); i++) {
+          walk(stored.arguments().get(i), declared.arguments().get(i), in, depth, due);
+        }
+      }
+    }
+  }
+
+  private static void walkField(Shape.Struct struct, Input in, int depth, Set<String> due) {
+    int tag = in.readInt();
+    Shape declared = Shape.Primitive.VOID;
+    for (Field field : struct.readableFields()) {
+      if (Field.idIn(field.tag()) == Field.idIn(tag)) {
+        declared = field.shape();
+        if (field.isMigrated() && !isMark(tag)) {
+          due.add(nameOf(field));
+        }
+      }
+    }
+    walk(Signatures.read(tag & 0xFF, in, 0), declared, in, depth, due);
+  }
+
+  private static boolean holdsStruct(Shape shape) {
+    return shape instanceof Shape.Struct || shape.arguments().stream().anyMatch(Migrations::holdsStruct);
+  }
+}
