@@ -1,5 +1,7 @@
 package dev.tern.client;
 
+import dev.tern.core.data.MigrationCount;
+import dev.tern.core.data.MigrationStep;
 import dev.tern.api.Refused;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
@@ -100,7 +102,7 @@ public final class StoredActors<A> {
   }
 
   /**
-   * Gives a single-instance actor a state that was read earlier, and returns its new version. It is
+   * Gives an actor a state that was read earlier, and returns its new version. It is
    * {@link dev.tern.api.Rejected} unless the actor is at {@code ifVersion}. A repeat is harmless.
    */
   public CompletableFuture<Long> restore(ActorState<A> earlier, long ifVersion) {
@@ -110,6 +112,21 @@ public final class StoredActors<A> {
             present -> new StateRestore(type).request(present, earlier.stored, ifVersion))
         .thenCompose(reader::call)
         .thenApply(Answer.Confirmed::version);
+  }
+
+  /** The actor's version, which for a deleted one is that of its deletion; or 0 if it is absent. */
+  public CompletableFuture<Long> version(String key) {
+    return reader.get(type, key, false).thenApply(ActorRow::version);
+  }
+
+  /**
+   * Saves anew each actor that has a field to {@linkplain dev.tern.api.MigratedFrom migrate}, or in
+   * a dry run only counts them. It blocks and throws as {@link #stream} does.
+   */
+  public MigrationCount migrate(boolean dryRun) {
+    return whole(cursor -> MigrationStep.take(reader, type, dryRun, cursor), MigrationStep::cursor)
+        .map(MigrationStep::count)
+        .reduce(MigrationCount.NONE, MigrationCount::plus);
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.tern.server;
 
+import java.util.Map;
+import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tern.api.spi.Input;
@@ -44,6 +46,11 @@ public final class BuildCheck {
           "No node has said what was deployed before, so the build cannot be checked. Try again once the cluster serves.");
     }
     return new BuildCheck(history);
+  }
+
+  /** By type, the old fields that these jars drop, and that no actor must have any more. */
+  public Map<String, Set<String>> migrationsEndedBy(List<Path> apps) {
+    return history.latest().migrationsEndedBy(AppScanner.schemaOf(apps));
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.tern.codegen;
 
+import dev.tern.api.spi.codec.Migrations;
+import java.util.stream.Collectors;
 import static javax.lang.model.element.Modifier.FINAL;
 import static javax.lang.model.element.Modifier.PRIVATE;
 import static javax.lang.model.element.Modifier.STATIC;

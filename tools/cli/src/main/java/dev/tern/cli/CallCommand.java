@@ -53,6 +53,13 @@ final class CallCommand implements Callable<Integer> {
         paramLabel = "URL",
         description = "Any node's HTTP address. A token is taken from $TERN_TOKEN.")
     @Nullable URI url;
+
+    static Where of(@Nullable Path dir, @Nullable URI url) {
+      Where where = new Where();
+      where.dir = dir;
+      where.url = url;
+      return where;
+    }
   }
 
   @ArgGroup(multiplicity = "1")

@@ -1,5 +1,8 @@
 package dev.tern.cli;
 
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import dev.tern.cli.project.Project;
 import dev.tern.local.LocalCluster;
 import dev.tern.server.BuildCheck;
@@ -58,7 +61,16 @@ final class CheckCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     PrintWriter out = command.commandLine().getOut();
-    List<String> findings = check().requireFit(Project.jarsOf(apps));
+    BuildCheck check = check();
+    List<Path> jars = Project.jarsOf(apps);
+    List<String> findings = new ArrayList<>(check.requireFit(jars));
+    Map<String, Set<String>> ended = check.migrationsEndedBy(jars);
+    if (against.earlier.isEmpty()) {
+      MigrateCommand.requireFinished(ended, CallCommand.Where.of(against.dir, against.url), authority);
+    } else if (!ended.isEmpty()) {
+      findings.add("The build drops %s. Only a check against the cluster can tell whether every actor has been migrated."
+          .formatted(ended.values().stream().flatMap(Set::stream).distinct().collect(Collectors.joining(", "))));
+    }
     findings.forEach(out::println);
     out.println(
         findings.isEmpty() ? "The build keeps all that is stored." : "A node would admit it.");

@@ -7,20 +7,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes an export's pages, draws its progress, and tells its cursor if it is stopped. */
 final class ExportProgress implements AutoCloseable {
-  private static final int BAR_WIDTH = 30;
-  private static final long DRAW_EVERY_NANOS = 500_000_000;
 
-  private final boolean quiet;
+  private final ProgressBar bar;
   private final Thread onSignal = new Thread(this::stopBetweenPages);
   private final ReentrantLock writing = new ReentrantLock(true);
   private volatile @Nullable String cursor;
   private final AtomicLong actors = new AtomicLong();
-  private long drawnAtNanos = System.nanoTime();
-  private volatile boolean drawn;
 
   ExportProgress(@Nullable String cursor, boolean quiet) {
     this.cursor = cursor;
-    this.quiet = quiet;
+    this.bar = new ProgressBar(quiet);
     Runtime.getRuntime().addShutdownHook(onSignal);
   }
 
@@ -37,14 +33,7 @@ final class ExportProgress implements AutoCloseable {
     } finally {
       writing.unlock();
     }
-    if (!quiet && (next == null ? drawn : System.nanoTime() - drawnAtNanos > DRAW_EVERY_NANOS)) {
-      int full = (int) (progress * BAR_WIDTH);
-      System.err.printf(
-          "\r[%s%s] %3.0f%%  %,d actors",
-          "#".repeat(full), " ".repeat(BAR_WIDTH - full), 100 * progress, actors.get());
-      drawn = true;
-      drawnAtNanos = System.nanoTime();
-    }
+    bar.show(progress, actors.get());
   }
 
   @Override
@@ -64,9 +53,7 @@ final class ExportProgress implements AutoCloseable {
   }
 
   private void report() {
-    if (drawn) {
-      System.err.println();
-    }
+    bar.close();
     if (cursor != null && actors.get() > 0) {
       System.err.printf(
           "Stopped. Keep the first %d lines, and go on with --cursor %s%n", actors.get(), cursor);

@@ -39,6 +39,7 @@ import picocli.CommandLine.ScopeType;
       RegionCommand.class,
       CheckCommand.class,
       UpgradeCommand.class,
+      MigrateCommand.class,
       BackupCommand.class,
       LoseCommand.class,
       RestoreCommand.class,

@@ -50,6 +50,9 @@ final class RestoreActorCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Only print the difference.")
   boolean dryRun;
 
+  @Option(names = "--undelete", description = "Bring the actor back even if it has been deleted.")
+  boolean undelete;
+
   @Parameters(index = "0", paramLabel = "TYPE/KEY", description = "As in Player/ana.")
   String target;
 
@@ -63,6 +66,9 @@ final class RestoreActorCommand implements Callable<Integer> {
       ActorRow earlier = find(reader, present(requests, path).actor());
       for (int i = 0; i < TRIES; i++) {
         ActorRow present = present(requests, path);
+        if (!present.exists() && !undelete) {
+          throw new LocalClusterException("The actor has been deleted. To bring it back, add --undelete.");
+        }
         String query = "&delta=true&dry_run=" + dryRun + "&if_version=" + present.version();
         JsonNode answer = StateRequests.json(requests.post(path + query, change(present, earlier)));
         if (!answer.path("status").asText().equals("rejected")) {
@@ -92,7 +98,7 @@ final class RestoreActorCommand implements Callable<Integer> {
     HttpResponse<byte[]> response = requests.get(path + "&state=stored");
     if (response.statusCode() != 200) {
       throw new LocalClusterException(
-          "Only an actor that exists can be restored, and "
+          "Only an actor that has existed can be restored, and "
               + StateRequests.field(response, "reason")
               + ".");
     }
@@ -122,7 +128,7 @@ final class RestoreActorCommand implements Callable<Integer> {
   }
 
   private static void compare(String path, JsonNode before, JsonNode after, StringBuilder out) {
-    if (before.isObject() && after.isObject()) {
+    if ((before.isObject() || path.isEmpty()) && after.isObject()) {
       Set<String> names = new TreeSet<>();
       before.fieldNames().forEachRemaining(names::add);
       after.fieldNames().forEachRemaining(names::add);

@@ -1,5 +1,7 @@
 package dev.tern.cli;
 
+import dev.tern.server.BuildCheck;
+import java.util.concurrent.Callable;
 import dev.tern.cli.project.Project;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalNode;
@@ -13,7 +15,7 @@ import picocli.CommandLine.Option;
     name = "upgrade",
     description =
         "Restart a local cluster's nodes one by one on a new build, while it serves. Refuses a build that would lose or strand data.")
-final class UpgradeCommand extends ClusterCommand implements Runnable {
+final class UpgradeCommand extends ClusterCommand implements Callable<Integer> {
   @Option(
       names = "--app",
       required = true,
@@ -29,16 +31,19 @@ final class UpgradeCommand extends ClusterCommand implements Runnable {
   List<String> nodes = new ArrayList<>();
 
   @Override
-  public void run() {
+  public Integer call() throws InterruptedException {
     LocalCluster cluster = cluster();
     List<LocalNode> chosen =
         nodes.isEmpty() ? cluster.rollout().nodes() : nodes.stream().map(cluster::node).toList();
     List<Path> jars = Project.jarsOf(apps);
-    cluster.rollout().check().requireFit(jars).forEach(this::say);
+    BuildCheck check = cluster.rollout().check();
+    check.requireFit(jars).forEach(this::say);
+    MigrateCommand.requireFinished(check.migrationsEndedBy(jars), CallCommand.Where.of(dir, null), new AuthorityOption());
     cluster.rollout().stage(jars);
     for (LocalNode node : chosen) {
       cluster.rollout().restart(node.name());
       say(node.name() + " runs the new build.");
     }
+    return 0;
   }
 }

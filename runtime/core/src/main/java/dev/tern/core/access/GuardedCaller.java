@@ -242,7 +242,7 @@ public final class GuardedCaller implements Tern {
   }
 
   private static boolean isForCopy(ActorMethod method) {
-    return method.kind() == ActorMethod.Kind.UPDATE && method.type().instances() == Instances.MULTI;
+    return method.mayBeTentative();
   }
 
   private Request named(Request request) {

@@ -366,6 +366,6 @@ public final class Caller implements Tern {
 
   static boolean mayBeTentative(Request request) {
     ActorMethod method = request.method();
-    return method.kind() == ActorMethod.Kind.UPDATE && method.type().instances() == Instances.MULTI;
+    return method.mayBeTentative();
   }
 }

@@ -237,6 +237,12 @@ public final class ActorEffects {
     want();
   }
 
+  /** For a deleted actor that an operator puts back. Save its header next. */
+  public void revived() {
+    expiry.revived();
+    agenda.keepAlarm();
+  }
+
   /** Says that the shard's new owner has found the actor's mark. */
   public void resumed() {
     dead.enter();

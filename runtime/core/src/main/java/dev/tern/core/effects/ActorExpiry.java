@@ -77,6 +77,11 @@ final class ActorExpiry {
     begin(TIDYING, TIDY_AFTER_MS, 0);
   }
 
+  /** That save is made by deleting the actor again. */
+  void revived() {
+    agenda.cancel(TIDYING);
+  }
+
   /**
    * Whether a reminder that was taken as due may delete the actor. One that is early is put back.
    * The running build may have given the type a longer term or none, and one that had none may have

@@ -1,5 +1,6 @@
 package dev.tern.core.host;
 
+import dev.tern.core.state.StateRestore;
 import dev.tern.api.Instances;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;

@@ -65,6 +65,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   /** Null until the actor first sends, is sent to or has a reminder. */
   private @Nullable ActorEffects affairs;
 
+  private @Nullable ActorRepairs repairs;
   private long version;
 
   /** Until when the store may hold named outcomes, which a handover must then take along. */
@@ -157,8 +158,12 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       attempt.answer(trouble);
       return;
     }
-    if (attempt.method() instanceof StateQuery) {
-      showState(attempt);
+    if (attempt.method() instanceof StateQuery query) {
+      if (query.id() == StateQuery.GET) {
+        showState(attempt);
+      } else {
+        repair(attempt);
+      }
       return;
     }
     if (sequencer != null && type.instances() == Instances.SINGLE) {
@@ -310,6 +315,9 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     if (affairs != null) {
       affairs.attend();
     }
+    if (repairs != null) {
+      repairs.run();
+    }
   }
 
   @Override
@@ -370,7 +378,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       return;
     }
     if (attempt.method() instanceof StateRestore) {
-      restore(attempt);
+      repair(attempt);
       return;
     }
     if (isHeld()) {
@@ -411,16 +419,12 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     }
   }
 
-  private void restore(CallAttempt attempt) {
-    runQueued();
-    if (isHeld() || !queued.isEmpty() || shard.batchFull()) {
-      attempt.refuse(Answer.Cause.OVERLOADED, "the actor is busy; try again");
-    } else {
-      RestoreRun.run(this, shard, attempt);
-    }
+  private void repair(CallAttempt attempt) {
+    repairs = repairs != null ? repairs : new ActorRepairs(home, this, shard);
+    repairs.add(attempt);
   }
 
-  private boolean isHeld() {
+  boolean isHeld() {
     return affairs != null && affairs.isHeld();
   }
 

@@ -1,5 +1,10 @@
 package dev.tern.core.schema;
 
+import dev.tern.api.spi.codec.Migrations;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;

@@ -1,5 +1,7 @@
 package dev.tern.core.schema;
 
+import dev.tern.api.spi.codec.Migrations;
+import java.util.TreeSet;
 import dev.tern.api.Dropped;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod.Parameter;

@@ -15,7 +15,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The update by which an operator gives a single-instance actor an earlier state, as a new version.
+ * The update by which an operator gives an actor an earlier state, as a new version.
  * Its argument is a delta from the present state, so a state may be larger than an argument.
  */
 public record StateRestore(ActorType<?> type) implements ActorMethod {
@@ -25,7 +25,6 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
   public static @Nullable StateRestore of(@Nullable ActorType<?> type, int id) {
     return id == METHOD
             && type != null
-            && type.instances() == Instances.SINGLE
             && type.method(id) == null
         ? new StateRestore(type)
         : null;
@@ -38,11 +37,6 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
    * @throws Invalid if the actor cannot be restored so
    */
   public Request request(ActorRow present, ActorRow earlier, long ifVersion) {
-    if (of(type, METHOD) == null) {
-      throw new Invalid(
-          Flaw.MALFORMED,
-          "only a single-instance actor can be restored by itself; mend this one by an update");
-    }
     if (!earlier.exists() || !earlier.actor().equals(present.actor())) {
       throw new Invalid(Flaw.MALFORMED, "that is no state of this actor");
     }
@@ -70,7 +64,7 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
     try {
       Input in = new Input(arguments);
       int checksum = in.readInt();
-      byte[] state = Delta.apply(present, in);
+      byte[] state = Delta.apply(LiveState.isDeleted(present) ? StoredState.NO_BYTES : present, in);
       boolean fits = state.length > 0 && state.length <= Limits.STATE_BYTES;
       return fits && checksum(state) == checksum && !LiveState.isDeleted(state) ? state : null;
     } catch (Malformed e) {
@@ -97,5 +91,10 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
   @Override
   public Kind kind() {
     return Kind.UPDATE;
+  }
+
+  @Override
+  public boolean mayBeTentative() {
+    return false;
   }
 }

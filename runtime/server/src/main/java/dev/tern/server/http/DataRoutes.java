@@ -1,5 +1,7 @@
 package dev.tern.server.http;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tern.core.data.MigrationStep;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tern.api.InDoubt;
@@ -28,6 +30,7 @@ import java.util.function.Supplier;
 /** The paths that reach stored states, on one loop. JSON is written beside that loop. */
 final class DataRoutes {
   private static final String JSON_LINES = "application/jsonl";
+  private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private final Catalog catalog;
   private final Gateway gateway;
@@ -51,6 +54,9 @@ final class DataRoutes {
 
   private ActorType<?> typeIn(RequestTarget target) {
     ActorType<?> type = catalog.type(target.path().get(3));
+    for (ActorType<?> each : catalog.types()) {
+      type = type == null && each.storedName().equals(target.path().get(3)) ? each : type;
+    }
     if (type == null) {
       List<String> names = catalog.types().stream().map(ActorType::name).toList();
       throw BadRequest.notFound(
@@ -87,7 +93,7 @@ final class DataRoutes {
         .get(type, key, state)
         .thenApplyAsync(
             row -> {
-              if (!row.exists()) {
+              if (form.equals("stored") ? row.version() == 0 : !row.exists()) {
                 return missing(row);
               }
               return form.equals("stored")
@@ -140,13 +146,25 @@ final class DataRoutes {
   }
 
   private static Response batch(FeedBatch<ActorRow> batch, StateJson json) {
-    ObjectNode head = JsonNodeFactory.instance.objectNode().put("round", batch.round());
+    ObjectNode head = MAPPER.createObjectNode().put("round", batch.round());
     if (batch.restart() instanceof FeedRestart why) {
       head.put("restart", why.name().toLowerCase(Locale.ROOT));
     }
     head.put("caughtUp", batch.caughtUp()).put("cursor", batch.cursor());
     Output lines = new Output().writeRaw((head + "\n").getBytes(StandardCharsets.UTF_8));
     return new Response(200, JSON_LINES, lines.writeRaw(json.lines(batch.changes())).toBytes());
+  }
+
+  CompletableFuture<Response> migrate(RequestTarget target) {
+    ActorType<?> type = typeIn(target);
+    target.allowOnly(List.of("dry_run", "cursor"));
+    boolean dryRun = target.choice("dry_run", List.of("false", "true")).equals("true");
+    return within(
+        pages,
+        () ->
+            MigrationStep.take(reader, type, dryRun, target.parameters().get("cursor"))
+                .thenApplyAsync(
+                    step -> new Response(200, Response.JSON, MAPPER.valueToTree(step).toString().getBytes(StandardCharsets.UTF_8))));
   }
 
   private StateJson json(ActorType<?> type, boolean states) {

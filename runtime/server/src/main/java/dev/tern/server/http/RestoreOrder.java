@@ -42,7 +42,7 @@ record RestoreOrder(ActorType<?> type, byte[] body, boolean delta, long ifVersio
 
   PlannedRestore plan(ActorRow present) {
     ActorRow earlier = ActorRow.read(new Input(body));
-    boolean current = present.exists() && present.version() == ifVersion;
+    boolean current = present.version() == ifVersion;
     if (delta && current) {
       byte[] state = Delta.apply(present.state(), new Input(earlier.state()));
       earlier = new ActorRow(earlier.actor(), earlier.presence(), earlier.version(), state, 0);

@@ -165,6 +165,9 @@ final class Router {
     if (target.isUnder("admin", 2) && target.path().get(2).equals("changes")) {
       return data.changes(target, body);
     }
+    if (target.isUnder("admin", 2) && target.path().get(2).equals("migrations")) {
+      return data.migrate(target);
+    }
     if (target.isUnder("admin", 4) && target.path().get(2).equals("letters")) {
       return switch (target.path().get(5)) {
         case "retry" -> operator.deadLetters(target, DeadLetterOrder.Action.RETRY);

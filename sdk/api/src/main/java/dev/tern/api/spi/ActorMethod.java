@@ -1,5 +1,6 @@
 package dev.tern.api.spi;
 
+import dev.tern.api.Instances;
 import dev.tern.api.spi.codec.Shape;
 import java.util.List;
 
@@ -30,6 +31,11 @@ public interface ActorMethod {
   int id();
 
   Kind kind();
+
+  /** Whether it is an update that a copy takes, ahead of the actor's owner. */
+  default boolean mayBeTentative() {
+    return kind() == Kind.UPDATE && type().instances() == Instances.MULTI;
+  }
 
   /** What the argument bytes hold, one value after another. */
   default List<Parameter> parameters() {

@@ -161,7 +161,7 @@ final class AddedFieldsTest {
     assertThatThrownBy(() -> after("", noise)).hasMessageContainingAll("Hero.map", "in an update");
   }
 
-  private static SchemaHistory after(String... builds) {
+  static SchemaHistory after(String... builds) {
     return then(SchemaHistory.NONE, builds);
   }
 
@@ -176,14 +176,14 @@ final class AddedFieldsTest {
     return history;
   }
 
-  private static <A> String shown(ActorType<A> type, byte[] state, SchemaHistory history) {
+  static <A> String shown(ActorType<A> type, byte[] state, SchemaHistory history) {
     Input in = new Input(state);
     in.setAddedValues(history.addedFields().valuesFor(type));
     byte[] whole = written(type, type.readState(in));
     return String.valueOf(PlainValues.read(type.state(), new Input(whole), 0));
   }
 
-  private static byte[] newState(String source) {
+  static byte[] newState(String source) {
     return newState(hero(source));
   }
 
@@ -197,11 +197,11 @@ final class AddedFieldsTest {
     return out.toBytes();
   }
 
-  private static Schema schema(String source) {
+  static Schema schema(String source) {
     return Schema.of(List.of(hero(source)));
   }
 
-  private static ActorType<?> hero(String source) {
+  static ActorType<?> hero(String source) {
     String[] parts = source.contains("::") ? source.split("::", 2) : new String[] {"", source};
     return CompiledActors.type(parts[0], "Hero", Instances.SINGLE, parts[1]);
   }

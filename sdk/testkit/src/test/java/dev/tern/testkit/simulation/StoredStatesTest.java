@@ -1,5 +1,9 @@
 package dev.tern.testkit.simulation;
 
+import dev.tern.api.Instances;
+import dev.tern.api.spi.Output;
+import dev.tern.core.Catalog;
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Invalid;
@@ -202,6 +206,43 @@ final class StoredStatesTest {
     assertThat(version(scenario.inEast, restore.request(row("a"), earlier, 2))).isEqualTo(3);
     Answer look = scenario.settled(scenario.inEast, SingleProbeRef.Requests.look("a"));
     assertThat(Objects.requireNonNull(HistoryRecorder.sight(look)).log()).containsExactly(1L, 4L);
+  }
+
+  @Test
+  void soItDoesToAMultiInstanceActorAndItsCopies() {
+    scenario.settled(scenario.inEast, MultiProbeRef.Requests.append("m", 1, 0));
+    ActorRow earlier = await(reader.get(MULTI, "m", true)).join();
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.append("m", 2, 0));
+    Request restore = new StateRestore(MULTI).request(await(reader.get(MULTI, "m", true)).join(), earlier, 2);
+
+    assertThat(version(scenario.inWest, restore)).isEqualTo(3);
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.append("m", 4, 0));
+
+    assertThat(version(scenario.inEast, restore)).isEqualTo(3);
+    for (SimClient client : List.of(scenario.inWest, scenario.inEast)) {
+      Answer look = scenario.settled(client, MultiProbeRef.Requests.look("m"));
+      assertThat(Objects.requireNonNull(HistoryRecorder.sight(look)).log()).containsExactly(1L, 4L);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDeletedActorThatIsPutBackStays(Instances kind) {
+    ActorType<?> type =
+        CompiledActors.type(
+            "Note", kind, "int n; @Update int add() { return ++n; } @Update void end(UpdateContext c) { c.delete(); }");
+    scenario.deploy(new Catalog(List.of(type)));
+    Request add = CompiledActors.request(type, "n", "add", new Output());
+    scenario.settled(scenario.inEast, add);
+    ActorRow earlier = await(reader.get(type, "n", true)).join();
+    scenario.settled(scenario.inWest, CompiledActors.request(type, "n", "end", new Output()));
+    ActorRow deleted = await(reader.get(type, "n", true)).join();
+
+    assertThat(version(scenario.inWest, new StateRestore(type).request(deleted, earlier, 2))).isEqualTo(3);
+    scenario.world.runForMs(25 * 60_000);
+
+    assertThat(scenario.settled(scenario.inWest, add))
+        .isInstanceOfSatisfying(Answer.Confirmed.class, it -> assertThat(it.version()).isEqualTo(4));
   }
 
   @Test

@@ -123,6 +123,30 @@ class SchemaChangeIT {
     }
   }
 
+  @Test
+  void anOldFieldIsDroppedOnlyOnceEveryActorIsMigrated() throws IOException {
+    String rich = FIRST.replace("gold", "cents");
+    String migration = "@MigratedFrom(\"gold\") static int cents(int gold) { return 100 * gold; } ";
+    Path migrating = compile(rich.replace("private int", migration + "private int"));
+    Path done = compile(rich.replace("@Actor(", "@Dropped(\"gold\") @Actor("));
+    try (TestCluster cluster = new TestCluster(SchemaChangeIT.class)) {
+      cluster.run(
+          "up --regions 1 --nodes 1 --loops 1 --heap-mib 256 --app %s --base-port %d"
+              .formatted(compile(FIRST), ClusterSpec.freeBasePort()));
+      HttpEntrance http = cluster.http("virginia").getLast();
+      SAVERS.forEach(it -> Patience.until(it, () -> http.query(it + "/endMonth"), Reply::served));
+      cluster.run("upgrade --app " + migrating);
+
+      assertThat(cluster.attempt("check --app " + done).output()).contains("Saver.gold, which 12 actors still need");
+      assertThat(cluster.attempt("upgrade --app " + done).exitCode()).isOne();
+      assertThat(cluster.attempt("migrate --dry-run Saver").exitCode()).isEqualTo(3);
+      Patience.until("none to be left", () -> cluster.attempt("migrate Saver"), it -> it.exitCode() == 0);
+
+      cluster.run("upgrade --app " + done);
+      awaitBalances(http, 10_000);
+    }
+  }
+
   /** A refusal is waited out, but the first confirmed balance must be right. */
   private static void awaitBalances(HttpEntrance http, int gold) {
     for (String saver : SAVERS) {

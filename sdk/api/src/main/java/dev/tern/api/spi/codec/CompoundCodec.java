@@ -1,5 +1,6 @@
 package dev.tern.api.spi.codec;
 
+import java.util.List;
 import dev.tern.api.spi.Input;
 import org.jspecify.annotations.Nullable;
 

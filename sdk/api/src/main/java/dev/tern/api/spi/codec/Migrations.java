@@ -1,5 +1,15 @@
 package dev.tern.api.spi.codec;
 
+import java.util.ArrayList;
+import java.util.List;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 /**
  * The bytes of {@link dev.tern.api.MigratedFrom}. A mark is written in place of each old field. A
  * build that still declares that field cannot read the mark, so it never works on a stale value.
@@ -35,7 +45,7 @@ public final class Migrations {
     return met.stream().filter(Field::isMigrated).map(Migrations::nameOf).collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** The names of those that a state still has. It runs none of the actor's code. */
+  /** The names of those that a state still needs. It runs none of the actor's code. */
   public static Set<String> dueIn(Shape.Struct shape, byte[] state) {
     Set<String> due = new TreeSet<>();
     if (state.length > 0) {
@@ -59,9 +69,7 @@ public final class Migrations {
     if (!stored.sameKind(declared) || !holdsStruct(stored)) {
       Signatures.skip(stored, in, depth);
     } else if (declared.bare() instanceof Shape.Struct struct) {
-      for (int left = Structs.begin(in, depth); left > 0; left--) {
-        walkField(struct, in, depth + 1, due);
-      }
+      walkFields(struct.readableFields(), in, depth, due);
     } else {
       for (int left = Sizes.read(in); left > 0; left--) {
         for (int i = 0; i < stored.arguments().size(); i++) {
@@ -71,18 +79,26 @@ public final class Migrations {
     }
   }
 
-  private static void walkField(Shape.Struct struct, Input in, int depth, Set<String> due) {
-    int tag = in.readInt();
-    Shape declared = Shape.Primitive.VOID;
-    for (Field field : struct.readableFields()) {
-      if (Field.idIn(field.tag()) == Field.idIn(tag)) {
-        declared = field.shape();
-        if (field.isMigrated() && !isMark(tag)) {
-          due.add(nameOf(field));
+  private static void walkFields(List<Field> fields, Input in, int depth, Set<String> due) {
+    int count = Structs.begin(in, depth);
+    List<String> stored = new ArrayList<>();
+    for (int left = count; left > 0; left--) {
+      int tag = in.readInt();
+      Shape declared = Shape.Primitive.VOID;
+      for (Field field : fields) {
+        if (Field.idIn(field.tag()) == Field.idIn(tag)) {
+          declared = field.shape();
+          stored.add(field.storedName());
         }
       }
+      walk(Signatures.read(tag & 0xFF, in, 0), declared, in, depth + 1, due);
     }
-    walk(Signatures.read(tag & 0xFF, in, 0), declared, in, depth, due);
+    // It may lack the old field too, and be read with the value that this was added with.
+    for (Field old : fields) {
+      if (count != Sizes.NULL && old.isMigrated() && !stored.containsAll(List.of(old.migratedTo().split(",")))) {
+        due.add(nameOf(old));
+      }
+    }
   }
 
   private static boolean holdsStruct(Shape shape) {

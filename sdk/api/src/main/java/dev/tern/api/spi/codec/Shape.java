@@ -1,5 +1,6 @@
 package dev.tern.api.spi.codec;
 
+import java.util.stream.Stream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;

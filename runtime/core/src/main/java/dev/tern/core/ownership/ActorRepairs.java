@@ -1,0 +1,124 @@
+package dev.tern.core.ownership;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.api.spi.codec.Migrations;
+import dev.tern.core.CallId;
+import dev.tern.core.call.CallDates;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.state.RecordedUpdate;
+import dev.tern.core.state.StateRestore;
+import dev.tern.core.state.StopCause;
+import dev.tern.core.state.StoredState;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+/**
+ * An operator's changes to one actor. Each is saved as an update is, at a moment when the running
+ * state is the saved one. None of the actor's methods runs, and nothing is sent again.
+ */
+final class ActorRepairs {
+  private final OwnershipRecord home;
+  private final OwnedActor resident;
+  private final Shard shard;
+  private @Nullable CallAttempt waiting;
+
+  ActorRepairs(OwnershipRecord home, OwnedActor resident, Shard shard) {
+    this.home = home;
+    this.resident = resident;
+    this.shard = shard;
+  }
+
+  /** Takes a call that has no stored outcome. Only one waits, so that is still so when it runs. */
+  void add(CallAttempt attempt) {
+    if (waiting == null || waiting.answered()) {
+      waiting = attempt;
+      resident.requestAttention();
+    } else {
+      refuse(attempt);
+    }
+  }
+
+  void run() {
+    CallAttempt attempt = waiting;
+    waiting = null;
+    if (attempt == null || attempt.answered()) {
+      return;
+    }
+    if (!home.houses(resident) || resident.isHeld() || shard.batchFull()) {
+      refuse(attempt);
+    } else if (shard.stoppedRuns().pauseMs(home.id(), false) > 0) {
+      attempt.answer(StopCause.REFUSAL);
+    } else if (attempt.method() instanceof StateRestore) {
+      restore(attempt);
+    } else {
+      attempt.answerAfterCommit(migrate(attempt.method().type()));
+    }
+  }
+
+  private static void refuse(CallAttempt attempt) {
+    attempt.refuse(Answer.Cause.OVERLOADED, "the actor is busy; try again");
+  }
+
+  private Answer migrate(ActorType<?> type) {
+    byte[] state = resident.savedState();
+    if (LiveState.isDeleted(state) || Migrations.dueIn(type.state(), state).isEmpty()) {
+      return new Answer.Confirmed(resident.savedVersion(), StoredState.NO_BYTES);
+    }
+    LiveState live = resident.live();
+    Answer answer =
+        live.unwritable() instanceof Answer refusal
+            ? refusal
+            : live.applyAndEncode(
+                new RecordedUpdate(CallId.NONE, RecordedUpdate.REWRITE, Request.ANY_VERSION, 0, StoredState.NO_BYTES, 0, 0));
+    if (answer instanceof Answer.Confirmed) {
+      resident.saveAside(Objects.requireNonNull(live.encode()));
+      return answer;
+    }
+    resident.decodingStopped();
+    resident.revert();
+    // To ask again would not help, and would hold up the other actors.
+    return answer instanceof Answer.Refused it ? new Answer.Rejected(it.reason(), false) : answer;
+  }
+
+  private void restore(CallAttempt attempt) {
+    CallMessage.Call call = attempt.call();
+    if (!call.id().named()) {
+      attempt.answer(
+          new Answer.Invalid(Answer.Flaw.MALFORMED, "a restore needs an idempotency key"));
+      return;
+    }
+    if (shard.forgotten().mayInclude(call.bornMs())) {
+      attempt.answerAfterCommit(CallDates.TOO_OLD);
+      return;
+    }
+    long version = resident.savedVersion();
+    byte[] state = resident.savedState();
+    Answer outcome;
+    if (version > 0
+        && version == call.ifVersion()
+        && StateRestore.stateAfter(state, call.arguments()) instanceof byte[] earlier) {
+      resident.resetLive(earlier, version + 1);
+      if (resident.live().unreadable() instanceof Answer refusal) {
+        resident.decodingStopped();
+        resident.revert();
+        attempt.answer(refusal);
+        return;
+      }
+      if (LiveState.isDeleted(state)) {
+        resident.openAffairs().revived();
+      }
+      state = earlier;
+      outcome = new Answer.Confirmed(version + 1, StoredState.NO_BYTES);
+    } else {
+      outcome = new Answer.Rejected("the actor has changed, and is at version " + version, false);
+    }
+    resident.remember(call, outcome);
+    resident.saveAside(state);
+    attempt.expose();
+    attempt.answerAfterCommit(outcome);
+  }
+}

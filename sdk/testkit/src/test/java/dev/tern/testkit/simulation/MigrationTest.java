@@ -1,0 +1,127 @@
+package dev.tern.testkit.simulation;
+
+import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.Migrations;
+import dev.tern.api.spi.codec.Shape;
+import dev.tern.core.Catalog;
+import dev.tern.core.data.MigrationCount;
+import dev.tern.core.data.MigrationStep;
+import dev.tern.core.data.StateReader;
+import dev.tern.core.schema.SchemaHistory;
+import dev.tern.core.shard.HostStats;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.Wiring;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import static dev.tern.testkit.simulation.AddedFieldsTest.after;
+import static dev.tern.testkit.simulation.AddedFieldsTest.hero;
+import static dev.tern.testkit.simulation.AddedFieldsTest.newState;
+import static dev.tern.testkit.simulation.AddedFieldsTest.schema;
+import static dev.tern.testkit.simulation.AddedFieldsTest.shown;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** Fields that are computed from old ones. Text before {@code ::} annotates the actor's class. */
+final class MigrationTest {
+  private static final String OLD = "int level = 3;";
+  private static final String NEW =
+      "long xp; @MigratedFrom(\"level\") static long xp(int level) { return 300 / level; }";
+  private static final String DONE = "@Dropped(\"level\") :: long xp = 7;";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          int level = 3; | String tier; @MigratedFrom("level") static String tier(long level) { return "t" + level; } | {tier=t3}
+          int a = 1, b = 2; | int sum, less; @MigratedFrom({"a", "b"}) static int sum(int a, int b) { return a + b; } @MigratedFrom("a") static int less(int a) { return -a; } | {less=-1, sum=3}
+          String tags = "a b"; | final List<String> all = new ArrayList<>(List.of("new")); @MigratedFrom("tags") static List<String> all(String tags) { return List.of(tags.split(" ")); } | {all=[a, b]}
+          record R(int cm) {} Map<Integer, List<R>> m = new LinkedHashMap<>(Map.of(1, List.of(new R(2)))); | record R(long mm) { @MigratedFrom("cm") static long mm(int cm) { return 10 * cm; } } Map<Long, List<R>> m; | {m={1=[{mm=20}]}}
+          static class P { int x = 4; } P a = new P(), b = a, c = a; | static class P { int x; } P b, c; int x; @MigratedFrom("a") static int x(P a) { return a.x; } | {x=4, b={x=4}, c={x=4}}
+          sealed interface I { record A(int n) implements I {} } I i = new I.A(1); | sealed interface I { record A(boolean any) implements I { @MigratedFrom("n") static boolean any(int n) { return n > 0; } } } I i; | {i={$type=A, any=true}}
+          """)
+  void aFieldIsComputedAsItLoadsAndAnOlderBuildThenRefusesTheState(String old, String now, String expected) {
+    SchemaHistory history = after(old, now);
+    Shape.Struct recorded = history.latest().stateOf("Hero").orElseThrow();
+    Output saved = new Output();
+    hero(now).rewrite(hero(now).state(), new Input(newState(old)), saved);
+
+    assertThat(shown(hero(now), newState(old), history)).isEqualTo(expected);
+    assertThat(shown(hero(now), saved.toBytes(), history)).isEqualTo(expected);
+    assertThat(Migrations.dueIn(recorded, newState(old))).isNotEmpty().isEqualTo(Migrations.within(recorded));
+    assertThat(Migrations.dueIn(recorded, saved.toBytes())).isEmpty();
+    assertThatThrownBy(() -> shown(hero(old), saved.toBytes(), history)).hasMessageContaining("has migrated");
+    assertThat(history.objection(schema(old))).containsAnyOf("has been migrated", "reads it as");
+  }
+
+  @Test
+  void anOldFieldThatWasItselfAddedCountsOnlyWhereTheNewOneIsNotStored() {
+    SchemaHistory history = after("", OLD, NEW, DONE);
+
+    assertThat(shown(hero(NEW), newState(""), history)).isEqualTo("{xp=100}");
+    assertThat(Migrations.dueIn(hero(NEW).state(), newState(""))).containsExactly("Hero.level");
+    assertThat(shown(hero(NEW), newState(DONE), history)).isEqualTo("{xp=7}");
+  }
+
+  @Test
+  void aBuildThatWouldLoseTheOldValuesIsRefused() {
+    assertThat(after(OLD, OLD + " long xp;").objection(schema(NEW))).contains("stored already");
+    assertThat(after("String level;").objection(schema(NEW))).contains("stored as String");
+    assertThat(after(OLD, NEW).objection(schema("long xp;"))).contains("tern migrate");
+    assertThat(after(OLD, NEW).latest().migrationsEndedBy(schema(DONE))).isEqualTo(Map.of("Hero", Set.of("Hero.level")));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyActorIsVisitedOnceNoOlderBuildRunsAndOneThatFailsIsCounted(Instances kind) {
+    ActorType<?> old = CompiledActors.type("Hero", kind, OLD + "@Update void set(int to) { level = to; }");
+    ActorType<?> now = CompiledActors.type("Hero", kind, NEW + "@Update void set(int to) {} @Query long points() { return xp; }");
+    Scenario scenario = new Scenario(Wiring.DIRECT);
+    restart(scenario, old, scenario.cluster.nodes());
+    for (int level = 0; level < 6; level++) {
+      scenario.settled(
+          level % 2 == 0 ? scenario.inWest : scenario.inEast,
+          CompiledActors.request(old, "h" + level, "set", new Output().writeInt(level)));
+    }
+    restart(scenario, now, scenario.west.nodes());
+    assertThatThrownBy(() -> migrate(scenario, now, true)).hasMessageContaining("east may run an older build");
+    restart(scenario, now, scenario.east.nodes());
+
+    assertThat(migrate(scenario, now, true)).isEqualTo(new MigrationCount(6, 0, 6, Map.of("Hero.level", 6L), ""));
+    MigrationCount count = migrate(scenario, now, false);
+
+    assertThat(count.migrated()).isEqualTo(5);
+    assertThat(count.failure()).startsWith("h0: ");
+    assertThat(migrate(scenario, now, true).left()).isOne();
+    assertThat(scenario.confirmed(scenario.inWest, CompiledActors.request(now, "h5", "points", new Output()))).isEqualTo(60L);
+    assertThat(scenario.cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
+  }
+
+  private static void restart(Scenario scenario, ActorType<?> type, List<SimNode> nodes) {
+    scenario.cluster.deploy(new Catalog(Stream.concat(Simulation.PROBES.types().stream(), Stream.of(type)).toList()));
+    nodes.forEach(SimNode::crash);
+    nodes.forEach(SimNode::start);
+    scenario.world.runForMs(15_000);
+  }
+
+  private static MigrationCount migrate(Scenario scenario, ActorType<?> type, boolean dryRun) {
+    StateReader reader = new StateReader((query, then) -> scenario.inWest.caller().query(query, 0, then));
+    MigrationCount count = MigrationCount.NONE;
+    for (String cursor = ""; cursor != null; ) {
+      var step = MigrationStep.take(reader, type, dryRun, cursor);
+      assertThat(scenario.world.runUntil(step::isDone, 20_000)).isTrue();
+      count = count.plus(step.join().count());
+      cursor = step.join().cursor();
+    }
+    return count;
+  }
+}
