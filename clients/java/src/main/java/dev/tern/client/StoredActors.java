@@ -1,7 +1,5 @@
 package dev.tern.client;
 
-import dev.tern.core.data.MigrationCount;
-import dev.tern.core.data.MigrationStep;
 import dev.tern.api.Refused;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
@@ -9,6 +7,8 @@ import dev.tern.api.spi.Input;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.FeedBatch;
 import dev.tern.core.data.FeedStep;
+import dev.tern.core.data.MigrationCount;
+import dev.tern.core.data.MigrationStep;
 import dev.tern.core.data.StateReader;
 import dev.tern.core.schema.AddedFields;
 import dev.tern.core.schema.SchemaHistory;
@@ -102,8 +102,8 @@ public final class StoredActors<A> {
   }
 
   /**
-   * Gives an actor a state that was read earlier, and returns its new version. It is
-   * {@link dev.tern.api.Rejected} unless the actor is at {@code ifVersion}. A repeat is harmless.
+   * Gives an actor a state that was read earlier, and returns its new version. It is {@link
+   * dev.tern.api.Rejected} unless the actor is at {@code ifVersion}. A repeat is harmless.
    */
   public CompletableFuture<Long> restore(ActorState<A> earlier, long ifVersion) {
     return reader

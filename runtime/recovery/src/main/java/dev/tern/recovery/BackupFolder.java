@@ -4,11 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Formats;
 import dev.tern.core.Limits;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -17,15 +13,19 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.IntStream;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup on disk: a compressed file for each shard, and a manifest with their checksums and its
  * own. The manifest is written last, so a backup that was cut short is never taken for whole.
+ *
+ * <p>A shard's file may be an increment. The file that it builds on is then linked into this
+ * folder, so no backup needs another.
+ *
+ * @param earlier the backup that a new one builds on
  */
-public record BackupFolder(Path path, BackupFiles files) {
+public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader earlier) {
   private static final String MANIFEST = "manifest";
   private static final int DIGEST_CHARS = 64;
 
@@ -33,8 +33,35 @@ public record BackupFolder(Path path, BackupFiles files) {
     this(path, new DiskBackupFiles(path));
   }
 
+  public BackupFolder(Path path, BackupFiles files) {
+    this(path, files, null);
+  }
+
+  /**
+   * For a new backup that stores only what has changed, if this release could have written the
+   * other.
+   */
+  public BackupFolder since(BackupFolder other) {
+    BackupManifest manifest = other.describe();
+    return manifest.format() == Formats.BACKUP.newest()
+        ? new BackupFolder(path, files, new BackupReader(other, manifest))
+        : this;
+  }
+
   /** Checks every byte of the backup, or throws {@link RecoveryFailed}. */
   public BackupManifest verify() {
+    BackupManifest manifest = describe();
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      ShardFile file = loadShard(manifest, shard);
+      if (file.isIncrement()) {
+        var _ = loadBase(file, shard);
+      }
+    }
+    return manifest;
+  }
+
+  /** The same, for the manifest alone. */
+  public BackupManifest describe() {
     if (!files.exists(MANIFEST)) {
       throw new RecoveryFailed(
           path
@@ -47,9 +74,7 @@ public record BackupFolder(Path path, BackupFiles files) {
           "%s is in backup format %d, and this release of Tern reads format %s. Use the release that wrote it."
               .formatted(path, format, Formats.BACKUP));
     }
-    BackupManifest manifest = BackupLayout.readManifest(format, in.readRaw(in.remaining()));
-    IntStream.range(0, Limits.SHARDS).forEach(shard -> loadShard(manifest, shard));
-    return manifest;
+    return BackupLayout.readManifest(format, in.readRaw(in.remaining()));
   }
 
   private Input manifest() {
@@ -61,13 +86,10 @@ public record BackupFolder(Path path, BackupFiles files) {
   }
 
   List<ShardBackup> read(BackupManifest manifest, int shard) {
-    try (InputStream plain =
-        new GZIPInputStream(new ByteArrayInputStream(loadShard(manifest, shard)))) {
-      return new Input(plain.readAllBytes())
-          .readList(in -> ShardBackup.read(in, manifest.layout()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    ShardFile file = loadShard(manifest, shard);
+    return file.isIncrement()
+        ? file.applyTo(loadBase(file, shard).read(manifest.layout()), manifest.layout())
+        : file.read(manifest.layout());
   }
 
   void create() {
@@ -84,6 +106,9 @@ public record BackupFolder(Path path, BackupFiles files) {
   void delete(int shard) {
     try {
       files.delete(nameOf(shard));
+      if (files.exists(baseOf(shard))) {
+        files.delete(baseOf(shard));
+      }
     } catch (IOException e) {
       throw unwritable(e);
     }
@@ -91,15 +116,27 @@ public record BackupFolder(Path path, BackupFiles files) {
 
   /** Returns the file's digest. */
   String write(int shard, List<ShardBackup> snapshots) {
-    ByteArrayOutputStream packed = new ByteArrayOutputStream();
-    try (GZIPOutputStream gzip = new GZIPOutputStream(packed)) {
-      gzip.write(new Output().writeList(snapshots, ShardBackup::write).toBytes());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    byte[] file = packed.toByteArray();
+    byte[] file =
+        Objects.requireNonNullElseGet(
+            earlier == null ? null : increment(shard, snapshots, earlier),
+            () -> ShardFile.whole(snapshots));
     save(nameOf(shard), file);
     return digest(file);
+  }
+
+  /** Links the file that it builds on, or returns null. */
+  private byte @Nullable [] increment(int shard, List<ShardBackup> snapshots, BackupReader on) {
+    try {
+      ShardFile last = on.folder().loadShard(on.manifest(), shard);
+      ShardFile base = last.isIncrement() ? on.folder().loadBase(last, shard) : last;
+      byte[] file =
+          ShardFile.increment(snapshots, base.read(on.manifest().layout()), digest(base.packed()));
+      String name = last.isIncrement() ? baseOf(shard) : nameOf(shard);
+      return file != null && files.link(baseOf(shard), on.folder().files, name) ? file : null;
+    } catch (RecoveryFailed _) {
+      // Damage to an earlier backup must not reach this one.
+      return null;
+    }
   }
 
   void finish(BackupManifest manifest) {
@@ -119,8 +156,13 @@ public record BackupFolder(Path path, BackupFiles files) {
     }
   }
 
-  private byte[] loadShard(BackupManifest manifest, int shard) {
-    return checked(nameOf(shard), load(nameOf(shard)), manifest.digests().get(shard));
+  private ShardFile loadShard(BackupManifest manifest, int shard) {
+    return ShardFile.parse(
+        checked(nameOf(shard), load(nameOf(shard)), manifest.digests().get(shard)));
+  }
+
+  private ShardFile loadBase(ShardFile increment, int shard) {
+    return ShardFile.parse(checked(baseOf(shard), load(baseOf(shard)), increment.baseDigest()));
   }
 
   private byte[] checked(String name, byte[] bytes, String digest) {
@@ -156,6 +198,10 @@ public record BackupFolder(Path path, BackupFiles files) {
 
   private static String nameOf(int shard) {
     return String.format(Locale.ROOT, "shard-%04d.gz", shard);
+  }
+
+  private static String baseOf(int shard) {
+    return "base-" + nameOf(shard);
   }
 
   private static String digest(byte[] bytes) {

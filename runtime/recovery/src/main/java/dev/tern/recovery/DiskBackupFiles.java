@@ -33,6 +33,16 @@ record DiskBackupFiles(Path folder) implements BackupFiles {
   }
 
   @Override
+  public boolean link(String name, BackupFiles other, String otherName) {
+    try {
+      Files.createLink(folder.resolve(name), ((DiskBackupFiles) other).folder.resolve(otherName));
+      return true;
+    } catch (IOException | UnsupportedOperationException _) {
+      return false;
+    }
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     Files.delete(folder.resolve(name));
   }

@@ -225,4 +225,27 @@ final class ShardBackup {
   void write(Output out) {
     out.writeVarLong(clockS).writeList(entries(rows).toList(), Store.Entry::write);
   }
+
+  static ShardBackup empty() {
+    return new ShardBackup();
+  }
+
+  /** Writes only the rows in which this differs from an earlier one. */
+  void writeChanges(ShardBackup base, Output out) {
+    List<Store.Entry> changed =
+        entries(rows).filter(it -> !Arrays.equals(it.value(), base.rows.get(it.key()))).toList();
+    List<byte[]> deleted = base.rows.keySet().stream().filter(it -> !rows.containsKey(it)).toList();
+    out.writeVarLong(clockS)
+        .writeList(changed, Store.Entry::write)
+        .writeList(deleted, (key, to) -> to.writeBytes(key));
+  }
+
+  /** Turns this, the earlier one, into the later. */
+  ShardBackup applyChanges(Input in, BackupLayout layout) {
+    ShardBackup changed = read(in, layout);
+    clockS = changed.clockS;
+    rows.putAll(changed.rows);
+    in.readList(Input::readBytes).forEach(rows::remove);
+    return this;
+  }
 }

@@ -1,7 +1,5 @@
 package dev.tern.server;
 
-import java.util.Map;
-import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tern.api.spi.Input;
@@ -11,6 +9,8 @@ import dev.tern.server.config.BadConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Judges a build as a node would, without starting one. */

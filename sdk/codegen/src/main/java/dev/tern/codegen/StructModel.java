@@ -16,7 +16,8 @@ import javax.lang.model.element.TypeElement;
  * @param name with its type arguments, since each use of a generic one has its own codec
  * @param members in the order of their declaration
  */
-record StructModel(TypeElement element, TypeName name, List<Member> members, List<Migration> migrations) {
+record StructModel(
+    TypeElement element, TypeName name, List<Member> members, List<Migration> migrations) {
   /**
    * One stored field.
    *
@@ -42,7 +43,11 @@ record StructModel(TypeElement element, TypeName name, List<Member> members, Lis
 
   /** The fields that are read only for its migrations. */
   List<Member> migrated() {
-    return migrations.stream().flatMap(it -> it.sources.stream()).distinct().sorted(Comparator.comparing(Member::storedName)).toList();
+    return migrations.stream()
+        .flatMap(it -> it.sources.stream())
+        .distinct()
+        .sorted(Comparator.comparing(Member::storedName))
+        .toList();
   }
 
   ClassName rawName() {

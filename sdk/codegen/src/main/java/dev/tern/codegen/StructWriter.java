@@ -1,7 +1,5 @@
 package dev.tern.codegen;
 
-import dev.tern.api.spi.codec.Migrations;
-import java.util.stream.Collectors;
 import static javax.lang.model.element.Modifier.FINAL;
 import static javax.lang.model.element.Modifier.PRIVATE;
 import static javax.lang.model.element.Modifier.STATIC;
@@ -19,6 +17,7 @@ import dev.tern.api.spi.codec.AddedValues;
 import dev.tern.api.spi.codec.CollectionCheck;
 import dev.tern.api.spi.codec.CompoundCodec;
 import dev.tern.api.spi.codec.Field;
+import dev.tern.api.spi.codec.Migrations;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Sizes;
 import dev.tern.api.spi.codec.Structs;
@@ -30,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** Writes the codec of one record or class. */
 final class StructWriter {
@@ -49,7 +49,9 @@ final class StructWriter {
     this.constants = constants;
     this.name = struct.name();
     struct.members().forEach(this::declareConstants);
-    struct.migrated().forEach(old -> declareField(old, CodeBlock.of(".migratingTo($S)", targetsOf(old))));
+    struct
+        .migrated()
+        .forEach(old -> declareField(old, CodeBlock.of(".migratingTo($S)", targetsOf(old))));
   }
 
   TypeSpec write() {
@@ -72,7 +74,8 @@ final class StructWriter {
             struct.rawName().simpleName(),
             member.name(),
             member.storedName(),
-            codec(member), suffix);
+            codec(member),
+            suffix);
     fields.put(member, constants.declare(ClassName.get(Field.class), label(member), field));
   }
 
@@ -87,7 +90,8 @@ final class StructWriter {
             member.name(),
             member.erased());
     handles.put(
-        member, constants.declare(ClassName.get(VarHandle.class), label(member) + "_handle", handle));
+        member,
+        constants.declare(ClassName.get(VarHandle.class), label(member) + "_handle", handle));
   }
 
   private String label(Member member) {
@@ -104,7 +108,10 @@ final class StructWriter {
 
   private MethodSpec migratedMethod() {
     return TypeWriter.override("migrated", ParameterizedTypeName.get(List.class, Field.class))
-        .addStatement("return $T.of($L)", List.class, struct.migrated().stream().map(fields::get).collect(CodeBlock.joining(",$W")))
+        .addStatement(
+            "return $T.of($L)",
+            List.class,
+            struct.migrated().stream().map(fields::get).collect(CodeBlock.joining(",$W")))
         .build();
   }
 
@@ -211,7 +218,9 @@ final class StructWriter {
       method.addStatement("$T $LOld = $L", old.type().java(), old.name(), absent(old));
       method.addStatement("boolean $LFound = false", old.name());
     }
-    struct.migrations().forEach(it -> method.addStatement("boolean $LKept = false", it.target().name()));
+    struct
+        .migrations()
+        .forEach(it -> method.addStatement("boolean $LKept = false", it.target().name()));
     method
         .addStatement("$T unknown = null", UnknownFields.Remainder.class)
         .addStatement("int start = in.position(), stored = left, known = left")
@@ -270,7 +279,11 @@ final class StructWriter {
         .beginControlFlow("case $L ->", Field.idOf(old.storedName()))
         .addStatement("known--")
         .beginControlFlow("if (!$T.isMark(tag))", Migrations.class)
-        .addStatement("$LOld = $L.read($L.open(tag, fields), depth + 1)", old.name(), codec(old), fields.get(old))
+        .addStatement(
+            "$LOld = $L.read($L.open(tag, fields), depth + 1)",
+            old.name(),
+            codec(old),
+            fields.get(old))
         .addStatement("$LFound = true", old.name())
         .endControlFlow()
         .endControlFlow();
@@ -280,10 +293,16 @@ final class StructWriter {
     Member target = migration.target();
     List<String> olds = migration.sources().stream().map(Member::name).toList();
     method
-        .beginControlFlow("if (!$LKept && ($LFound))", target.name(), String.join("Found || ", olds))
+        .beginControlFlow(
+            "if (!$LKept && ($LFound))", target.name(), String.join("Found || ", olds))
         .addStatement(
             "$T from = $T.asStored($L, $T.$L($LOld), depth + 1)",
-            Input.class, Migrations.class, codec(target), migration.owner(), target.name(), String.join("Old, ", olds))
+            Input.class,
+            Migrations.class,
+            codec(target),
+            migration.owner(),
+            target.name(),
+            String.join("Old, ", olds))
         .addStatement(set(target))
         .endControlFlow();
   }

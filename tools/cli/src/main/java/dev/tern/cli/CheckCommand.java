@@ -1,8 +1,5 @@
 package dev.tern.cli;
 
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import dev.tern.cli.project.Project;
 import dev.tern.local.LocalCluster;
 import dev.tern.server.BuildCheck;
@@ -11,7 +8,10 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -66,10 +66,16 @@ final class CheckCommand implements Callable<Integer> {
     List<String> findings = new ArrayList<>(check.requireFit(jars));
     Map<String, Set<String>> ended = check.migrationsEndedBy(jars);
     if (against.earlier.isEmpty()) {
-      MigrateCommand.requireFinished(ended, CallCommand.Where.of(against.dir, against.url), authority);
+      MigrateCommand.requireFinished(
+          ended, CallCommand.Where.of(against.dir, against.url), authority);
     } else if (!ended.isEmpty()) {
-      findings.add("The build drops %s. Only a check against the cluster can tell whether every actor has been migrated."
-          .formatted(ended.values().stream().flatMap(Set::stream).distinct().collect(Collectors.joining(", "))));
+      findings.add(
+          "The build drops %s. Only a check against the cluster can tell whether every actor has been migrated."
+              .formatted(
+                  ended.values().stream()
+                      .flatMap(Set::stream)
+                      .distinct()
+                      .collect(Collectors.joining(", "))));
     }
     findings.forEach(out::println);
     out.println(

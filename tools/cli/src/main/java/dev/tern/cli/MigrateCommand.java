@@ -18,6 +18,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+
 @Command(
     name = "migrate",
     description =
@@ -46,7 +47,8 @@ final class MigrateCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     MigrationCount count = run(where, authority, typeName, dryRun, quiet);
     PrintWriter out = command.commandLine().getOut();
-    out.printf("%d actors, %d migrated, %d left.%n", count.actors(), count.migrated(), count.left());
+    out.printf(
+        "%d actors, %d migrated, %d left.%n", count.actors(), count.migrated(), count.left());
     count.leftByField().forEach((field, left) -> out.printf("%d still have %s.%n", left, field));
     if (!count.failure().isEmpty()) {
       out.println(LettersCommand.printable("One that failed is " + count.failure()));
@@ -54,8 +56,11 @@ final class MigrateCommand implements Callable<Integer> {
     return count.left() == 0 ? 0 : SOME_LEFT;
   }
 
-  /** Throws if an actor still has one of these old fields, which are given by their actors' type. */
-  static void requireFinished(Map<String, Set<String>> dropped, CallCommand.Where where, AuthorityOption authority)
+  /**
+   * Throws if an actor still has one of these old fields, which are given by their actors' type.
+   */
+  static void requireFinished(
+      Map<String, Set<String>> dropped, CallCommand.Where where, AuthorityOption authority)
       throws InterruptedException {
     for (var type : dropped.entrySet()) {
       Map<String, Long> left = run(where, authority, type.getKey(), true, false).leftByField();
@@ -70,15 +75,21 @@ final class MigrateCommand implements Callable<Integer> {
   }
 
   private static MigrationCount run(
-      CallCommand.Where where, AuthorityOption authority, String type, boolean dryRun, boolean quiet)
+      CallCommand.Where where,
+      AuthorityOption authority,
+      String type,
+      boolean dryRun,
+      boolean quiet)
       throws InterruptedException {
-    String path = "/v1/admin/migrations/%s?dry_run=%s&cursor=".formatted(CallCommand.escape(type), dryRun);
+    String path =
+        "/v1/admin/migrations/%s?dry_run=%s&cursor=".formatted(CallCommand.escape(type), dryRun);
     ObjectMapper json = new ObjectMapper();
     MigrationCount count = MigrationCount.NONE;
     try (StateRequests requests = new StateRequests(where, authority, Duration.ofMinutes(1));
         ProgressBar bar = new ProgressBar(quiet)) {
       for (String cursor = ""; cursor != null; ) {
-        MigrationStep step = json.readValue(requests.ask(path + cursor, new byte[0]).body(), MigrationStep.class);
+        MigrationStep step =
+            json.readValue(requests.ask(path + cursor, new byte[0]).body(), MigrationStep.class);
         count = count.plus(step.count());
         cursor = step.cursor();
         bar.show(step.progress(), count.actors());

@@ -17,7 +17,8 @@ final class ProgressBar implements AutoCloseable {
     if (!quiet && (progress >= 1 ? drawn : System.nanoTime() - drawnAtNanos > DRAW_EVERY_NANOS)) {
       int full = (int) (progress * WIDTH);
       System.err.printf(
-          "\r[%s%s] %3.0f%%  %,d actors", "#".repeat(full), " ".repeat(WIDTH - full), 100 * progress, actors);
+          "\r[%s%s] %3.0f%%  %,d actors",
+          "#".repeat(full), " ".repeat(WIDTH - full), 100 * progress, actors);
       drawn = true;
       drawnAtNanos = System.nanoTime();
     }

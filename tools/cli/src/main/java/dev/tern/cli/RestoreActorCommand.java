@@ -67,7 +67,8 @@ final class RestoreActorCommand implements Callable<Integer> {
       for (int i = 0; i < TRIES; i++) {
         ActorRow present = present(requests, path);
         if (!present.exists() && !undelete) {
-          throw new LocalClusterException("The actor has been deleted. To bring it back, add --undelete.");
+          throw new LocalClusterException(
+              "The actor has been deleted. To bring it back, add --undelete.");
         }
         String query = "&delta=true&dry_run=" + dryRun + "&if_version=" + present.version();
         JsonNode answer = StateRequests.json(requests.post(path + query, change(present, earlier)));

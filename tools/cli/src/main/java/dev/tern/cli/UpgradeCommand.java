@@ -1,13 +1,13 @@
 package dev.tern.cli;
 
-import dev.tern.server.BuildCheck;
-import java.util.concurrent.Callable;
 import dev.tern.cli.project.Project;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalNode;
+import dev.tern.server.BuildCheck;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -38,7 +38,8 @@ final class UpgradeCommand extends ClusterCommand implements Callable<Integer> {
     List<Path> jars = Project.jarsOf(apps);
     BuildCheck check = cluster.rollout().check();
     check.requireFit(jars).forEach(this::say);
-    MigrateCommand.requireFinished(check.migrationsEndedBy(jars), CallCommand.Where.of(dir, null), new AuthorityOption());
+    MigrateCommand.requireFinished(
+        check.migrationsEndedBy(jars), CallCommand.Where.of(dir, null), new AuthorityOption());
     cluster.rollout().stage(jars);
     for (LocalNode node : chosen) {
       cluster.rollout().restart(node.name());

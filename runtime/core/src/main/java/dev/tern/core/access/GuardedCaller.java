@@ -1,6 +1,5 @@
 package dev.tern.core.access;
 
-import dev.tern.api.Instances;
 import dev.tern.api.Invalid;
 import dev.tern.api.Tern;
 import dev.tern.api.spi.ActorMethod;

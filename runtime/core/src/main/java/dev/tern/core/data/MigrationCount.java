@@ -2,6 +2,7 @@ package dev.tern.core.data;
 
 import java.util.Map;
 import java.util.TreeMap;
+
 /**
  * What a migration has found and done.
  *
@@ -18,6 +19,10 @@ public record MigrationCount(
     Map<String, Long> sums = new TreeMap<>(leftByField);
     more.leftByField.forEach((field, count) -> sums.merge(field, count, Long::sum));
     return new MigrationCount(
-        actors + more.actors, migrated + more.migrated, left + more.left, sums, failure.isEmpty() ? more.failure : failure);
+        actors + more.actors,
+        migrated + more.migrated,
+        left + more.left,
+        sums,
+        failure.isEmpty() ? more.failure : failure);
   }
 }

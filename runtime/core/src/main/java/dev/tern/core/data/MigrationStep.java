@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+
 /**
  * One step of a scan that finds the actors with an old field, and has their owners save them anew.
  *
@@ -40,7 +41,9 @@ public record MigrationStep(MigrationCount count, @Nullable String cursor, doubl
                     .thenCompose(
                         page -> {
                           PageVisits visits = new PageVisits(reader, type, shape, page);
-                          return visits.visitFrom(dryRun ? Integer.MAX_VALUE : 0).thenApply(it -> it.step(from));
+                          return visits
+                              .visitFrom(dryRun ? Integer.MAX_VALUE : 0)
+                              .thenApply(it -> it.step(from));
                         }));
   }
 
@@ -52,7 +55,8 @@ public record MigrationStep(MigrationCount count, @Nullable String cursor, doubl
     private final List<String> keys;
     private String failure = "";
 
-    PageVisits(StateReader reader, ActorType<?> type, Shape.Struct shape, StateReader.ScanStep page) {
+    PageVisits(
+        StateReader reader, ActorType<?> type, Shape.Struct shape, StateReader.ScanStep page) {
       this.reader = reader;
       this.migrate = new StateQuery(type, StateQuery.MIGRATE);
       this.page = page;
@@ -83,12 +87,15 @@ public record MigrationStep(MigrationCount count, @Nullable String cursor, doubl
 
     MigrationStep step(String from) {
       if (migrated() >= MOST_VISITS && !left.isEmpty()) {
-        return new MigrationStep(new MigrationCount(0, migrated(), 0, Map.of(), ""), from, page.progress());
+        return new MigrationStep(
+            new MigrationCount(0, migrated(), 0, Map.of(), ""), from, page.progress());
       }
       Map<String, Long> byField = new TreeMap<>();
       left.values().forEach(fields -> fields.forEach(it -> byField.merge(it, 1L, Long::sum)));
       return new MigrationStep(
-          new MigrationCount(page.rows().size(), migrated(), left.size(), byField, failure), page.cursor(), page.progress());
+          new MigrationCount(page.rows().size(), migrated(), left.size(), byField, failure),
+          page.cursor(),
+          page.progress());
     }
 
     private int migrated() {

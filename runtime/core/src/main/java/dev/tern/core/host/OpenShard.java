@@ -1,6 +1,5 @@
 package dev.tern.core.host;
 
-import dev.tern.core.state.StateRestore;
 import dev.tern.api.Instances;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
@@ -38,6 +37,7 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.sight.ActorInspection;
+import dev.tern.core.state.StateRestore;
 import dev.tern.core.task.TaskFinisher;
 import dev.tern.core.task.TaskUpdateRelay;
 import dev.tern.core.watch.StandingQueries;

@@ -16,6 +16,7 @@ import dev.tern.core.state.StopCause;
 import dev.tern.core.state.StoredState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 /**
  * An operator's changes to one actor. Each is saved as an update is, at a moment when the running
  * state is the saved one. None of the actor's methods runs, and nothing is sent again.
@@ -73,7 +74,14 @@ final class ActorRepairs {
         live.unwritable() instanceof Answer refusal
             ? refusal
             : live.applyAndEncode(
-                new RecordedUpdate(CallId.NONE, RecordedUpdate.REWRITE, Request.ANY_VERSION, 0, StoredState.NO_BYTES, 0, 0));
+                new RecordedUpdate(
+                    CallId.NONE,
+                    RecordedUpdate.REWRITE,
+                    Request.ANY_VERSION,
+                    0,
+                    StoredState.NO_BYTES,
+                    0,
+                    0));
     if (answer instanceof Answer.Confirmed) {
       resident.saveAside(Objects.requireNonNull(live.encode()));
       return answer;

@@ -1,15 +1,11 @@
 package dev.tern.core.schema;
 
-import dev.tern.api.spi.codec.Migrations;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.Migrations;
 import dev.tern.api.spi.codec.Shape;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -19,6 +15,10 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**

@@ -1,11 +1,10 @@
 package dev.tern.core.schema;
 
-import dev.tern.api.spi.codec.Migrations;
-import java.util.TreeSet;
 import dev.tern.api.Dropped;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod.Parameter;
 import dev.tern.api.spi.codec.Field;
+import dev.tern.api.spi.codec.Migrations;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Widening;
 import dev.tern.core.schema.Schema.StoredMethod;
@@ -16,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -244,11 +244,14 @@ final class SchemaComparison {
     List<String> targets = List.of(now.migratedTo().split(","));
     if (old.isMigrated() && !old.migratedTo().equals(now.migratedTo())) {
       stranded(
-          "%s has been migrated to %s, and some actors no longer have it".formatted(path, old.migratedTo()),
+          "%s has been migrated to %s, and some actors no longer have it"
+              .formatted(path, old.migratedTo()),
           "Keep it in @MigratedFrom for just those fields, or drop it");
-    } else if (!old.isMigrated() && recorded.fields().get().stream().anyMatch(it -> targets.contains(it.name()))) {
+    } else if (!old.isMigrated()
+        && recorded.fields().get().stream().anyMatch(it -> targets.contains(it.name()))) {
       stranded(
-          "This build migrates %s to a field that is stored already, and would not be computed".formatted(path),
+          "This build migrates %s to a field that is stored already, and would not be computed"
+              .formatted(path),
           "Migrate it to a field of a new name");
     }
   }

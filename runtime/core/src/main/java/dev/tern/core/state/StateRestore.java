@@ -1,6 +1,5 @@
 package dev.tern.core.state;
 
-import dev.tern.api.Instances;
 import dev.tern.api.Invalid;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
@@ -15,19 +14,15 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The update by which an operator gives an actor an earlier state, as a new version.
- * Its argument is a delta from the present state, so a state may be larger than an argument.
+ * The update by which an operator gives an actor an earlier state, as a new version. Its argument
+ * is a delta from the present state, so a state may be larger than an argument.
  */
 public record StateRestore(ActorType<?> type) implements ActorMethod {
   private static final int METHOD = 19;
 
   /** Null unless that is the id of this update, and the type has it. */
   public static @Nullable StateRestore of(@Nullable ActorType<?> type, int id) {
-    return id == METHOD
-            && type != null
-            && type.method(id) == null
-        ? new StateRestore(type)
-        : null;
+    return id == METHOD && type != null && type.method(id) == null ? new StateRestore(type) : null;
   }
 
   /**

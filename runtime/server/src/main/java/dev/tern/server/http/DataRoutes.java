@@ -1,8 +1,6 @@
 package dev.tern.server.http;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.tern.core.data.MigrationStep;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tern.api.InDoubt;
 import dev.tern.api.Invalid;
@@ -15,6 +13,7 @@ import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.FeedBatch;
 import dev.tern.core.data.FeedRestart;
 import dev.tern.core.data.FeedStep;
+import dev.tern.core.data.MigrationStep;
 import dev.tern.core.data.StateReader;
 import dev.tern.server.json.StateJson;
 import java.nio.charset.StandardCharsets;
@@ -164,7 +163,11 @@ final class DataRoutes {
         () ->
             MigrationStep.take(reader, type, dryRun, target.parameters().get("cursor"))
                 .thenApplyAsync(
-                    step -> new Response(200, Response.JSON, MAPPER.valueToTree(step).toString().getBytes(StandardCharsets.UTF_8))));
+                    step ->
+                        new Response(
+                            200,
+                            Response.JSON,
+                            MAPPER.valueToTree(step).toString().getBytes(StandardCharsets.UTF_8))));
   }
 
   private StateJson json(ActorType<?> type, boolean states) {

@@ -1,5 +1,13 @@
 package dev.tern.testkit.simulation;
 
+import static dev.tern.testkit.simulation.AddedFieldsTest.after;
+import static dev.tern.testkit.simulation.AddedFieldsTest.hero;
+import static dev.tern.testkit.simulation.AddedFieldsTest.newState;
+import static dev.tern.testkit.simulation.AddedFieldsTest.schema;
+import static dev.tern.testkit.simulation.AddedFieldsTest.shown;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
@@ -22,13 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import static dev.tern.testkit.simulation.AddedFieldsTest.after;
-import static dev.tern.testkit.simulation.AddedFieldsTest.hero;
-import static dev.tern.testkit.simulation.AddedFieldsTest.newState;
-import static dev.tern.testkit.simulation.AddedFieldsTest.schema;
-import static dev.tern.testkit.simulation.AddedFieldsTest.shown;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** Fields that are computed from old ones. Text before {@code ::} annotates the actor's class. */
 final class MigrationTest {
@@ -49,7 +50,8 @@ final class MigrationTest {
           static class P { int x = 4; } P a = new P(), b = a, c = a; | static class P { int x; } P b, c; int x; @MigratedFrom("a") static int x(P a) { return a.x; } | {x=4, b={x=4}, c={x=4}}
           sealed interface I { record A(int n) implements I {} } I i = new I.A(1); | sealed interface I { record A(boolean any) implements I { @MigratedFrom("n") static boolean any(int n) { return n > 0; } } } I i; | {i={$type=A, any=true}}
           """)
-  void aFieldIsComputedAsItLoadsAndAnOlderBuildThenRefusesTheState(String old, String now, String expected) {
+  void aFieldIsComputedAsItLoadsAndAnOlderBuildThenRefusesTheState(
+      String old, String now, String expected) {
     SchemaHistory history = after(old, now);
     Shape.Struct recorded = history.latest().stateOf("Hero").orElseThrow();
     Output saved = new Output();
@@ -57,9 +59,12 @@ final class MigrationTest {
 
     assertThat(shown(hero(now), newState(old), history)).isEqualTo(expected);
     assertThat(shown(hero(now), saved.toBytes(), history)).isEqualTo(expected);
-    assertThat(Migrations.dueIn(recorded, newState(old))).isNotEmpty().isEqualTo(Migrations.within(recorded));
+    assertThat(Migrations.dueIn(recorded, newState(old)))
+        .isNotEmpty()
+        .isEqualTo(Migrations.within(recorded));
     assertThat(Migrations.dueIn(recorded, saved.toBytes())).isEmpty();
-    assertThatThrownBy(() -> shown(hero(old), saved.toBytes(), history)).hasMessageContaining("has migrated");
+    assertThatThrownBy(() -> shown(hero(old), saved.toBytes(), history))
+        .hasMessageContaining("has migrated");
     assertThat(history.objection(schema(old))).containsAnyOf("has been migrated", "reads it as");
   }
 
@@ -77,14 +82,18 @@ final class MigrationTest {
     assertThat(after(OLD, OLD + " long xp;").objection(schema(NEW))).contains("stored already");
     assertThat(after("String level;").objection(schema(NEW))).contains("stored as String");
     assertThat(after(OLD, NEW).objection(schema("long xp;"))).contains("tern migrate");
-    assertThat(after(OLD, NEW).latest().migrationsEndedBy(schema(DONE))).isEqualTo(Map.of("Hero", Set.of("Hero.level")));
+    assertThat(after(OLD, NEW).latest().migrationsEndedBy(schema(DONE)))
+        .isEqualTo(Map.of("Hero", Set.of("Hero.level")));
   }
 
   @ParameterizedTest
   @EnumSource
   void everyActorIsVisitedOnceNoOlderBuildRunsAndOneThatFailsIsCounted(Instances kind) {
-    ActorType<?> old = CompiledActors.type("Hero", kind, OLD + "@Update void set(int to) { level = to; }");
-    ActorType<?> now = CompiledActors.type("Hero", kind, NEW + "@Update void set(int to) {} @Query long points() { return xp; }");
+    ActorType<?> old =
+        CompiledActors.type("Hero", kind, OLD + "@Update void set(int to) { level = to; }");
+    ActorType<?> now =
+        CompiledActors.type(
+            "Hero", kind, NEW + "@Update void set(int to) {} @Query long points() { return xp; }");
     Scenario scenario = new Scenario(Wiring.DIRECT);
     restart(scenario, old, scenario.cluster.nodes());
     for (int level = 0; level < 6; level++) {
@@ -93,28 +102,35 @@ final class MigrationTest {
           CompiledActors.request(old, "h" + level, "set", new Output().writeInt(level)));
     }
     restart(scenario, now, scenario.west.nodes());
-    assertThatThrownBy(() -> migrate(scenario, now, true)).hasMessageContaining("east may run an older build");
+    assertThatThrownBy(() -> migrate(scenario, now, true))
+        .hasMessageContaining("east may run an older build");
     restart(scenario, now, scenario.east.nodes());
 
-    assertThat(migrate(scenario, now, true)).isEqualTo(new MigrationCount(6, 0, 6, Map.of("Hero.level", 6L), ""));
+    assertThat(migrate(scenario, now, true))
+        .isEqualTo(new MigrationCount(6, 0, 6, Map.of("Hero.level", 6L), ""));
     MigrationCount count = migrate(scenario, now, false);
 
     assertThat(count.migrated()).isEqualTo(5);
     assertThat(count.failure()).startsWith("h0: ");
     assertThat(migrate(scenario, now, true).left()).isOne();
-    assertThat(scenario.confirmed(scenario.inWest, CompiledActors.request(now, "h5", "points", new Output()))).isEqualTo(60L);
+    assertThat(
+            scenario.confirmed(
+                scenario.inWest, CompiledActors.request(now, "h5", "points", new Output())))
+        .isEqualTo(60L);
     assertThat(scenario.cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
   }
 
   private static void restart(Scenario scenario, ActorType<?> type, List<SimNode> nodes) {
-    scenario.cluster.deploy(new Catalog(Stream.concat(Simulation.PROBES.types().stream(), Stream.of(type)).toList()));
+    scenario.cluster.deploy(
+        new Catalog(Stream.concat(Simulation.PROBES.types().stream(), Stream.of(type)).toList()));
     nodes.forEach(SimNode::crash);
     nodes.forEach(SimNode::start);
     scenario.world.runForMs(15_000);
   }
 
   private static MigrationCount migrate(Scenario scenario, ActorType<?> type, boolean dryRun) {
-    StateReader reader = new StateReader((query, then) -> scenario.inWest.caller().query(query, 0, then));
+    StateReader reader =
+        new StateReader((query, then) -> scenario.inWest.caller().query(query, 0, then));
     MigrationCount count = MigrationCount.NONE;
     for (String cursor = ""; cursor != null; ) {
       var step = MigrationStep.take(reader, type, dryRun, cursor);

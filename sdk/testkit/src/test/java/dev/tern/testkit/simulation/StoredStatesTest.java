@@ -1,17 +1,16 @@
 package dev.tern.testkit.simulation;
 
-import dev.tern.api.Instances;
-import dev.tern.api.spi.Output;
-import dev.tern.core.Catalog;
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.Instances;
 import dev.tern.api.Invalid;
 import dev.tern.api.Refused;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.Catalog;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.StateReader;
 import dev.tern.core.directory.Topology.Standing;
@@ -32,6 +31,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries of actors that are nowhere, and an operator's reads of those that are. */
@@ -213,7 +213,8 @@ final class StoredStatesTest {
     scenario.settled(scenario.inEast, MultiProbeRef.Requests.append("m", 1, 0));
     ActorRow earlier = await(reader.get(MULTI, "m", true)).join();
     scenario.settled(scenario.inWest, MultiProbeRef.Requests.append("m", 2, 0));
-    Request restore = new StateRestore(MULTI).request(await(reader.get(MULTI, "m", true)).join(), earlier, 2);
+    Request restore =
+        new StateRestore(MULTI).request(await(reader.get(MULTI, "m", true)).join(), earlier, 2);
 
     assertThat(version(scenario.inWest, restore)).isEqualTo(3);
     scenario.settled(scenario.inWest, MultiProbeRef.Requests.append("m", 4, 0));
@@ -230,7 +231,9 @@ final class StoredStatesTest {
   void aDeletedActorThatIsPutBackStays(Instances kind) {
     ActorType<?> type =
         CompiledActors.type(
-            "Note", kind, "int n; @Update int add() { return ++n; } @Update void end(UpdateContext c) { c.delete(); }");
+            "Note",
+            kind,
+            "int n; @Update int add() { return ++n; } @Update void end(UpdateContext c) { c.delete(); }");
     scenario.deploy(new Catalog(List.of(type)));
     Request add = CompiledActors.request(type, "n", "add", new Output());
     scenario.settled(scenario.inEast, add);
@@ -238,11 +241,13 @@ final class StoredStatesTest {
     scenario.settled(scenario.inWest, CompiledActors.request(type, "n", "end", new Output()));
     ActorRow deleted = await(reader.get(type, "n", true)).join();
 
-    assertThat(version(scenario.inWest, new StateRestore(type).request(deleted, earlier, 2))).isEqualTo(3);
+    assertThat(version(scenario.inWest, new StateRestore(type).request(deleted, earlier, 2)))
+        .isEqualTo(3);
     scenario.world.runForMs(25 * 60_000);
 
     assertThat(scenario.settled(scenario.inWest, add))
-        .isInstanceOfSatisfying(Answer.Confirmed.class, it -> assertThat(it.version()).isEqualTo(4));
+        .isInstanceOfSatisfying(
+            Answer.Confirmed.class, it -> assertThat(it.version()).isEqualTo(4));
   }
 
   @Test

@@ -3,9 +3,11 @@ package dev.tern.cli.recovery;
 import static java.util.Objects.requireNonNull;
 
 import dev.tern.core.store.StoppedStore;
+import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.Backup;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.BackupManifest;
+import dev.tern.recovery.BackupSeries;
 import dev.tern.recovery.RecoveryFailed;
 import dev.tern.recovery.StoppedBackup;
 import dev.tern.server.StoppedNodes;
@@ -18,7 +20,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -68,8 +72,27 @@ public final class BackupCommand implements Callable<Integer> {
         names = "--to",
         required = true,
         paramLabel = "BACKUP",
-        description = "An empty or new folder.")
+        description = "An empty or new folder; with --keep, a folder of backups.")
     Path to;
+
+    @Option(
+        names = "--since",
+        paramLabel = "BACKUP",
+        description = "Store only what has changed since this one, on the same file system.")
+    @Nullable Path since;
+
+    @Option(
+        names = "--keep",
+        paramLabel = "N",
+        description =
+            "Add an incremental backup, named after the time, and keep so many whole ones.")
+    @Nullable Integer keep;
+
+    @Option(
+        names = "--every",
+        paramLabel = "MINUTES",
+        description = "With --keep, go on doing that.")
+    @Nullable Integer everyMinutes;
 
     @Option(
         names = "--region",
@@ -84,7 +107,38 @@ public final class BackupCommand implements Callable<Integer> {
   @Spec CommandSpec command;
 
   @Override
-  public Integer call() {
+  public Integer call() throws InterruptedException {
+    if (!(task.taking instanceof Taking taking)) {
+      return once();
+    }
+    int everyMinutes = Objects.requireNonNullElse(taking.everyMinutes, 1);
+    if (taking.keep == null
+        ? taking.everyMinutes != null
+        : taking.keep < 1
+            || everyMinutes < 1
+            || taking.since != null
+            || !taking.regions.isEmpty()
+            || taking.source.entrance == null) {
+      throw new ParameterException(
+          command.commandLine(),
+          "--every needs --keep. Both take 1 or more, and go with none of --since, --region and --stopped.");
+    }
+    while (taking.everyMinutes != null) {
+      long beganNanos = System.nanoTime();
+      try {
+        once();
+      } catch (RecoveryFailed | LocalClusterException e) {
+        command.commandLine().getErr().println(Instant.now() + " " + e.getMessage());
+      }
+      long tookNanos = System.nanoTime() - beganNanos;
+      // Letters wait during a backup, so they get at least half of the time.
+      TimeUnit.NANOSECONDS.sleep(
+          Math.max(tookNanos, TimeUnit.MINUTES.toNanos(everyMinutes) - tookNanos));
+    }
+    return once();
+  }
+
+  private int once() {
     PrintWriter out = command.commandLine().getOut();
     BackupManifest manifest =
         task.taking instanceof Taking it
@@ -129,7 +183,16 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private BackupManifest take(Taking taking, PrintWriter out) {
+    if (taking.keep instanceof Integer keep) {
+      return new BackupSeries(taking.to)
+          .add(Instant.now(), keep, folder -> take(taking, folder, out), out::println);
+    }
     BackupFolder folder = new BackupFolder(taking.to);
+    return take(
+        taking, taking.since == null ? folder : folder.since(new BackupFolder(taking.since)), out);
+  }
+
+  private BackupManifest take(Taking taking, BackupFolder folder, PrintWriter out) {
     if (taking.source.entrance instanceof ClusterConnection entrance) {
       return entrance.run(
           (cluster, envoy) -> Backup.take(envoy, cluster, taking.regions, folder, out::println));

@@ -19,12 +19,15 @@ import dev.tern.lanternfall.probe.SingleLogRef;
 import dev.tern.lanternfall.probe.SingleLogType;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.Credentials;
+import dev.tern.recovery.BackupReader;
+import dev.tern.recovery.BackupSeries;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -145,6 +148,29 @@ class ExportIT {
       assertThat(served(() -> players.restore(earlier, 4))).isEqualTo(5);
     }
     assertThat(served(() -> player(0, "p3").gold())).isEqualTo(105);
+  }
+
+  @Test
+  void anIncrementOutlivesTheBackupThatItBuiltOn(@TempDir Path folder) {
+    String add = "backup --keep 1 --to " + folder;
+    cluster.run(add);
+    served(() -> player(0, "p4").withIdempotencyKey("later").earn(1));
+    served(() -> player(0, "p4").withIdempotencyKey("undone").spend(1));
+    Instant first = Instant.now();
+    until("another name", Instant::now, it -> it.getEpochSecond() > first.getEpochSecond());
+    cluster.run(add);
+
+    List<BackupReader> kept = new BackupSeries(folder).list();
+    assertThat(kept).hasSize(1);
+    Path last = kept.getFirst().folder().path();
+    assertThat(last).isDirectoryContaining("glob:**/base-shard-*");
+    assertThat(
+            printed(
+                    () ->
+                        TestCluster.execute(
+                            List.of("export", "--quiet", "--from", last.toString(), "Player")))
+                .lines())
+        .containsExactlyInAnyOrderElementsOf(printed("export Player --quiet").lines().toList());
   }
 
   @Test

@@ -137,10 +137,12 @@ class SchemaChangeIT {
       SAVERS.forEach(it -> Patience.until(it, () -> http.query(it + "/endMonth"), Reply::served));
       cluster.run("upgrade --app " + migrating);
 
-      assertThat(cluster.attempt("check --app " + done).output()).contains("Saver.gold, which 12 actors still need");
+      assertThat(cluster.attempt("check --app " + done).output())
+          .contains("Saver.gold, which 12 actors still need");
       assertThat(cluster.attempt("upgrade --app " + done).exitCode()).isOne();
       assertThat(cluster.attempt("migrate --dry-run Saver").exitCode()).isEqualTo(3);
-      Patience.until("none to be left", () -> cluster.attempt("migrate Saver"), it -> it.exitCode() == 0);
+      Patience.until(
+          "none to be left", () -> cluster.attempt("migrate Saver"), it -> it.exitCode() == 0);
 
       cluster.run("upgrade --app " + done);
       awaitBalances(http, 10_000);

@@ -148,7 +148,9 @@ final class DisasterScript {
     List<SimRegion> asked = read.isEmpty() ? members() : read;
     List<Optional<Location>> before = residences(actors, asked);
     long beganMs = world.millis();
-    BackupFolder folder = new BackupFolder(Path.of("backup-" + commands), new MemoryBackupFiles());
+    BackupFolder fresh = new BackupFolder(Path.of("backup-" + commands), new MemoryBackupFiles());
+    BackupFolder folder =
+        backups.isEmpty() ? fresh : fresh.since(backups.getLast().source.folder());
     List<String> names = read.stream().map(SimRegion::name).toList();
     deployment.keepLeavers(true);
     SimCommandRun<BackupManifest> backup =

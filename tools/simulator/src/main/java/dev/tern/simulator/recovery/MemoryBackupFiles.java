@@ -37,6 +37,12 @@ final class MemoryBackupFiles implements BackupFiles {
   }
 
   @Override
+  public boolean link(String name, BackupFiles other, String otherName) {
+    return ((MemoryBackupFiles) other).files.get(otherName) instanceof byte[] bytes
+        && files.putIfAbsent(name, bytes) == null;
+  }
+
+  @Override
   public void delete(String name) {
     files.remove(name);
   }

@@ -1,7 +1,7 @@
 package dev.tern.api.spi.codec;
 
-import java.util.List;
 import dev.tern.api.spi.Input;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The codec of a record, class, array or collection: a value that a state may hold twice. */

@@ -14,7 +14,13 @@ import java.util.Arrays;
  * @param migratedTo empty, unless it is no longer declared, and these fields are computed from it
  */
 public record Field(
-    String owner, String name, String storedName, Shape shape, int tag, byte[] typeArguments, String migratedTo) {
+    String owner,
+    String name,
+    String storedName,
+    Shape shape,
+    int tag,
+    byte[] typeArguments,
+    String migratedTo) {
 
   /**
    * Says of a struct in a call that its caller left out the optional fields which it lacks, as JSON
@@ -30,7 +36,13 @@ public record Field(
     byte[] signature = Signatures.write(shape, new Output()).toBytes();
     int tag = idOf(storedName) << 8 | signature[0];
     return new Field(
-        owner, name, storedName, shape, tag, Arrays.copyOfRange(signature, 1, signature.length), "");
+        owner,
+        name,
+        storedName,
+        shape,
+        tag,
+        Arrays.copyOfRange(signature, 1, signature.length),
+        "");
   }
 
   public Field migratingTo(String storedNames) {
@@ -95,7 +107,8 @@ public record Field(
     Input rest = new Input(in.array(), start, in.position() - start + in.remaining());
     Shape stored = Signatures.read(storedTag & 0xFF, rest, 0);
     if (Migrations.isMark(storedTag)) {
-      throw new Malformed("a later build has migrated %s.%s; upgrade this one".formatted(owner, name));
+      throw new Malformed(
+          "a later build has migrated %s.%s; upgrade this one".formatted(owner, name));
     }
     if (!Widening.convertible(stored, shape)) {
       throw changedType(stored, "; restore its type, or give it a new name");

@@ -1,15 +1,16 @@
 package dev.tern.api.spi.codec;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The bytes of {@link dev.tern.api.MigratedFrom}. A mark is written in place of each old field. A
  * build that still declares that field cannot read the mark, so it never works on a stale value.
@@ -42,7 +43,10 @@ public final class Migrations {
   public static Set<String> within(Shape shape) {
     Set<Field> met = Collections.newSetFromMap(new IdentityHashMap<>());
     collect(shape, met);
-    return met.stream().filter(Field::isMigrated).map(Migrations::nameOf).collect(Collectors.toCollection(TreeSet::new));
+    return met.stream()
+        .filter(Field::isMigrated)
+        .map(Migrations::nameOf)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** The names of those that a state still needs. It runs none of the actor's code. */
@@ -95,13 +99,16 @@ public final class Migrations {
     }
     // It may lack the old field too, and be read with the value that this was added with.
     for (Field old : fields) {
-      if (count != Sizes.NULL && old.isMigrated() && !stored.containsAll(List.of(old.migratedTo().split(",")))) {
+      if (count != Sizes.NULL
+          && old.isMigrated()
+          && !stored.containsAll(List.of(old.migratedTo().split(",")))) {
         due.add(nameOf(old));
       }
     }
   }
 
   private static boolean holdsStruct(Shape shape) {
-    return shape instanceof Shape.Struct || shape.arguments().stream().anyMatch(Migrations::holdsStruct);
+    return shape instanceof Shape.Struct
+        || shape.arguments().stream().anyMatch(Migrations::holdsStruct);
   }
 }

@@ -1,6 +1,5 @@
 package dev.tern.api.spi.codec;
 
-import java.util.stream.Stream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A type as bytes see it: enough to skip a value or turn it into JSON, with no class at hand. */

@@ -18,7 +18,6 @@ final class Signatures {
   private static final int MAP = 19;
   private static final int OPTIONAL = 20;
 
-
   /** Of a field that has no value any more; see {@link Migrations}. */
   static final int MIGRATED = 63;
 
