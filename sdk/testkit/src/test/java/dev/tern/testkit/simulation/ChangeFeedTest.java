@@ -1,5 +1,6 @@
 package dev.tern.testkit.simulation;
 
+import dev.tern.core.directory.Topology;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Invalid;
@@ -71,6 +72,18 @@ final class ChangeFeedTest {
     assertThat(catchUp()).isEqualTo(Map.of("a", 1L, "b", 1L, "c", 1L));
     cursor = earlier;
     assertThat(catchUp()).containsOnlyKeys("a", "b", "c");
+    assertThat(restarts).isEmpty();
+  }
+
+  @Test
+  void andTheLeaveOfItsRegion() {
+    begin(true);
+    append(scenario.inEast, "a", 0);
+    scenario.east.nodes().getFirst().requestLeave("west");
+    assertThat(scenario.world.runUntil(() -> scenario.east.is(Topology.Standing.LEFT), 60_000)).isTrue();
+    scenario.world.runForMs(3000);
+
+    assertThat(catchUp()).isEqualTo(Map.of("a", 1L));
     assertThat(restarts).isEmpty();
   }
 
