@@ -66,10 +66,6 @@ final class RestoreActorCommand implements Callable<Integer> {
       ActorRow earlier = find(reader, present(requests, path).actor());
       for (int i = 0; i < TRIES; i++) {
         ActorRow present = present(requests, path);
-        if (!present.exists() && !undelete) {
-          throw new LocalClusterException(
-              "The actor has been deleted. To bring it back, add --undelete.");
-        }
         String query = "&delta=true&dry_run=" + dryRun + "&if_version=" + present.version();
         JsonNode answer = StateRequests.json(requests.post(path + query, change(present, earlier)));
         if (!answer.path("status").asText().equals("rejected")) {
@@ -95,7 +91,7 @@ final class RestoreActorCommand implements Callable<Integer> {
     ExportCommand.print(text.toString().getBytes(UTF_8));
   }
 
-  private static ActorRow present(StateRequests requests, String path) throws InterruptedException {
+  private ActorRow present(StateRequests requests, String path) throws InterruptedException {
     HttpResponse<byte[]> response = requests.get(path + "&state=stored");
     if (response.statusCode() != 200) {
       throw new LocalClusterException(
@@ -103,7 +99,12 @@ final class RestoreActorCommand implements Callable<Integer> {
               + StateRequests.field(response, "reason")
               + ".");
     }
-    return ActorRow.read(new Input(response.body()));
+    ActorRow present = ActorRow.read(new Input(response.body()));
+    if (!present.exists() && !undelete) {
+      throw new LocalClusterException(
+          "The actor has been deleted. To bring it back, add --undelete.");
+    }
+    return present;
   }
 
   private static ActorRow find(BackupReader reader, ActorId actor) {

@@ -17,7 +17,9 @@ public record Lineage(long cluster, int era, int regions) {
     for (Topology.Region region : topology.regions()) {
       cluster = cluster == 0 ? region.token() : cluster;
     }
-    return new Lineage(cluster, topology.era(), topology.regions().size());
+    // A cluster that awaits the backup of a former one is no stranger to that one's cursors.
+    int era = Math.max(topology.era(), topology.awaitsDirectory() ? 1 : 0);
+    return new Lineage(cluster, era, topology.regions().size());
   }
 
   static Lineage read(Input in) {

@@ -136,7 +136,7 @@ final class ChangeLookup {
   private void tellRows() {
     long next = left.isEmpty() ? readTo : left.element().position();
     int leastBytes = left.isEmpty() ? 1 : left.element().stateBytes() + 1;
-    long eachBytes = Math.max(leastBytes, (read.roomBytes() - roomBytes) / (rows.size() + 1)) + 32;
+    long eachBytes = Math.max(leastBytes, (read.roomBytes() - roomBytes) / (rows.size() + 1)) + 32L;
     int wantedBytes =
         Math.clamp((end - next) * eachBytes, 0, Math.max(MOST_WANTED_BYTES, leastBytes));
     ChangedRows page =

@@ -144,9 +144,9 @@ final class OpenShard {
     // A key may be repeated through any region, so a task that has one runs where its actor is.
     boolean atOwner =
         type.instances() == Instances.SINGLE
+            || attempt.method() instanceof StateRestore
             || (task && call.id().named())
             || attempt.method() instanceof StateQuery
-            || attempt.method() instanceof StateRestore
             || (attempt.isQuery() && call.view() == View.LATEST);
     if (!attempt.forwarded() && !isFor(call.region())) {
       attempt.refuse(

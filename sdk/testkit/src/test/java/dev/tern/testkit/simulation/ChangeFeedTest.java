@@ -1,6 +1,5 @@
 package dev.tern.testkit.simulation;
 
-import dev.tern.core.directory.Topology;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Invalid;
@@ -12,6 +11,7 @@ import dev.tern.core.data.FeedBatch;
 import dev.tern.core.data.FeedRestart;
 import dev.tern.core.data.FeedStep;
 import dev.tern.core.data.StateReader;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.shard.ChangeLog;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.Wiring;
@@ -80,7 +80,8 @@ final class ChangeFeedTest {
     begin(true);
     append(scenario.inEast, "a", 0);
     scenario.east.nodes().getFirst().requestLeave("west");
-    assertThat(scenario.world.runUntil(() -> scenario.east.is(Topology.Standing.LEFT), 60_000)).isTrue();
+    assertThat(scenario.world.runUntil(() -> scenario.east.is(Topology.Standing.LEFT), 60_000))
+        .isTrue();
     scenario.world.runForMs(3000);
 
     assertThat(catchUp()).isEqualTo(Map.of("a", 1L));
