@@ -9,6 +9,8 @@ import dev.tern.server.config.BadConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Judges a build as a node would, without starting one. */
@@ -44,6 +46,11 @@ public final class BuildCheck {
           "No node has said what was deployed before, so the build cannot be checked. Try again once the cluster serves.");
     }
     return new BuildCheck(history);
+  }
+
+  /** By type, the old fields that these jars drop, and that no actor must have any more. */
+  public Map<String, Set<String>> migrationsEndedBy(List<Path> apps) {
+    return history.latest().migrationsEndedBy(AppScanner.schemaOf(apps));
   }
 
   /**

@@ -50,6 +50,9 @@ final class RestoreActorCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Only print the difference.")
   boolean dryRun;
 
+  @Option(names = "--undelete", description = "Bring the actor back even if it has been deleted.")
+  boolean undelete;
+
   @Parameters(index = "0", paramLabel = "TYPE/KEY", description = "As in Player/ana.")
   String target;
 
@@ -88,15 +91,20 @@ final class RestoreActorCommand implements Callable<Integer> {
     ExportCommand.print(text.toString().getBytes(UTF_8));
   }
 
-  private static ActorRow present(StateRequests requests, String path) throws InterruptedException {
+  private ActorRow present(StateRequests requests, String path) throws InterruptedException {
     HttpResponse<byte[]> response = requests.get(path + "&state=stored");
     if (response.statusCode() != 200) {
       throw new LocalClusterException(
-          "Only an actor that exists can be restored, and "
+          "Only an actor that has existed can be restored, and "
               + StateRequests.field(response, "reason")
               + ".");
     }
-    return ActorRow.read(new Input(response.body()));
+    ActorRow present = ActorRow.read(new Input(response.body()));
+    if (!present.exists() && !undelete) {
+      throw new LocalClusterException(
+          "The actor has been deleted. To bring it back, add --undelete.");
+    }
+    return present;
   }
 
   private static ActorRow find(BackupReader reader, ActorId actor) {
@@ -122,7 +130,7 @@ final class RestoreActorCommand implements Callable<Integer> {
   }
 
   private static void compare(String path, JsonNode before, JsonNode after, StringBuilder out) {
-    if (before.isObject() && after.isObject()) {
+    if ((before.isObject() || path.isEmpty()) && after.isObject()) {
       Set<String> names = new TreeSet<>();
       before.fieldNames().forEachRemaining(names::add);
       after.fieldNames().forEachRemaining(names::add);

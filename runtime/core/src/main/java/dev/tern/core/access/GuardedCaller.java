@@ -1,6 +1,5 @@
 package dev.tern.core.access;
 
-import dev.tern.api.Instances;
 import dev.tern.api.Invalid;
 import dev.tern.api.Tern;
 import dev.tern.api.spi.ActorMethod;
@@ -242,7 +241,7 @@ public final class GuardedCaller implements Tern {
   }
 
   private static boolean isForCopy(ActorMethod method) {
-    return method.kind() == ActorMethod.Kind.UPDATE && method.type().instances() == Instances.MULTI;
+    return method.mayBeTentative();
   }
 
   private Request named(Request request) {

@@ -37,6 +37,7 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.sight.ActorInspection;
+import dev.tern.core.state.StateRestore;
 import dev.tern.core.task.TaskFinisher;
 import dev.tern.core.task.TaskUpdateRelay;
 import dev.tern.core.watch.StandingQueries;
@@ -60,6 +61,7 @@ final class OpenShard {
   private final VerdictArchiveSweep archives;
   private final InheritedReceiptTransfer estate;
   private final KeyHorizon horizon;
+  private final Counterparts counterparts;
   private final ShardScans scans;
   private final UnknownRegions unknownRegions;
   private final UnjournaledKeyWait earlierKeys;
@@ -90,7 +92,8 @@ final class OpenShard {
     this.estate = new InheritedReceiptTransfer(shard);
     this.horizon = new KeyHorizon(shard, catalog, copies);
     shard.memories().holdIf(horizon::holds);
-    this.scans = new ShardScans(shard);
+    this.counterparts = new Counterparts(shard);
+    this.scans = new ShardScans(shard, counterparts);
     this.unknownRegions = new UnknownRegions(shard);
     this.earlierKeys = new UnjournaledKeyWait(shard, this::call);
     this.tails = new TailRecovery(shard, catalog, copies);
@@ -141,6 +144,7 @@ final class OpenShard {
     // A key may be repeated through any region, so a task that has one runs where its actor is.
     boolean atOwner =
         type.instances() == Instances.SINGLE
+            || attempt.method() instanceof StateRestore
             || (task && call.id().named())
             || attempt.method() instanceof StateQuery
             || (attempt.isQuery() && call.view() == View.LATEST);
@@ -150,7 +154,9 @@ final class OpenShard {
           "the call is for an earlier region at these addresses; try again");
     } else if (atOwner && !shard.witnesses().trusted()) {
       attempt.answer(RollbackDetector.UNTRUSTED);
-    } else if (attempt.method() instanceof StateQuery it && it.id() != StateQuery.GET) {
+    } else if (attempt.method() instanceof StateQuery it && it.id() == StateQuery.CHANGES) {
+      new ShardChanges(shard, ownership, counterparts).call(attempt);
+    } else if (attempt.method() instanceof StateQuery it && !it.isOfOneActor()) {
       scans.call(attempt);
     } else if (atOwner) {
       if (attempt.forwarded() || unknownRegions.admits(attempt, this::call)) {
@@ -311,7 +317,7 @@ final class OpenShard {
 
   void receive(int from, ShardMessage message) {
     switch (message) {
-      case ShardMessage.Returned it when scans.takes(it) -> {}
+      case ShardMessage.Returned it when counterparts.takes(it) -> {}
       case ShardMessage.FetchEstate request -> estate.serve(from, request);
       case ShardMessage.EstatePage page -> estate.take(page);
       case ShardMessage.AwaitJournals request -> {

@@ -11,6 +11,7 @@ import dev.tern.core.CallId;
 import dev.tern.core.Check;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.Lineage;
 import dev.tern.core.data.StateQuery;
 import dev.tern.core.directory.Location;
 import dev.tern.core.effects.ActorEffects;
@@ -64,6 +65,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   /** Null until the actor first sends, is sent to or has a reminder. */
   private @Nullable ActorEffects affairs;
 
+  private @Nullable ActorRepairs repairs;
   private long version;
 
   /** Until when the store may hold named outcomes, which a handover must then take along. */
@@ -156,8 +158,12 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       attempt.answer(trouble);
       return;
     }
-    if (attempt.method() instanceof StateQuery) {
-      showState(attempt);
+    if (attempt.method() instanceof StateQuery query) {
+      if (query.id() == StateQuery.GET) {
+        showState(attempt);
+      } else {
+        repair(attempt);
+      }
       return;
     }
     if (sequencer != null && type.instances() == Instances.SINGLE) {
@@ -211,6 +217,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     }
     ActorRow row =
         ActorRow.of(id, version, LiveState.isDeleted(savedState()), savedState())
+            .readIn(Lineage.of(shard.site().cluster().topology()))
             .withStateIf(attempt.call().arguments().length == 0);
     Answer answer = new Answer.Confirmed(version, row.write(new Output(row.sizeBytes())).toBytes());
     if (home.settled()) {
@@ -288,6 +295,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     if (of != null && of.version() != version) {
       Check.that(of.version() > version, "the version of an actor fell");
       version = of.version();
+      shard.meta().changeLogs().note(id, state.length);
       if (of.hasEffects() || type.expiryMs() > 0) {
         openAffairs().updated(of);
       }
@@ -306,6 +314,9 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     runQueued();
     if (affairs != null) {
       affairs.attend();
+    }
+    if (repairs != null) {
+      repairs.run();
     }
   }
 
@@ -367,7 +378,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       return;
     }
     if (attempt.method() instanceof StateRestore) {
-      restore(attempt);
+      repair(attempt);
       return;
     }
     if (isHeld()) {
@@ -408,16 +419,12 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     }
   }
 
-  private void restore(CallAttempt attempt) {
-    runQueued();
-    if (isHeld() || !queued.isEmpty() || shard.batchFull()) {
-      attempt.refuse(Answer.Cause.OVERLOADED, "the actor is busy; try again");
-    } else {
-      RestoreRun.run(this, shard, attempt);
-    }
+  private void repair(CallAttempt attempt) {
+    repairs = repairs != null ? repairs : new ActorRepairs(home, this, shard);
+    repairs.add(attempt);
   }
 
-  private boolean isHeld() {
+  boolean isHeld() {
     return affairs != null && affairs.isHeld();
   }
 

@@ -5,6 +5,7 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.Migrations;
 import dev.tern.api.spi.codec.Shape;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -14,6 +15,10 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -64,6 +69,25 @@ public final class Schema {
         _ ->
             SchemaComparison.between(this, of(List.of(type))).conflicts().stream()
                 .anyMatch(SchemaComparison.Conflict::outdated));
+  }
+
+  /** The state of the type with this stored name. */
+  public Optional<Shape.Struct> stateOf(String type) {
+    return types().stream().filter(it -> it.name.equals(type)).map(StoredType::state).findAny();
+  }
+
+  /** By a type's stored name, the old fields that this schema migrates and a later build drops. */
+  public Map<String, Set<String>> migrationsEndedBy(Schema build) {
+    Set<String> ended = SchemaComparison.between(this, build).endedMigrations();
+    Map<String, Set<String>> byType = new TreeMap<>();
+    for (StoredType type : types()) {
+      Set<String> own = new TreeSet<>(ended);
+      own.retainAll(Migrations.within(type.state));
+      if (!own.isEmpty()) {
+        byType.put(type.name, own);
+      }
+    }
+    return byType;
   }
 
   private static StoredType stored(ActorType<?> type) {
@@ -181,11 +205,11 @@ public final class Schema {
         in.readList(_ -> new ActorMethod.Parameter(in.readString(), shapes.read(in))));
   }
 
-  static Schema read(Input in) {
+  public static Schema read(Input in) {
     return new Schema(in.readBytes(), in.readLong());
   }
 
-  void write(Output out) {
+  public void write(Output out) {
     out.writeBytes(bytes).writeLong(fingerprint);
   }
 

@@ -1,6 +1,5 @@
 package dev.tern.core.state;
 
-import dev.tern.api.Instances;
 import dev.tern.api.Invalid;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
@@ -15,20 +14,15 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The update by which an operator gives a single-instance actor an earlier state, as a new version.
- * Its argument is a delta from the present state, so a state may be larger than an argument.
+ * The update by which an operator gives an actor an earlier state, as a new version. Its argument
+ * is a delta from the present state, so a state may be larger than an argument.
  */
 public record StateRestore(ActorType<?> type) implements ActorMethod {
   private static final int METHOD = 19;
 
   /** Null unless that is the id of this update, and the type has it. */
   public static @Nullable StateRestore of(@Nullable ActorType<?> type, int id) {
-    return id == METHOD
-            && type != null
-            && type.instances() == Instances.SINGLE
-            && type.method(id) == null
-        ? new StateRestore(type)
-        : null;
+    return id == METHOD && type != null && type.method(id) == null ? new StateRestore(type) : null;
   }
 
   /**
@@ -38,11 +32,6 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
    * @throws Invalid if the actor cannot be restored so
    */
   public Request request(ActorRow present, ActorRow earlier, long ifVersion) {
-    if (of(type, METHOD) == null) {
-      throw new Invalid(
-          Flaw.MALFORMED,
-          "only a single-instance actor can be restored by itself; mend this one by an update");
-    }
     if (!earlier.exists() || !earlier.actor().equals(present.actor())) {
       throw new Invalid(Flaw.MALFORMED, "that is no state of this actor");
     }
@@ -70,7 +59,7 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
     try {
       Input in = new Input(arguments);
       int checksum = in.readInt();
-      byte[] state = Delta.apply(present, in);
+      byte[] state = Delta.apply(LiveState.isDeleted(present) ? StoredState.NO_BYTES : present, in);
       boolean fits = state.length > 0 && state.length <= Limits.STATE_BYTES;
       return fits && checksum(state) == checksum && !LiveState.isDeleted(state) ? state : null;
     } catch (Malformed e) {
@@ -97,5 +86,10 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
   @Override
   public Kind kind() {
     return Kind.UPDATE;
+  }
+
+  @Override
+  public boolean mayBeTentative() {
+    return false;
   }
 }

@@ -1,5 +1,7 @@
 package dev.tern.server.http;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tern.api.InDoubt;
 import dev.tern.api.Invalid;
 import dev.tern.api.Rejected;
@@ -8,8 +10,13 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Catalog;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.FeedBatch;
+import dev.tern.core.data.FeedRestart;
+import dev.tern.core.data.FeedStep;
+import dev.tern.core.data.MigrationStep;
 import dev.tern.core.data.StateReader;
 import dev.tern.server.json.StateJson;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,9 +26,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
-/** The paths under {@code /v1/admin/actors}, on one loop. JSON is written beside that loop. */
+/** The paths that reach stored states, on one loop. JSON is written beside that loop. */
 final class DataRoutes {
   private static final String JSON_LINES = "application/jsonl";
+  private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private final Catalog catalog;
   private final Gateway gateway;
@@ -45,6 +53,9 @@ final class DataRoutes {
 
   private ActorType<?> typeIn(RequestTarget target) {
     ActorType<?> type = catalog.type(target.path().get(3));
+    for (ActorType<?> each : catalog.types()) {
+      type = type == null && each.storedName().equals(target.path().get(3)) ? each : type;
+    }
     if (type == null) {
       List<String> names = catalog.types().stream().map(ActorType::name).toList();
       throw BadRequest.notFound(
@@ -81,7 +92,7 @@ final class DataRoutes {
         .get(type, key, state)
         .thenApplyAsync(
             row -> {
-              if (!row.exists()) {
+              if (form.equals("stored") ? row.version() == 0 : !row.exists()) {
                 return missing(row);
               }
               return form.equals("stored")
@@ -115,6 +126,48 @@ final class DataRoutes {
                             ? CompletableFuture.completedFuture(plan.response(null))
                             : reader.call(plan.request()).thenApply(plan::response),
                     gateway.endpoint()::execute));
+  }
+
+  /** One step of a change feed. The body is its cursor, or empty. */
+  CompletableFuture<Response> changes(RequestTarget target, byte[] body) {
+    ActorType<?> type = typeIn(target);
+    target.allowOnly(List.of("from"));
+    boolean whole = target.choice("from", List.of("start", "now")).equals("start");
+    String cursor = new String(body, StandardCharsets.UTF_8).strip();
+    return within(
+        pages,
+        () ->
+            (cursor.isEmpty()
+                    ? FeedStep.first(reader, type, whole)
+                    : FeedStep.after(reader, type, cursor))
+                .thenApply(batch -> Map.entry(batch, json(type, true)))
+                .thenApplyAsync(it -> batch(it.getKey(), it.getValue())));
+  }
+
+  private static Response batch(FeedBatch<ActorRow> batch, StateJson json) {
+    ObjectNode head = MAPPER.createObjectNode().put("round", batch.round());
+    if (batch.restart() instanceof FeedRestart why) {
+      head.put("restart", why.name().toLowerCase(Locale.ROOT));
+    }
+    head.put("caughtUp", batch.caughtUp()).put("cursor", batch.cursor());
+    Output lines = new Output().writeRaw((head + "\n").getBytes(StandardCharsets.UTF_8));
+    return new Response(200, JSON_LINES, lines.writeRaw(json.lines(batch.changes())).toBytes());
+  }
+
+  CompletableFuture<Response> migrate(RequestTarget target) {
+    ActorType<?> type = typeIn(target);
+    target.allowOnly(List.of("dry_run", "cursor"));
+    boolean dryRun = target.choice("dry_run", List.of("false", "true")).equals("true");
+    return within(
+        pages,
+        () ->
+            MigrationStep.take(reader, type, dryRun, target.parameters().get("cursor"))
+                .thenApplyAsync(
+                    step ->
+                        new Response(
+                            200,
+                            Response.JSON,
+                            MAPPER.valueToTree(step).toString().getBytes(StandardCharsets.UTF_8))));
   }
 
   private StateJson json(ActorType<?> type, boolean states) {

@@ -1,6 +1,7 @@
 package dev.tern.api.spi.codec;
 
 import dev.tern.api.spi.Input;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The codec of a record, class, array or collection: a value that a state may hold twice. */
@@ -11,6 +12,11 @@ public interface CompoundCodec<T> extends Codec<T> {
    * @param target the collection, or the object of a class, to fill; or null to make one
    */
   @Nullable T readInto(@Nullable T target, Input in, int depth);
+
+  /** The old fields of a record or class, which it reads only to compute new ones. */
+  default List<Field> migrated() {
+    return List.of();
+  }
 
   @Override
   default @Nullable T read(Input in, int depth) {

@@ -19,6 +19,7 @@ import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A type as bytes see it: enough to skip a value or turn it into JSON, with no class at hand. */
@@ -200,6 +201,13 @@ public sealed interface Shape {
 
     public Struct(String name, Supplier<List<Field>> fields) {
       this(name, fields, List.of(), false);
+    }
+
+    /** Its fields, and those that it {@linkplain Field#isMigrated migrates}. */
+    public List<Field> readableFields() {
+      return codec instanceof CompoundCodec<?> it && !it.migrated().isEmpty()
+          ? Stream.concat(fields.get().stream(), it.migrated().stream()).toList()
+          : fields.get();
     }
   }
 
