@@ -33,8 +33,28 @@ To give verdicts sooner, the view would have to show a rejected update ([M16](bu
 The index has each batch's place and size, and the queued ids as ranges. The marks and dates are in the header, which is saved first. So the batches that the view contains are not read at all.
 Killed with 3.1 million queued, the copy gave no answer for 0.7 s, and none of the run's 7.2 million updates was lost or refused.
 
-**Left.** A stored view is deleted with the first news, because it would show decided updates as tentative. So a failover while a backlog drains still runs all that is left.
-To cover that, each new view would have to be stored before it is shown.
+## A failover in the drain
+
+A stored view used to be deleted with the first news, because it would show decided updates as tentative. So a failover in a drain still ran all that was left.
+Now that of a spilled journal stays. Each new view is stored before it is shown, and verdicts wait for the stored view as they do for the shown one.
+If the store is slow, the old view is deleted instead, which takes one small commit.
+
+The index's ids go out of date with each verdict.
+
+| how a successor learns which have left | why not, or why |
+| --- | --- |
+| Write the index again with each save | Not built. It is over a megabyte with 100,000 clients, three times a second. |
+| Keep the decided batches until the next view, and read them | Not built. That can be millions of updates, and restores take the journal to be trimmed. |
+| **Append the decided runs to the stored view** | About 13 bytes a run. |
+
+Two regions of three nodes shared five cores with the generator, at 84,000 updates a second on a state of 1 MiB. The copy's host was killed 3 s after a cut of 50 s, with 4.5 million queued. One run each.
+
+| | longest wait | calls that failed |
+| --- | --- | --- |
+| before | 4.65 s | 2 |
+| after | 1.42 s | none |
+
+No seed had ever started from a stored view, since none queued enough. With a tiny threshold, 44 of 500 did, and in 18 one outlived news.
 
 ## A state of 4 MiB
 

@@ -296,6 +296,10 @@ public final class Copy extends Activation {
             .anyMatch(it -> !it.journal.isEmpty() && !it.subscription.reachable());
   }
 
+  ViewSnapshots snapshots() {
+    return snapshots;
+  }
+
   Journal journal() {
     return journal;
   }
@@ -417,7 +421,7 @@ public final class Copy extends Activation {
 
   private ViewSnapshot.Basis basis() {
     return new ViewSnapshot.Basis(
-        prefix.version(), pushed.position(), pushed.decided(), subscription.sequencer().era());
+        prefix.version(), pushed.position(), subscription.sequencer().era());
   }
 
   private void thaw() {

@@ -8,6 +8,7 @@ import dev.tern.core.shard.Shard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When a copy is saved, and what waits for that.
@@ -33,6 +34,7 @@ final class CopyCheckpointer {
   private final ConfirmedPrefix prefix;
   private final SavePacer pace;
   private final List<Runnable> waiting = new ArrayList<>(1);
+  private @Nullable Runnable onceSaved;
   private boolean dirty;
   private boolean heavy;
   private boolean staging;
@@ -102,6 +104,10 @@ final class CopyCheckpointer {
     deliveries.release();
     waiting.forEach(gate::hold);
     waiting.clear();
+    if (onceSaved != null) {
+      shard.afterCommit(activation.pinned(onceSaved));
+      onceSaved = null;
+    }
   }
 
   /** As {@link #soon}, for what a push has changed. */
@@ -117,6 +123,11 @@ final class CopyCheckpointer {
     } else {
       gate.hold(output);
     }
+  }
+
+  /** Runs one task when the next save is confirmed, whatever the view has caught up with. */
+  void onceSaved(Runnable task) {
+    onceSaved = task;
   }
 
   private int stageOrSave() {

@@ -238,12 +238,16 @@ final class Journal {
     return out.toBytes();
   }
 
-  /** Takes up those batches as spilled ones, without reading them. */
+  /** Takes up the unresolved of those batches as spilled ones, without reading them. */
   void restoreIndex(Input in) {
     long first = in.readVarLong();
     long nowMs = shard.site().loop().millis();
     for (int left = in.readCount(); left > 0; left--) {
-      first = link(new Entry(first, first + in.readVarLong(), in.readVarInt(), nowMs)).last + 1;
+      Entry entry = new Entry(first, first + in.readVarLong(), in.readVarInt(), nowMs);
+      if (entry.last > resolved) {
+        link(entry);
+      }
+      first = entry.last + 1;
     }
     shard.site().stats().addBacklog(first - 1 - accepted);
     accepted = first - 1;

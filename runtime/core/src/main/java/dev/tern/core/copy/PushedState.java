@@ -203,6 +203,7 @@ final class PushedState {
     unsavedSinceMs = NOTHING_WAITS;
     savingSinceMs = NOTHING_WAITS;
     journal.resolve(position);
+    view.prefixUndone();
     showReceived();
   }
 

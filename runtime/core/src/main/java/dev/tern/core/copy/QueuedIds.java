@@ -3,6 +3,7 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
+import dev.tern.core.state.StoredState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,6 +16,7 @@ final class QueuedIds {
 
   private final Long2ObjectOpenHashMap<Ranges> clients = new Long2ObjectOpenHashMap<>(2);
   private long lowerRanges;
+  private @Nullable Output removals;
 
   long weightBytes() {
     return (long) CLIENT_BYTES * clients.size() + RANGE_BYTES * lowerRanges;
@@ -26,6 +28,9 @@ final class QueuedIds {
 
   /** Takes out an id and those that follow it, so many in all. */
   void remove(CallId first, int count) {
+    if (removals != null) {
+      removals.writeLong(first.client()).writeVarLong(first.sequence()).writeVarLong(count);
+    }
     Ranges ranges = clients.get(first.client());
     long end = first.sequence() + count;
     for (long number = first.sequence(); ranges != null && number < end; ) {
@@ -53,6 +58,27 @@ final class QueuedIds {
 
   boolean contains(CallId id) {
     return endOfRun(id) != id.sequence();
+  }
+
+  /** Says whether removals are kept for {@link #takeRemovals}. */
+  void logRemovals(boolean logged) {
+    removals = !logged ? null : removals != null ? removals : new Output();
+  }
+
+  byte[] takeRemovals() {
+    if (removals == null) {
+      return StoredState.NO_BYTES;
+    }
+    byte[] taken = removals.toBytes();
+    removals.truncate(0);
+    return taken;
+  }
+
+  /** Repeats what {@link #takeRemovals} gave. */
+  void removeAll(Input in) {
+    while (in.remaining() > 0) {
+      remove(CallId.numbered(in.readLong(), in.readVarLong()), in.readVarInt());
+    }
   }
 
   void write(Output out) {

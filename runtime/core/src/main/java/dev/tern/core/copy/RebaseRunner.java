@@ -30,6 +30,9 @@ final class RebaseRunner {
 
   /** Hears once how a rebase ended, unless it is dropped first. */
   interface Listener {
+    /** Whether a rebase that has run every update may end. If not, it is {@link #parked}. */
+    boolean mayEnd(Rebase done);
+
     /** {@code SPILLED} means that a batch has been resolved and deleted meanwhile. */
     void ended(RebaseRunner runner, Rebase.Halt halt, boolean inBackground);
   }
@@ -51,6 +54,7 @@ final class RebaseRunner {
 
   private long acceptedWhenLent;
   private boolean reading;
+  private boolean parked;
   private boolean over;
 
   RebaseRunner(
@@ -86,6 +90,11 @@ final class RebaseRunner {
     acceptingNanos += nanos;
   }
 
+  /** Whether it does nothing until it is told to {@link #proceed}. */
+  boolean parked() {
+    return parked;
+  }
+
   void drop() {
     over = true;
     rebase.drop();
@@ -101,6 +110,7 @@ final class RebaseRunner {
     if (over || rebase.lent() || reading) {
       return;
     }
+    parked = false;
     if (rebase.gather() < shard.site().thresholds().offloadedUpdates()) {
       sliceSoon();
       return;
@@ -153,7 +163,15 @@ final class RebaseRunner {
     switch (halt) {
       case PAUSED -> proceed();
       case SPILLED -> read();
-      case DONE, STOPPED, OVERFULL, UNFIT -> end(halt, inBackground);
+      case DONE -> {
+        parked = !listener.mayEnd(rebase);
+        if (rebase.draft().state().stop() != null) {
+          end(Rebase.Halt.STOPPED, inBackground);
+        } else if (!parked) {
+          end(halt, inBackground);
+        }
+      }
+      case STOPPED, OVERFULL, UNFIT -> end(halt, inBackground);
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.tern.core.copy;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.core.activation.Activation;
 import dev.tern.core.port.Loop;
 import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.HostStats;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * stopped twice in rebases, the old view serves on until the prefix covers it. Only with no old
  * view is it left out.
  */
-final class TentativeView {
+final class TentativeView implements RebaseRunner.Listener {
   private static final Answer.Refused BEING_BUILT =
       new Answer.Refused(
           Answer.Cause.OVERLOADED,
@@ -54,12 +53,15 @@ final class TentativeView {
   private static final int MOST_STOPS = 2;
   private static final long NOT_BEHIND = Long.MAX_VALUE;
 
-  /** A stored view on the present prefix, which has the updates up to a position. */
-  private record Start(long position, Supplier<TentativeState> state) {}
+  /**
+   * A stored view, which has the updates up to a position, on the prefix of that {@link #news()}.
+   */
+  private record Start(
+      long basePosition, long position, long news, Supplier<TentativeState> state) {}
 
   private final Shard shard;
   private final Loop loop;
-  private final Activation activation;
+  private final Copy activation;
   private final Journal journal;
   private final Subscription subscription;
   private final Supplier<LiveState> prefix;
@@ -76,6 +78,7 @@ final class TentativeView {
   private @Nullable RebaseRunner running;
   private long restUntilMs = Long.MIN_VALUE;
   private long begunAtMs;
+  private long rebaseCurrentAtMs;
 
   /** See {@link #news()}; and what that was for the prefixes of the view and of the rebase. */
   private long news;
@@ -107,7 +110,7 @@ final class TentativeView {
    */
   TentativeView(
       Shard shard,
-      Activation activation,
+      Copy activation,
       Journal journal,
       Subscription subscription,
       Supplier<LiveState> prefix,
@@ -163,8 +166,21 @@ final class TentativeView {
   }
 
   private boolean isBeneath(long position) {
+    long needed = Math.min(position, journal.contained());
     TentativeState oldest = view == null && running != null ? running.rebase().draft() : view;
-    return oldest == null || oldest.basePosition() >= Math.min(position, journal.contained());
+    return (oldest == null || oldest.basePosition() >= needed)
+        && (snapshot == null || snapshot.basePosition() >= needed)
+        && !activation.snapshots().mayShowAsTentative(needed);
+  }
+
+  /** Whether callers may have seen a longer prefix beneath a view, or its verdicts. */
+  boolean hasShownBeyond(ViewSnapshot.Basis basis) {
+    return view == null ? snapshot == null : basis.isOlderThan(view);
+  }
+
+  /** No later than the prefix of the latest rebase was last known to be current. */
+  long latestCurrentAtWallMs() {
+    return loop.wallMs() - (loop.millis() - rebaseCurrentAtMs);
   }
 
   /** Whether the view rests on a prefix that has this version, if there is a view. */
@@ -208,9 +224,20 @@ final class TentativeView {
     return answer;
   }
 
-  /** Has the first view built from a stored one, unless the prefix changes first. */
-  void startFrom(long position, Supplier<TentativeState> state) {
-    snapshot = new Start(position, state);
+  /** Has the first view built from a stored one, unless the prefix overtakes that first. */
+  void startFrom(ViewSnapshot stored, boolean behind, Supplier<TentativeState> state) {
+    snapshot = new Start(stored.basis().contained(), stored.position(), news, state);
+    rebaseCurrentAtMs = loop.millis() - Math.max(0, loop.wallMs() - stored.currentAtWallMs());
+    if (behind) {
+      news++;
+      behindSinceMs = rebaseCurrentAtMs;
+    }
+  }
+
+  /** Says that no new view may rest on the prefixes so far, since the sequencer was restored. */
+  void prefixUndone() {
+    snapshot = null;
+    abandon();
   }
 
   /** The view, if it rests on the shown prefix and has run every update. */
@@ -227,7 +254,9 @@ final class TentativeView {
   /** Says that the confirmed prefix has grown, or that updates have left the queue. */
   void prefixChanged() {
     outdated = true;
-    snapshot = null;
+    if (view != null || (snapshot != null && snapshot.position() <= journal.contained())) {
+      snapshot = null;
+    }
     obstacle = null;
     news++;
     // If the copy was out of touch, the view has lacked this news for longer than the copy has had
@@ -266,6 +295,9 @@ final class TentativeView {
    * view waits until somebody asks for it.
    */
   void pursue(long nowMs) {
+    if (running != null && running.parked()) {
+      running.proceed();
+    }
     if (outdated
         && !journal.isEmpty()
         && (view != null || setBack() || !shard.site().copyMemory().crowded())
@@ -294,14 +326,18 @@ final class TentativeView {
 
   private RebaseRunner begin() {
     begunAtMs = loop.millis();
-    rebaseNews = news;
-    outdated = false;
-    rebaseBehindSinceMs = NOT_BEHIND;
+    snapshot = view == null ? snapshot : null;
+    rebaseNews = snapshot == null ? news : snapshot.news();
+    outdated = rebaseNews != news;
+    rebaseBehindSinceMs = outdated ? behindSinceMs : NOT_BEHIND;
+    if (snapshot == null) {
+      rebaseCurrentAtMs = begunAtMs - subscription.staleMs();
+    }
     long position = snapshot == null ? journal.contained() : snapshot.position();
     TentativeState draft =
         snapshot == null ? new TentativeState(prefix.get(), position) : snapshot.state().get();
     Rebase next = new Rebase(loop, journal, draft, position, givenUp());
-    running = new RebaseRunner(shard, activation, journal, next, !checkpointStopped, this::ended);
+    running = new RebaseRunner(shard, activation, journal, next, !checkpointStopped, this);
     return running;
   }
 
@@ -311,7 +347,13 @@ final class TentativeView {
     return position -> !known.isEmpty() && known.getOrDefault(position, 0) >= MOST_STOPS;
   }
 
-  private void ended(RebaseRunner runner, Rebase.Halt halt, boolean inBackground) {
+  @Override
+  public boolean mayEnd(Rebase done) {
+    return activation.snapshots().makeWayFor(done.draft());
+  }
+
+  @Override
+  public void ended(RebaseRunner runner, Rebase.Halt halt, boolean inBackground) {
     Rebase own = runner.rebase();
     switch (halt) {
       case DONE -> takeOver(own);

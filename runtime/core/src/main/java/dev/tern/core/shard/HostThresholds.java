@@ -30,6 +30,14 @@ public record HostThresholds(
     return offloadedUpdates / 16;
   }
 
+  /**
+   * A copy stores its tentative view once for about so much of its journal. It is tiny when the
+   * staged pieces are.
+   */
+  public long storedViewBytes() {
+    return stagedPieceBytes < DEFAULTS.stagedPieceBytes ? stagedPieceBytes : commitBytes;
+  }
+
   public HostThresholds withOffloadedUpdates(int updates) {
     return new HostThresholds(commitBytes, verdictPageBytes, pushBytes, updates, stagedPieceBytes);
   }

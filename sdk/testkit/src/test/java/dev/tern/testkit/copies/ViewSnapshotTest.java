@@ -4,15 +4,21 @@ import static dev.tern.testkit.copies.TickerCluster.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
 import dev.tern.core.ActorId;
+import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy gathers a long backlog in a partition, and its host dies. */
 final class ViewSnapshotTest {
@@ -67,6 +73,56 @@ final class ViewSnapshotTest {
     Answer view = ticker.call(ticker.client, TickerRef.Requests.ticks(KEY)).getFirst();
     assertThat(((Answer.Tentative) view).version()).isGreaterThan(1);
     assertThat(TickerCluster.valueOf(view)).isEqualTo(10_010);
+  }
+
+  /** The journal is spilled, so its view is stored all through the drain. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12_000})
+  void aFailoverInADrainStartsFromAViewThatHasEveryVerdictGiven(int verdicts) {
+    queue(60_000);
+    ticker.cluster.links().remove(partition);
+    assertThat(world.runUntil(() -> calls.get(verdicts - 1).size() == 2, 20_000)).isTrue();
+    ticker.cut(partition);
+    failOver();
+
+    assertThat(ticker.cluster.count(HostStats.Event.VIEW_RESTORED)).isPositive();
+    assertThat(viewedTicks()).isEqualTo(60_000);
+    ticker.cluster.links().remove(partition);
+    world.runForMs(60_000);
+    assertThat(calls).allMatch(it -> it.size() == 2 && it.getLast() instanceof Answer.Confirmed);
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(60_000);
+    assertThat(isStored()).isFalse();
+  }
+
+  @Test
+  void noVerdictOrViewInADrainIsAheadOfTheStoredView() {
+    queue(60_000);
+    ticker.cluster.links().remove(partition);
+    ticker.near.store().slowDown(30);
+    Set<Long> storedVersions = new HashSet<>();
+    List<Answer> view = ticker.submit(TickerRef.Requests.ticks(KEY));
+    long toldVersion = 0;
+    for (int next = 0; isStored(); world.runForMs(2)) {
+      for (; calls.get(next).getLast() instanceof Answer.Confirmed it; next++) {
+        toldVersion = Math.max(toldVersion, it.version());
+      }
+      if (!view.isEmpty()) {
+        toldVersion = Math.max(toldVersion, ((Answer.Tentative) view.getFirst()).version());
+        view = ticker.submit(TickerRef.Requests.ticks(KEY));
+      }
+      storedVersions.add(storedVersion());
+      assertThat(storedVersion()).isGreaterThanOrEqualTo(toldVersion);
+    }
+
+    assertThat(storedVersions).hasSizeGreaterThan(1);
+  }
+
+  /** A stored view begins like an empty batch, which the version beneath it follows. */
+  private long storedVersion() {
+    Input in =
+        new Input(ticker.near.store().peek(ID.shard(), StoreKeys.viewSnapshot(ID)).orElseThrow());
+    in.skip(new UpdateBatch.Builder(0).sizeBytes());
+    return in.readVarLong();
   }
 
   private void queue(int count) {
