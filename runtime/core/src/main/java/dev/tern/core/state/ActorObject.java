@@ -249,6 +249,8 @@ final class ActorObject {
           Answer.Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage());
     } catch (Rejected e) {
       declined = ActorFailures.rejection(e);
+      // Its message may be the work of a subclass.
+      context.tainted |= !type.lastRunWroteNothing();
       return declined;
     } catch (OutOfMemoryError e) {
       throw e;
@@ -394,7 +396,7 @@ final class ActorObject {
     if (turn.method() == RecordedUpdate.DELETE) {
       context.delete();
     } else if (isUpdate(turn.method())) {
-      type.invoke(target, turn.method(), turn.arguments(), context, scratch);
+      runMethod(target, turn);
     } else {
       throw new Malformed("this build of " + type.name() + " has no such update");
     }
@@ -404,6 +406,15 @@ final class ActorObject {
       deleted = true;
     }
     newborn = false;
+  }
+
+  private void runMethod(Object target, RecordedUpdate update) {
+    try {
+      type.invoke(target, update.method(), update.arguments(), context, scratch);
+    } catch (Rejected e) {
+      context.tainted = newborn || !type.lastRunWroteNothing();
+      throw e;
+    }
   }
 
   private String report(RecordedUpdate turn, Throwable thrown, boolean counted) {

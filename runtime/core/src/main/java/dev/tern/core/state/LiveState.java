@@ -55,6 +55,9 @@ public final class LiveState {
   /** A state up to this size is decoded for each query. Harmless ones share a larger one. */
   private static final int MAX_UNSHARED_BYTES = 4096;
 
+  /** Sets the outcome of a rejection apart from results. */
+  private static final byte[] REJECTION = {-1, 'n', 'o', -1};
+
   /** An unsavable update stays in a view if more would fail without it, as each costs an undo. */
   private static final int MOST_DEPENDANTS = 4;
 
@@ -222,8 +225,8 @@ public final class LiveState {
   /** Answers as {@link #query} does. Only a {@code Confirmed} update has changed the state. */
   public Answer apply(RecordedUpdate update) {
     Answer answer = run(update);
-    if (answer instanceof Answer.Confirmed it) {
-      sinceCheckpoint.add(update, outcome(it));
+    if (toRepeat(answer) instanceof byte[] outcome) {
+      sinceCheckpoint.add(update, outcome);
     }
     return answer;
   }
@@ -234,8 +237,8 @@ public final class LiveState {
    */
   public Answer apply(RecordedUpdate update, RecordedUpdates source, int index) {
     Answer answer = run(update);
-    if (answer instanceof Answer.Confirmed it) {
-      sinceCheckpoint.add(source, index, outcome(it));
+    if (toRepeat(answer) instanceof byte[] outcome) {
+      sinceCheckpoint.add(source, index, outcome);
     }
     return answer;
   }
@@ -394,6 +397,24 @@ public final class LiveState {
     return isOwner() ? context.withEffects(result) : result;
   }
 
+  /**
+   * What a redo must come to again, or null if it leaves the update out. An owner's rejection that
+   * was not undone rests on the first run of the updates before it.
+   */
+  @SuppressWarnings("ReferenceEquality") // An earlier rejection could have the same words.
+  private byte @Nullable [] toRepeat(Answer answer) {
+    return switch (answer) {
+      case Answer.Confirmed it -> outcome(it);
+      case Answer.Rejected it
+          when it == object.declined()
+              && !context.tainted
+              && isOwner()
+              && !sinceCheckpoint.isEmpty() ->
+          new Output().writeRaw(REJECTION).writeInt(it.reason().hashCode()).toBytes();
+      default -> null;
+    };
+  }
+
   private boolean isOwner() {
     return effects.areKept();
   }
@@ -441,9 +462,7 @@ public final class LiveState {
 
   private void redo() {
     object.revert();
-    boolean same =
-        sinceCheckpoint.redo(
-            update -> invoke(update, true) instanceof Answer.Confirmed it ? outcome(it) : null);
+    boolean same = sinceCheckpoint.redo(update -> toRepeat(invoke(update, true)));
     if (stop() instanceof StopCause stop) {
       object.spoil(stop.error(), StopCause.During.REDO, null);
     } else if (!same && !diverged) {

@@ -8,6 +8,7 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
@@ -40,8 +41,19 @@ final class CheckWeaver implements CodeTransform {
   private final Set<Label> sinceAllocation = new HashSet<>();
 
   /** Throws {@link IllegalArgumentException} if the class cannot be woven. */
-  static byte[] weave(byte[] original, ClassHierarchyResolver hierarchy) {
+  static byte[] weave(byte[] original, ClassHierarchyResolver hierarchy, KnownCalls calls) {
     ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
+    try {
+      ClassModel type = files.parse(original);
+      return weaveChecks(files, files.transformClass(type, WriteWeaver.of(type, calls)));
+    } catch (IllegalArgumentException _) {
+      // A method may have room for the checks alone, which matter more.
+      calls.giveUp();
+      return weaveChecks(files, original);
+    }
+  }
+
+  private static byte[] weaveChecks(ClassFile files, byte[] original) {
     byte[] checked =
         files.transformClass(
             files.parse(MonitorWeaver.weave(files, original)),

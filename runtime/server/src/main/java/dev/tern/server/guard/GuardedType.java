@@ -70,6 +70,7 @@ public final class GuardedType<A> implements ActorType<A> {
   @Override
   public void invoke(A actor, int methodId, Input arguments, Context context, Output result) {
     ActorThread thread = ActorThread.enter(methods, methodId, context);
+    WriteMarks.mayWrite();
     try {
       type.invoke(actor, methodId, arguments, context, result);
     } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
@@ -78,6 +79,13 @@ public final class GuardedType<A> implements ActorType<A> {
     } finally {
       thread.exit();
     }
+  }
+
+  @Override
+  public boolean lastRunWroteNothing() {
+    return WriteMarks.noneSinceMethodBegan()
+        && type.getClass().getClassLoader() instanceof WeavingLoader loader
+        && loader.marksEveryWrite();
   }
 
   @Override

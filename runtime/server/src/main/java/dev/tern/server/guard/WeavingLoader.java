@@ -6,7 +6,9 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassModel;
 import java.net.JarURLConnection;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -22,6 +24,7 @@ import java.util.Enumeration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
@@ -43,6 +46,7 @@ public final class WeavingLoader extends URLClassLoader {
 
   private final ClassHierarchyResolver hierarchy =
       ClassHierarchyResolver.ofResourceParsing(this).cached(ConcurrentHashMap::new);
+  private final KnownCalls calls = new KnownCalls(this::definedHere);
 
   /**
    * A loader of these jars.
@@ -201,9 +205,29 @@ public final class WeavingLoader extends URLClassLoader {
     }
   }
 
+  boolean marksEveryWrite() {
+    return calls.isComplete();
+  }
+
+  private Optional<ClassModel> definedHere(String internalName) {
+    String path = internalName + ".class";
+    URL file =
+        own(path) instanceof URL it
+            ? it
+            : getParent().getResource(path) == null ? findResource(path) : null;
+    if (file == null) {
+      return Optional.empty();
+    }
+    try (InputStream in = file.openStream()) {
+      return Optional.of(ClassFile.of().parse(in.readAllBytes()));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
   private byte[] woven(String name, byte[] original) {
     try {
-      return CheckWeaver.weave(original, hierarchy);
+      return CheckWeaver.weave(original, hierarchy, calls);
     } catch (IllegalArgumentException e) {
       LOG.info("{} gets no checks, so it can only be stopped by force: {}", name, e.getMessage());
       return original;

@@ -124,6 +124,14 @@ public interface ActorType<A> {
   }
 
   /**
+   * Whether this thread's last {@link #invoke} is known to have changed no object. Only a node can
+   * tell.
+   */
+  default boolean lastRunWroteNothing() {
+    return false;
+  }
+
+  /**
    * Runs an update or a query.
    *
    * @throws Malformed if the arguments do not fit the method, which has then not run
