@@ -16,7 +16,7 @@ It stays awake:
 - for a second after any client has sent six times in 4 ms, since that client may be waiting for each answer. **So a busy client with no `linger` gains nothing;**
 - after it has read over 60 KiB in a beat, so that no sender is held back by a full buffer;
 - where reads trust a lease, or there is no epoll;
-- for one beat in eight, in which the pacer sees whether calls arrive during commits. That decides on the long beat.
+- for the end of one commit in eight, at which the pacer sees whether calls arrive during commits. That decides on the long beat.
 
 ## What was tried
 
@@ -35,6 +35,32 @@ Its last run also has the cheaper release of a task's updates. With two such clu
 The runs of `players.toml` took turns too. In the second the store's loop also took a quarter less, with fewer rounds, so part of that gain is not the doze's.
 
 We expected much from the first two, and nearly dropped the idea. It pays only with the long beat and with shared actors, and we did not measure those two apart.
+
+## Cold calls waited for two beats
+
+[The peak](half-length-runs.md) then missed 44 windows after its faults. We counted the reads of the store that ended in a later commit than they began in.
+It was 55 to 70%: a load takes 1.1 to 1.4 ms, and the loop woke about 0.5 ms too early at most. Such a call waits up to 16 ms before its commit leaves.
+
+| option | verdict |
+| --- | --- |
+| The commit waits for its loads | Not built. It would miss the round that the other hosts share. |
+| The short beat, or no doze, while actors are cold | Not built. The tail of loads lasts for minutes, and so would the cost. |
+| **Wake earlier, by twice what loads have lately taken** (`LoadLead`) | Kept. It is at most a third of a beat, and 0 below three reads for a hundred shards committed. |
+
+Now 12 to 14% miss their commit. Those are mostly calls that came during the lead, and so have not waited before.
+One region of the peak, with 480,000 actors, lost its busiest node from 35 to 43 s. These are one run each, in turn, on five busy cores.
+
+| on time, %, in the 5 s before | 30 s | 45 | 55 | 60 | 65 | 70 | 75 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 99.77 | 98.87 | 98.81 | 99.35 | 99.38 | 99.60 | 99.50 |
+| with the lead | 99.83 | 99.27 | 99.51 | 99.68 | 99.66 | 99.76 | 99.80 |
+
+## One write to a client for each beat
+
+A host wrote to each client three times a beat: the copies' reads at once, their updates when [a neighbour](neighbour-memory.md) held them, and the rest with the commit, 3 ms later.
+On the long beat, `HeldAnswers` now keeps them all until the commit is confirmed, or 6 ms after the beat. The neighbour is sent only what the commit has not stored by then.
+
+Side by side, with the mix at 12,000 calls a second, the host loops went from 0.573 cores to 0.535, and from 1,870 wake-ups a second to 1,571. As many calls were on time. An answer from a copy takes about 4 ms longer.
 
 ## What it costs
 

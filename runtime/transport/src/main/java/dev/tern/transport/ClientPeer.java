@@ -123,6 +123,15 @@ final class ClientPeer extends PackingPeer implements Connection.Owner {
   }
 
   @Override
+  void arrangeFlush() {
+    if (far) {
+      super.arrangeFlush();
+    } else {
+      endpoint.sendWithAnswers(this);
+    }
+  }
+
+  @Override
   long roomBytes() {
     // Large answers do not wait for the turn to end, because only then are they counted.
     if (frames.size() >= FrameWriter.FULL_FRAME_BYTES) {

@@ -33,6 +33,7 @@ final class DozingPoller extends ForwardingPoller {
   private static final long ALERT_NANOS = 1_000_000_000;
 
   private final Supplier<IoHandler> sets;
+  private final Runnable dozeEnded;
   private final boolean epoll;
 
   /** By file descriptor. */
@@ -55,8 +56,9 @@ final class DozingPoller extends ForwardingPoller {
   /** How long the first turn after a doze has lately taken. */
   private long catchUpNanos;
 
-  DozingPoller(IoHandler all, Supplier<IoHandler> sets) {
+  DozingPoller(IoHandler all, Supplier<IoHandler> sets, Runnable dozeEnded) {
     super(all);
+    this.dozeEnded = dozeEnded;
     this.sets = sets;
     this.epoll = all.isCompatible(EpollIoHandle.class);
   }
@@ -154,6 +156,7 @@ final class DozingPoller extends ForwardingPoller {
     }
     dozing = false;
     catchingUp = true;
+    dozeEnded.run();
     return handled + super.run(new ShortWait(loop, false, wokeNanos));
   }
 

@@ -73,6 +73,7 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   private final Map<Address, RemotePeer> remotePeers = new ConcurrentHashMap<>();
   private final Map<Integer, LocalPeer> localPeers = new ConcurrentHashMap<>();
   private final FlushScheduler near;
+  private final HeldAnswers answers;
   private final FlushScheduler far = new FlushScheduler(this, FAR_LINGER_NANOS);
   private final FlushScheduler farAndPatient = new FlushScheduler(this, PATIENT_LINGER_NANOS);
   private final Set<Connection> connections = new HashSet<>();
@@ -87,9 +88,13 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
     this.transport = transport;
     this.id = id;
     this.near = new FlushScheduler(this, lingerNanos);
+    this.answers = new HeldAnswers(this, lingerNanos);
     this.loop =
         new TurnLoop(
-            "tern-loop-" + id, hangUps.around(transport.sockets().ioHandlers()), this::endTurn);
+            "tern-loop-" + id,
+            hangUps.around(transport.sockets().ioHandlers()),
+            this::endTurn,
+            answers::dozeEnded);
   }
 
   public int id() {
@@ -220,8 +225,19 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   }
 
   @Override
-  public boolean doze(long nanos) {
+  public boolean doze(long nanos, long holdNanos) {
+    answers.plan(holdNanos == 0 ? nanos() : nanos() + nanos + holdNanos);
     return loop.poller().doze(nanos);
+  }
+
+  @Override
+  public long answersHeldNanos() {
+    return answers.leftNanos();
+  }
+
+  @Override
+  public void releaseAnswers() {
+    answers.release();
   }
 
   /** When the loop last stopped dozing. Until then, loose timers were late by design. */
@@ -262,6 +278,7 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
         () -> {
           closed = true;
           List.of(near, far, farAndPatient).forEach(FlushScheduler::flush);
+          answers.flush();
           loop.stop();
         };
     if (inLoop()) {
@@ -339,6 +356,10 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
     (toOtherRegion ? far : near).add(peer);
   }
 
+  void sendWithAnswers(PackingPeer client) {
+    answers.add(client);
+  }
+
   void sendAtLeisure(PackingPeer peer) {
     farAndPatient.add(peer);
   }
@@ -371,6 +392,7 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
 
   private void endTurn() {
     near.turnEnded();
+    answers.turnEnded();
     far.turnEnded();
     farAndPatient.turnEnded();
   }

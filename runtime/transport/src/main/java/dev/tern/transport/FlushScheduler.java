@@ -27,6 +27,10 @@ final class FlushScheduler {
     waiting.add(peer);
   }
 
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
   void turnEnded() {
     if (waiting.isEmpty() || resting) {
       return;

@@ -11,7 +11,7 @@ abstract sealed class PackingPeer implements Peer
 
   final Endpoint endpoint;
   final FrameWriter frames = new FrameWriter();
-  private final boolean far;
+  final boolean far;
   private boolean flushDue;
   private boolean leisurelyFlushDue;
 

@@ -23,13 +23,20 @@ final class TurnLoop extends SingleThreadIoEventLoop {
   private final TimerSlack slack = new TimerSlack();
   private final Runnable turnEnded;
 
+  /** A loop that never dozes. */
   TurnLoop(String name, IoHandlerFactory ioHandlers, Runnable turnEnded) {
+    this(name, ioHandlers, turnEnded, () -> {});
+  }
+
+  TurnLoop(String name, IoHandlerFactory ioHandlers, Runnable turnEnded, Runnable dozeEnded) {
     super(
         null,
         daemon(name),
         loop ->
             new DozingPoller(
-                ioHandlers.newHandler(loop), () -> EpollIoHandler.newFactory().newHandler(loop)),
+                ioHandlers.newHandler(loop),
+                () -> EpollIoHandler.newFactory().newHandler(loop),
+                dozeEnded),
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_SLICE_MS);

@@ -37,7 +37,7 @@ class ClientLimitsTest {
     }
   }
 
-  private record OpenDoor(AccessPolicy policy) implements ClientAuthenticator {
+  record OpenDoor(AccessPolicy policy) implements ClientAuthenticator {
     @Override
     public VerifiedToken admit(@Nullable String token) {
       return VerifiedToken.OPEN;

@@ -3,8 +3,11 @@ package dev.tern.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tern.core.Catalog;
+import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.port.Address;
 import io.netty.channel.epoll.Epoll;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +68,7 @@ class DozeTest {
   @Test
   void noRequestProlongsADoze() throws InterruptedException {
     host.endpoint
-        .submit(() -> host.endpoint.doze(100_000_000) && host.endpoint.doze(FOR_EVER_NANOS))
+        .submit(() -> host.endpoint.doze(100_000_000, 0) && host.endpoint.doze(FOR_EVER_NANOS, 0))
         .join();
 
     far.send(address, "first", "second");
@@ -81,12 +84,53 @@ class DozeTest {
     assertThat(doze(FOR_EVER_NANOS)).isFalse();
   }
 
+  @Test
+  void afterADozeOnlyClientsWaitForTheRelease() throws InterruptedException {
+    Party client = clientWhoseAnswerIsHeld(FOR_EVER_NANOS);
+    near.reach(address);
+    assertThat(client.heard).isEmpty();
+
+    host.endpoint.execute(host.endpoint::releaseAnswers);
+
+    assertThat(client.next()).isEqualTo("pong");
+  }
+
+  @Test
+  void anAnswerThatNobodyReleasesLeavesAllTheSame() throws InterruptedException {
+    assertThat(clientWhoseAnswerIsHeld(500_000_000).next()).isEqualTo("pong");
+  }
+
+  @Test
+  void noAnswerIsHeldThroughASecondDoze() throws InterruptedException {
+    Party client = clientWhoseAnswerIsHeld(FOR_EVER_NANOS);
+
+    host.endpoint.execute(() -> host.endpoint.doze(50_000_000, FOR_EVER_NANOS));
+
+    assertThat(client.next()).isEqualTo("pong");
+  }
+
+  private Party clientWhoseAnswerIsHeld(long holdNanos) throws InterruptedException {
+    transports.add(Transport.client(TransportSettings.of("test", "east").asClient()));
+    Party client = new Party(transports.getLast().endpoint(0));
+    client.reach(address);
+    assertThat(host.endpoint.submit(() -> host.endpoint.doze(50_000_000, holdNanos)).join())
+        .isTrue();
+    client.send(address, "ping", "read");
+    assertThat(host.next()).isEqualTo("read");
+    return client;
+  }
+
   private boolean doze(long nanos) {
-    return host.endpoint.submit(() -> host.endpoint.doze(nanos)).join();
+    return host.endpoint.submit(() -> host.endpoint.doze(nanos, 0)).join();
   }
 
   private Party nodeIn(String region) {
-    transports.add(Transport.listening(TransportSettings.of("test", region), "127.0.0.1", 0));
+    transports.add(
+        Transport.listening(
+            TransportSettings.of("test", region),
+            new InetSocketAddress("127.0.0.1", 0),
+            "127.0.0.1",
+            new ClientLimitsTest.OpenDoor(new AccessPolicy(new Catalog(List.of()), List.of()))));
     return new Party(transports.getLast().endpoint(0));
   }
 }

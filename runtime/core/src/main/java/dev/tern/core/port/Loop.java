@@ -42,10 +42,21 @@ public interface Loop {
    * over. The loop may then read it all in one turn, shortly before. Its own region's nodes, its
    * tasks and its timers are served as ever, though a timer of 10 ms or more may wait too. Returns
    * whether it will.
+   *
+   * @param holdNanos unless 0, what is sent to clients from that turn on is held until {@link
+   *     #releaseAnswers}, but no longer than this after the time is over
    */
-  default boolean doze(long nanos) {
+  default boolean doze(long nanos, long holdNanos) {
     return false;
   }
+
+  /** How much longer what is now sent to a client may be held, or 0. */
+  default long answersHeldNanos() {
+    return 0;
+  }
+
+  /** Has what is held for clients leave at the end of this turn. */
+  default void releaseAnswers() {}
 
   /** Starts work that may block on another thread, and returns false if there is no room for it. */
   default boolean offload(Runnable work) {

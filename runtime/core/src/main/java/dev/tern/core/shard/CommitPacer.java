@@ -39,7 +39,9 @@ final class CommitPacer {
   /** Under a lighter load a doze would save little, and might slow a lone caller. */
   private static final int LEAST_SHARDS_TO_DOZE = 3;
 
-  /** A loop that dozes cannot tell when calls came, so it stays awake for one beat in so many. */
+  /**
+   * A loop that dozes cannot tell when calls came, so it is awake for one confirmation in so many.
+   */
   private static final int AWAKE_ONE_IN = 8;
 
   private final HostContext site;
@@ -52,6 +54,11 @@ final class CommitPacer {
 
   /** The beat for which the loop last dozed. */
   private long dozedForNanos;
+
+  /** When the last commit left, and whether the loop is to doze again once that is measured. */
+  private long lastSealNanos;
+
+  private boolean dozesOnceGathered;
 
   private int points = MOST_POINTS;
   private long meanCommitNanos;
@@ -86,6 +93,7 @@ final class CommitPacer {
   void answered(int shards, int outputs, boolean laneIdle) {
     boolean lone = laneIdle && shards == 1 && outputs <= OUTPUTS_OF_ONE_CALL;
     points = Math.clamp(points + (lone ? 1 : -OVERLAP_POINTS), 0, MOST_POINTS);
+    site.loop().releaseAnswers();
   }
 
   /**
@@ -106,6 +114,10 @@ final class CommitPacer {
   void gathered(int earlyOutputs, int carriedOutputs) {
     meanEarlyOutputs += (earlyOutputs - meanEarlyOutputs) * AWAKE_ONE_IN / 64;
     meanOutputs += (carriedOutputs - meanOutputs) * AWAKE_ONE_IN / 64;
+    if (dozesOnceGathered) {
+      dozesOnceGathered = false;
+      dozeUntilBeat();
+    }
   }
 
   /** Whether a commit that left at this time is one to tell {@link #gathered} of. */
@@ -118,12 +130,24 @@ final class CommitPacer {
    * together.
    */
   void sealed(long sealedNanos, int shards) {
-    if (shards < LEAST_SHARDS_TO_DOZE || site.leaseMs() > 0 || staysAwakeAfter(sealedNanos)) {
-      return;
+    lastSealNanos = sealedNanos;
+    site.reads().lead().sealed(shards);
+    boolean dozes = shards >= LEAST_SHARDS_TO_DOZE && site.leaseMs() == 0;
+    dozesOnceGathered = dozes && staysAwakeAfter(sealedNanos);
+    if (dozesOnceGathered) {
+      site.loop().doze(Math.min(meanCommitNanos, beatNanos() / 2), 0);
+    } else if (dozes) {
+      dozeUntilBeat();
     }
+  }
+
+  /** Answers that need no commit wait for one only while all calls have time to spare. */
+  private void dozeUntilBeat() {
     long nowNanos = site.loop().nanos();
-    long waitNanos = waitNanos(sealedNanos, false, 0);
-    if (site.loop().doze(waitNanos - intervalNanos / 32)) {
+    long waitNanos = waitNanos(lastSealNanos, false, 0);
+    long leadNanos = intervalNanos / 32 + Math.min(site.reads().lead().nanos(), beatNanos() / 3);
+    long holdNanos = unhurried() ? leadNanos + longIntervalNanos * 3 / 4 : 0;
+    if (site.loop().doze(waitNanos - leadNanos, holdNanos)) {
       dozedForNanos = nowNanos + waitNanos;
     }
   }

@@ -22,6 +22,7 @@ public final class PendingReads {
   private static final long LONGEST_TURN_NANOS = 20_000_000;
 
   private final Loop loop;
+  private final LoadLead lead = new LoadLead();
   private Runnable afterEach = () -> {};
   private long outstanding;
   private long windowBeganNanos;
@@ -64,14 +65,21 @@ public final class PendingReads {
     afterEach = makeRoom;
   }
 
+  LoadLead lead() {
+    return lead;
+  }
+
   void began() {
-    outstanding++;
+    lead.began(outstanding++ == 0, loop.nanos());
   }
 
   /** Runs what waited for a read. */
   void ended(Runnable turn) {
     outstanding--;
     long beganNanos = loop.nanos();
+    if (outstanding == 0) {
+      lead.allEnded(beganNanos);
+    }
     turn.run();
     afterEach.run();
     long nowNanos = loop.nanos();
