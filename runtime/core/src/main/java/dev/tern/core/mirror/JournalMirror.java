@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends a neighbour all that a host's copies accept in one turn, as one message. If that neighbour
  * is late, a second gets it too, and the messages that follow.
+ *
+ * <p>While the loop holds its answers for a commit that is about to leave, a neighbour could not
+ * hasten them. It is then sent only what that commit has not stored in time.
  */
 public final class JournalMirror {
   /** A message is late at the second look that finds it unanswered, and overdue at the third. */
@@ -42,6 +45,7 @@ public final class JournalMirror {
 
   private static final int MESSAGE_BYTES = 1 << 20;
   private static final int RELEASE_EVERY_MS = 100;
+  private static final long ROUND_TRIP_NANOS = 500_000;
 
   /** Updates that wait to be held. None of its methods may throw. */
   public interface Updates {
@@ -81,11 +85,15 @@ public final class JournalMirror {
   private final LinkedHashMap<Long, List<Updates>> overdue = new LinkedHashMap<>();
   private final Int2ObjectLinkedOpenHashMap<BatchId> stored = new Int2ObjectLinkedOpenHashMap<>();
 
+  /** By shard, the last batch that a neighbour was sent, until it is told to release that. */
+  private final Int2ObjectLinkedOpenHashMap<BatchId> lastSent = new Int2ObjectLinkedOpenHashMap<>();
+
   /** The quicker one first. Null once the region has changed. */
   private @Nullable List<Peer> neighbours;
 
   private long lastTicket;
   private Loop.@Nullable Timer nextLook;
+  private Loop.@Nullable Timer unlessStored;
 
   /** {@code mostHeldBytes} bounds what this host holds for others. */
   public JournalMirror(Loop loop, Network network, Cluster cluster, long mostHeldBytes) {
@@ -108,7 +116,12 @@ public final class JournalMirror {
   /** Has a neighbour hold updates that are in a shard's open batch, which a commit will take. */
   public void offer(int shard, long epoch, long commit, Updates updates) {
     if (offers.isEmpty()) {
-      loop.execute(this::sendOffers);
+      long waitNanos = loop.answersHeldNanos() - ROUND_TRIP_NANOS;
+      if (waitNanos > 0) {
+        unlessStored = loop.schedule(waitNanos, this::sendOffers);
+      } else {
+        loop.execute(this::sendOffers);
+      }
     }
     offers.add(new Offer(new BatchId(shard, epoch, commit), updates));
   }
@@ -122,6 +135,21 @@ public final class JournalMirror {
       loop.scheduleMs(RELEASE_EVERY_MS, this::release);
     }
     stored.put(shard, new BatchId(shard, epoch, commit));
+    if (unlessStored instanceof Loop.Timer timer) {
+      while (offers.peek() instanceof Offer oldest && isStored(oldest.batch())) {
+        offers.remove();
+      }
+      if (offers.isEmpty()) {
+        timer.cancel();
+        unlessStored = null;
+      }
+    }
+  }
+
+  private boolean isStored(BatchId batch) {
+    return stored.get(batch.shard()) instanceof BatchId last
+        && last.epoch() == batch.epoch()
+        && last.commit() >= batch.commit();
   }
 
   /**
@@ -175,6 +203,7 @@ public final class JournalMirror {
   }
 
   private void sendOffers() {
+    unlessStored = null;
     while (!offers.isEmpty()) {
       List<Part> parts = new ArrayList<>();
       List<Updates> waiting = new ArrayList<>();
@@ -182,6 +211,7 @@ public final class JournalMirror {
         Offer next = offers.remove();
         parts.add(new Part(next.batch(), next.updates().pack()));
         waiting.add(next.updates());
+        lastSent.put(next.batch().shard(), next.batch());
         bytes += parts.getLast().bytes().length;
       }
       Hold message = new Hold(cluster.region(), ++lastTicket, parts);
@@ -228,9 +258,20 @@ public final class JournalMirror {
   }
 
   private void release() {
-    Release message = new Release(cluster.region(), List.copyOf(stored.values()));
+    List<BatchId> released = new ArrayList<>();
+    for (BatchId batch : stored.values()) {
+      if (lastSent.get(batch.shard()) instanceof BatchId sent) {
+        released.add(batch);
+        if (isStored(sent)) {
+          lastSent.remove(batch.shard());
+        }
+      }
+    }
     stored.clear();
-    neighbours().forEach(neighbour -> neighbour.send(message));
+    if (!released.isEmpty()) {
+      Release message = new Release(cluster.region(), released);
+      neighbours().forEach(neighbour -> neighbour.send(message));
+    }
   }
 
   private List<Peer> neighbours() {

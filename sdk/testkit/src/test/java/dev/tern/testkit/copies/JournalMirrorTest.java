@@ -58,6 +58,36 @@ final class JournalMirrorTest {
   }
 
   @Test
+  void aHostThatHoldsItsAnswersStillWaitsForNoSlowDisk() {
+    ticker.owner().process().holdAnswers(6 * World.MS);
+    for (int i = 1; i <= 30; i++) {
+      if (i == 10) {
+        ticker.near.store().slowDown(SYNC_MS);
+      }
+      long beganMs = world.millis();
+      assertThat(update(i)).first().isInstanceOf(Answer.Tentative.class);
+      assertThat(view()).isEqualTo(i);
+      assertThat(world.millis() - beganMs).isLessThan(16);
+    }
+  }
+
+  @Test
+  void andItsAnsweredUpdatesOutliveIt() {
+    SimNode host = ticker.owner();
+    host.process().holdAnswers(20 * World.MS);
+    for (int i = 1; i <= 10; i++) {
+      update(i);
+    }
+    answerUnjournaled(20);
+
+    host.crash();
+    world.runForMs(15_000);
+
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(30);
+    assertThat(ticker.latest(TickerRef.Requests.late(KEY))).isZero();
+  }
+
+  @Test
   void theSuccessorsFirstViewHasThem() {
     SimNode host = ticker.owner();
     answerUnjournaled(30);
