@@ -76,6 +76,11 @@ public abstract class Activation implements PendingWork.Chore {
   /** Takes up a header and state. An empty header means that the store has nothing. */
   protected abstract void restore(StoredState image);
 
+  /** Reads what a stored image refers to, before that is restored. */
+  protected void readBeside(StoredState stored, Runnable then) {
+    then.run();
+  }
+
   /** Takes up one of the entries that an earlier epoch left in the outbox. */
   protected abstract void restoreEntry(byte[] entry);
 
@@ -271,20 +276,25 @@ public abstract class Activation implements PendingWork.Chore {
         StoreKeys.image(among.role(), id),
         place,
         stored -> {
-          image = stored.map(StoredState::load).orElse(StoredState.ABSENT);
-          imageChanged = true;
-          restore(image);
-          if (hasOutbox) {
-            Outbox.read(
-                shard,
-                new Outbox.Sender(among.role(), id),
-                this::restoreSummary,
-                this::restoreEntry,
-                this::ready);
-          } else {
-            ready();
-          }
+          StoredState read = stored.map(StoredState::load).orElse(StoredState.ABSENT);
+          readBeside(read, () -> restoreStored(read));
         });
+  }
+
+  private void restoreStored(StoredState read) {
+    image = read;
+    imageChanged = true;
+    restore(image);
+    if (hasOutbox) {
+      Outbox.read(
+          shard,
+          new Outbox.Sender(among.role(), id),
+          this::restoreSummary,
+          this::restoreEntry,
+          this::ready);
+    } else {
+      ready();
+    }
   }
 
   private void ready() {

@@ -20,6 +20,7 @@ import dev.tern.core.link.ShardMessage.ToCopy;
 import dev.tern.core.port.Peer;
 import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.sight.ActorInspection;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
@@ -57,6 +58,8 @@ public final class Copy extends Activation {
   private final PushReceiver pushes;
   private final HeldCalls anteroom;
   private final ViewSnapshots snapshots;
+  private final CopyPages.PagesOfTable accountPages;
+  private final CopyPages.PagesOfTable markPages;
 
   /** Takes the call of a task, and whether the actor's deletion has been confirmed. */
   private final BiConsumer<CallAttempt, Boolean> tasks;
@@ -74,6 +77,7 @@ public final class Copy extends Activation {
       ActorType<?> type,
       ActorId id,
       VerdictArchiveSweep sweep,
+      CopyPages pages,
       RecentClients clients,
       UnheardVerdicts unheard,
       BiConsumer<CallAttempt, Boolean> tasks) {
@@ -87,7 +91,11 @@ public final class Copy extends Activation {
     gate = new ViewGate(shard, this, journal, view, this::decided);
     deliveries = new VerdictDelivery(shard, id, gate, unheard);
     saves = new CopyCheckpointer(shard, this, deliveries, gate, this::persist, prefix);
-    numbered = new VerdictStore(shard, id, this, journal.ids(), deliveries, saves, sweep, clients);
+    accountPages = pages.of(id, StoreKeys.PagedTable.ACCOUNTS);
+    markPages = pages.of(id, StoreKeys.PagedTable.STREAM_MARKS);
+    numbered =
+        new VerdictStore(
+            shard, id, this, journal.ids(), deliveries, saves, sweep, clients, accountPages);
     receipts = new Receipts(shard, id, this, numbered, deliveries);
     queues = new StreamQueues(shard);
     footprint = new CopyMemoryUsage(shard, journal, view, subscription, deliveries);
@@ -202,6 +210,13 @@ public final class Copy extends Activation {
   /** Deletes what has expired of the archive. */
   public void tidy() {
     numbered.tidy();
+    expirePages();
+  }
+
+  private void expirePages() {
+    if (accountPages.expiring() || markPages.expiring()) {
+      saves.soon();
+    }
   }
 
   public void inquire(CallAttempt attempt, UpdateReceipt receipt) {
@@ -310,6 +325,12 @@ public final class Copy extends Activation {
   }
 
   @Override
+  protected void readBeside(StoredState stored, Runnable then) {
+    CopyHeader header = CopyHeader.read(stored.header());
+    accountPages.load(header.accountPages(), () -> markPages.load(header.markPages(), then));
+  }
+
+  @Override
   protected void restore(StoredState image) {
     CopyHeader header = CopyHeader.read(image.header());
     pushed.restore(header, image.state());
@@ -317,6 +338,7 @@ public final class Copy extends Activation {
     savedUsedAtS = usedAtS;
     savedVerdicts = header.position();
     numbered.restore(header.accounts());
+    journal.marks().overflowsTo(markPages::find);
     journal.marks().restore(new Input(header.streamMarks()));
     subscription.restore(header);
   }
@@ -447,7 +469,12 @@ public final class Copy extends Activation {
             usedAtS,
             subscription.sequencer(),
             numbered.prepareSave(),
-            journal.marks().prepareSave(shard.clockS()));
+            journal.marks().prepareSave(shard.clockS(), markPages),
+            accountPages.stored(),
+            markPages.stored());
+    if (accountPages.expiring() || markPages.expiring()) {
+      shard.afterCommit(pinned(this::expirePages));
+    }
     if (image().header().length == 0) {
       shard.meta().storedCopies().add(id);
     }

@@ -14,6 +14,8 @@ import dev.tern.core.state.StoredState;
  * @param subscription under which the sequencer keeps the cache current, or 0 if it does not
  * @param currentAtWallS when the state was last known to be current, or 0 if it never was
  * @param usedAtS roughly when a caller last used the copy, on the shard's clock
+ * @param accountPages a bit for each of the {@link RecordPages} that hold more accounts
+ * @param markPages the same for marks
  */
 record CopyHeader(
     long version,
@@ -24,11 +26,13 @@ record CopyHeader(
     long usedAtS,
     Location sequencer,
     VerdictTable accounts,
-    byte[] streamMarks) {
+    byte[] streamMarks,
+    long accountPages,
+    long markPages) {
   static CopyHeader read(byte[] bytes) {
     if (bytes.length == 0) {
       return new CopyHeader(
-          0, 0, 0, 0, 0, 0, Location.UNKNOWN, new VerdictTable(1), StoredState.NO_BYTES);
+          0, 0, 0, 0, 0, 0, Location.UNKNOWN, new VerdictTable(1), StoredState.NO_BYTES, 0, 0);
     }
     Input in = new Input(bytes);
     CopyHeader header =
@@ -41,9 +45,26 @@ record CopyHeader(
             in.readVarLong(),
             Location.read(in),
             VerdictTable.read(in),
-            in.readBytes());
+            in.readBytes(),
+            0,
+            0);
     header.accounts.readDates(in);
-    return header;
+    return in.remaining() == 0 ? header : header.withPages(in.readLong(), in.readLong());
+  }
+
+  private CopyHeader withPages(long ofAccounts, long ofMarks) {
+    return new CopyHeader(
+        version,
+        position,
+        statePosition,
+        subscription,
+        currentAtWallS,
+        usedAtS,
+        sequencer,
+        accounts,
+        streamMarks,
+        ofAccounts,
+        ofMarks);
   }
 
   byte[] toBytes(Output scratch) {
@@ -58,6 +79,9 @@ record CopyHeader(
     sequencer.write(scratch);
     accounts.write(scratch);
     accounts.writeDates(scratch.writeBytes(streamMarks));
+    if (accountPages != 0 || markPages != 0) {
+      scratch.writeLong(accountPages).writeLong(markPages);
+    }
     return scratch.toBytes();
   }
 }

@@ -46,6 +46,11 @@ public final class InheritedReceipts {
   /** Well short of a term, so that no sweep can have begun on what came with the clock. */
   private static final long WHOLE_S = ClientOutcomes.KEPT_S - 180;
 
+  /**
+   * The ids of a span below this one name other memories, the last a {@link StreamWatermarks} note.
+   */
+  private static final int ID_OF_ACCOUNTS = 7;
+
   private InheritedReceipts() {}
 
   /** Whether an outcome of an update accepted then, had there been one, would still be kept. */
@@ -129,13 +134,22 @@ public final class InheritedReceipts {
 
   /** The memory that stands for a page of a copy's archive. */
   public static Optional<Store.Entry> archived(Shard shard, Store.Entry page) {
-    return Optional.of(archived(shard.site().cluster().region(), page));
+    return archived(shard.site().cluster().region(), page);
   }
 
-  static Store.Entry archived(int region, Store.Entry page) {
-    VerdictRun run = VerdictRun.read(new Input(page.value()));
-    byte[] key = pageKey(StoreKeys.actorOf(page.key()), region, run.first(), run.confirmed());
-    return entry(key, new Answer.Confirmed(0, page.value()));
+  static Optional<Store.Entry> archived(int region, Store.Entry page) {
+    ActorId actor = StoreKeys.actorOf(page.key());
+    Answer carrier = new Answer.Confirmed(0, page.value());
+    return switch (StoreKeys.tableOfPage(page.key())) {
+      case null -> {
+        VerdictRun run = VerdictRun.read(new Input(page.value()));
+        yield Optional.of(entry(pageKey(actor, region, run.first(), run.confirmed()), carrier));
+      }
+      case ACCOUNTS ->
+          Optional.of(
+              entry(accountsKey(actor, region, StoreKeys.numberOfPage(page.key())), carrier));
+      case STREAM_MARKS -> Optional.empty();
+    };
   }
 
   /** The same, for the stored clock of an earlier leaver, if that still vouches for its estate. */
@@ -224,6 +238,7 @@ public final class InheritedReceipts {
                 StoreKeys.memory(actor, region, CallId.NONE),
                 pageKey(actor, region, receipt.id(), true),
                 pageKey(actor, region, receipt.id(), false),
+                accountsKey(actor, region, RecordPages.pageOf(receipt.id().client())),
                 clockKey);
     List<@Nullable StoredOutcome> found = new ArrayList<>();
     recallAll(shard, keys, found, () -> answer(shard, attempt, receipt, found, untraced));
@@ -302,10 +317,17 @@ public final class InheritedReceipts {
         VerdictArchive.readPage(carriedBy(page), archived);
       }
     }
-    ClientVerdicts account =
-        found.getFirst() instanceof StoredOutcome accounts
-            ? VerdictTable.read(new Input(carriedBy(accounts))).find(receipt.id().client())
-            : null;
+    long client = receipt.id().client();
+    VerdictTable accounts =
+        found.getFirst() instanceof StoredOutcome ofHeader
+            ? VerdictTable.read(new Input(carriedBy(ofHeader)))
+            : new VerdictTable(1);
+    if (found.get(3) instanceof StoredOutcome page) {
+      RecordPages pages = new RecordPages();
+      pages.restore(RecordPages.pageOf(client), carriedBy(page));
+      accounts.overflowsTo(pages::find);
+    }
+    ClientVerdicts account = accounts.find(client);
     if (leftAtS == null) {
       Answer recorded =
           account == null ? null : recorded(account, receipt.id().sequence(), archived);
@@ -336,6 +358,10 @@ public final class InheritedReceipts {
   private static byte[] pageKey(ActorId actor, int region, CallId id, boolean confirmations) {
     long number = VerdictRun.spanOf(id.sequence()) + (confirmations ? 1 : 2);
     return StoreKeys.memory(actor, region, CallId.numbered(id.client(), number));
+  }
+
+  private static byte[] accountsKey(ActorId actor, int region, int page) {
+    return StoreKeys.memory(actor, region, CallId.numbered(page, ID_OF_ACCOUNTS));
   }
 
   private static Store.Entry entry(byte[] key, Answer carrier) {

@@ -18,7 +18,7 @@ import java.util.Map;
  *
  * @param header the copy's stored header, which is empty if only its journal was ever saved
  * @param results its {@link StoredResults}
- * @param archive its pages of {@link VerdictArchive}
+ * @param archive its pages of {@link VerdictArchive}, and its {@link RecordPages}
  */
 public record StoppedCopy(
     ActorId actor,
@@ -50,6 +50,11 @@ public record StoppedCopy(
   /** The memories from which an heir answers for its receipts, given the sequencer's verdicts. */
   public List<Store.Entry> bequest(List<VerdictPage> verdicts) {
     CopyHeader saved = CopyHeader.read(header);
+    RecordPages paged = new RecordPages();
+    archive.stream()
+        .filter(it -> StoreKeys.tableOfPage(it.key()) == StoreKeys.PagedTable.ACCOUNTS)
+        .forEach(it -> paged.restore(StoreKeys.numberOfPage(it.key()), it.value()));
+    saved.accounts().overflowsTo(paged::find);
     List<Store.Entry> memories = new ArrayList<>();
     VerdictPage.Visitor keep =
         (run, method) -> {
@@ -64,7 +69,7 @@ public record StoppedCopy(
         .forEach(it -> StoredResults.whole(it, results).forEach(keep));
     saved.accounts().shedResults();
     InheritedReceipts.accounts(actor, region, saved).ifPresent(memories::add);
-    archive.forEach(page -> memories.add(InheritedReceipts.archived(region, page)));
+    archive.forEach(page -> InheritedReceipts.archived(region, page).ifPresent(memories::add));
     return memories;
   }
 

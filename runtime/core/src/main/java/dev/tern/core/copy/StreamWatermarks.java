@@ -16,20 +16,22 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each Java client or WebSocket, the highest serial that a copy has accepted. An update below
  * that mark has been overtaken.
  *
  * <p>A mark is stored in the journal's batch whose update raised it, and from the next save on in
- * the copy's header. So it outlives an epoch exactly if that update does. It is kept as long as an
- * outcome is, which no attempt outlives.
+ * the copy's header, or one of its pages. So it outlives an epoch exactly if that update does. It
+ * is kept as long as an outcome is, which no attempt outlives.
  *
  * <p>A mark also has a note among the shard's memories, which says only that it exists. So their
  * filter can tell, without the store, that a copy which is not loaded has no mark of a stream.
  */
 final class StreamWatermarks {
-  /** They are in the header, which must fit a batch. */
+  /** Of those in the header, which must fit a batch. */
   private static final int MOST_STREAMS = 100_000;
 
   /** A note is dated at the end of such a period, and outlasts every mark raised within it. */
@@ -57,9 +59,15 @@ final class StreamWatermarks {
 
   private final Long2ObjectLinkedOpenHashMap<Mark> byStream = new Long2ObjectLinkedOpenHashMap<>(1);
   private final List<Mark> inOpenBatch = new ArrayList<>();
+  private LongFunction<@Nullable Input> paged = _ -> null;
+
+  /** Says where to find the marks that the header lacks. */
+  void overflowsTo(LongFunction<@Nullable Input> pages) {
+    paged = pages;
+  }
 
   boolean overtaken(StreamPosition position) {
-    Mark mark = byStream.get(position.stream());
+    Mark mark = find(position.stream());
     return position.serial() <= (mark == null ? StreamPosition.OVERTAKEN : mark.serial);
   }
 
@@ -72,7 +80,7 @@ final class StreamWatermarks {
   /** Notes an update that is joining the journal's open batch. */
   void raise(StreamPosition position, long nowS) {
     if (position.mayOvertake()) {
-      Mark mark = byStream.computeIfAbsent(position.stream(), Mark::new);
+      Mark mark = inHeader(position.stream());
       Check.that(position.serial() >= mark.serial, "an overtaken update was accepted");
       mark.serial = position.serial();
       mark.raisedAtS = nowS;
@@ -85,7 +93,7 @@ final class StreamWatermarks {
 
   /** Adds a note to the open batch for a mark that is about to be raised, unless it has one. */
   void note(Shard shard, ActorId actor, StreamPosition position, long nowS) {
-    Mark mark = byStream.get(position.stream());
+    Mark mark = find(position.stream());
     if (position.mayOvertake() && (mark == null || dateOfNote(mark.raisedAtS) < dateOfNote(nowS))) {
       shard
           .memories()
@@ -115,9 +123,10 @@ final class StreamWatermarks {
     inOpenBatch.clear();
   }
 
-  /** Forgets the marks that have expired, and gives the rest for the header. */
-  byte[] prepareSave(long nowS) {
+  /** Forgets the marks that have expired, and gives for the header those that no page takes. */
+  byte[] prepareSave(long nowS, CopyPages.PagesOfTable pages) {
     byStream.values().removeIf(mark -> nowS - mark.raisedAtS > ClientOutcomes.KEPT_S);
+    pages.save(() -> moveTo(pages), _ -> {});
     if (byStream.isEmpty()) {
       return StoredState.NO_BYTES;
     }
@@ -129,10 +138,40 @@ final class StreamWatermarks {
   /** Takes up what a header or a batch holds. The header may be newer than a batch. */
   void restore(Input in) {
     while (in.remaining() > 0) {
-      Mark mark = byStream.computeIfAbsent(in.readLong(), Mark::new);
+      Mark mark = inHeader(in.readLong());
       mark.serial = Math.max(mark.serial, in.readVarLong());
       mark.raisedAtS = Math.max(mark.raisedAtS, in.readVarLong());
     }
+  }
+
+  private void moveTo(CopyPages.PagesOfTable pages) {
+    if (pages.wants(byStream.size())) {
+      Output record = new Output();
+      byStream
+          .values()
+          .removeIf(
+              mark -> {
+                record.truncate(0).writeVarLong(mark.serial).writeVarLong(mark.raisedAtS);
+                return pages.put(mark.stream, mark.raisedAtS + ClientOutcomes.KEPT_S, record);
+              });
+    }
+  }
+
+  private @Nullable Mark find(long stream) {
+    Mark mark = byStream.get(stream);
+    if (mark == null && paged.apply(stream) instanceof Input record) {
+      mark = new Mark(stream);
+      mark.serial = record.readVarLong();
+      mark.raisedAtS = record.readVarLong();
+    }
+    return mark;
+  }
+
+  /** A stream's mark, so that it can be raised. */
+  private Mark inHeader(long stream) {
+    Mark mark = find(stream) instanceof Mark it ? it : new Mark(stream);
+    byStream.put(stream, mark);
+    return mark;
   }
 
   private static void write(Collection<Mark> marks, Output out) {

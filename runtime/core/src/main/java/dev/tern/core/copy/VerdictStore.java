@@ -27,8 +27,11 @@ final class VerdictStore {
           Answer.Cause.OVERLOADED,
           "too many clients have updated this actor lately; share clients, or use an idempotency key");
 
-  /** Each has an account in the header, and together they must fit a batch. */
+  /** Of those whose account is in the header, for together they must fit a batch. */
   private static final int MOST_CLIENTS = 100_000;
+
+  /** A cut-off copy has no other reason to be saved, which moves its accounts to pages. */
+  private static final int CLIENTS_A_SAVE = 16_384;
 
   /** The accounts share room in the header for this many verdicts, or two each if that is more. */
   private static final int VERDICTS_IN_HEADER = 65_536;
@@ -54,6 +57,7 @@ final class VerdictStore {
   private final CopyCheckpointer saves;
   private final VerdictArchiveSweep sweep;
   private final RecentClients recent;
+  private final CopyPages.PagesOfTable pages;
   private VerdictTable accounts = new VerdictTable(1);
 
   /** Whether any account had pages in the archive at the last save. */
@@ -67,7 +71,8 @@ final class VerdictStore {
       VerdictDelivery deliveries,
       CopyCheckpointer saves,
       VerdictArchiveSweep sweep,
-      RecentClients recent) {
+      RecentClients recent,
+      CopyPages.PagesOfTable pages) {
     this.shard = shard;
     this.id = id;
     this.activation = activation;
@@ -77,10 +82,12 @@ final class VerdictStore {
     this.saves = saves;
     this.sweep = sweep;
     this.recent = recent;
+    this.pages = pages;
   }
 
   void restore(VerdictTable stored) {
     accounts = stored;
+    accounts.overflowsTo(pages::find);
     hasArchive = stored.anyArchived();
   }
 
@@ -112,12 +119,12 @@ final class VerdictStore {
 
   /** Whether a client has an account, or may open one. */
   boolean admits(long client) {
-    if (accounts.all().size() < MOST_CLIENTS || accounts.find(client) != null) {
+    int count = accounts.all().size();
+    if (count < CLIENTS_A_SAVE || accounts.inHeader(client)) {
       return true;
     }
-    // Accounts expire only when they are saved.
     saves.soon();
-    return false;
+    return count < MOST_CLIENTS;
   }
 
   RecentClients recent() {
@@ -249,7 +256,15 @@ final class VerdictStore {
     long nowS = shard.clockS();
     // A sealed shard keeps everything, so that its heir can tell what it would have known.
     boolean forgets = !shard.sealed();
-    accounts.all().removeIf(it -> forgets && tidy(it, nowS));
+    pages.save(
+        () -> {
+          accounts.all().removeIf(it -> forgets && closeInHeader(it, nowS));
+          if (pages.wants(accounts.all().size())) {
+            accounts.moveTo(
+                pages, it -> queued.lowest(it) != Long.MAX_VALUE, shard.site().scratch());
+          }
+        },
+        client -> closeInPage(client, nowS));
     int share =
         Math.clamp(
             VERDICTS_IN_HEADER / (accounts.all().size() + 1), 2, ClientVerdicts.MOST_IN_HEADER);
@@ -277,6 +292,22 @@ final class VerdictStore {
   private void pinIfBequeathing(ClientVerdicts account) {
     if (shard.meta().bequeathing()) {
       account.pin();
+    }
+  }
+
+  /** An earlier record in a page must go with the account, or it would stand for it again. */
+  private boolean closeInHeader(ClientVerdicts account, long nowS) {
+    if ((pages.frozen() && pages.find(account.client) != null) || !tidy(account, nowS)) {
+      return false;
+    }
+    pages.remove(account.client);
+    return true;
+  }
+
+  /** An account whose record has expired is closed, or else stays in the header. */
+  private void closeInPage(long client, long nowS) {
+    if (accounts.find(client) instanceof ClientVerdicts account && tidy(account, nowS)) {
+      accounts.remove(client);
     }
   }
 

@@ -4,33 +4,89 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import dev.tern.core.call.CallDates;
+import dev.tern.core.port.Peer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** A copy's accounts, one for each client of the last term. They are part of its header. */
+/**
+ * A copy's accounts, one for each client of the last term. They are part of its header until there
+ * are many. Then they move to pages, from which one comes back whenever it is needed.
+ */
 final class VerdictTable {
   /** The largest result, and its length. */
   private static final int MOST_PAYLOAD_BYTES = Limits.RESULT_BYTES + Integer.BYTES;
 
+  /** What one save moves, so that its batch has room for the header too. */
+  private static final int MOST_MOVED_BYTES = 8 << 20;
+
   private final Long2ObjectLinkedOpenHashMap<ClientVerdicts> byClient;
+  private LongFunction<@Nullable Input> paged = _ -> null;
+
+  /** Where the verdicts go, for the accounts in pages that await some. */
+  private @Nullable Long2ObjectOpenHashMap<Peer> peers;
 
   VerdictTable(int expected) {
     byClient = new Long2ObjectLinkedOpenHashMap<>(expected);
   }
 
+  /** Says where to find the accounts that the header lacks. */
+  void overflowsTo(LongFunction<@Nullable Input> pages) {
+    paged = pages;
+  }
+
+  /** Those in the header. */
   Collection<ClientVerdicts> all() {
     return byClient.values();
   }
 
+  boolean inHeader(long client) {
+    return byClient.containsKey(client);
+  }
+
   @Nullable ClientVerdicts find(long client) {
-    return byClient.get(client);
+    ClientVerdicts account = byClient.get(client);
+    if (account == null && paged.apply(client) instanceof Input record) {
+      account = ClientVerdicts.read(record);
+      account.noteDate(CallDates.read(record));
+      account.peer = peers == null ? null : peers.remove(client);
+      byClient.put(client, account);
+    }
+    return account;
+  }
+
+  /** Leaves in the header only the accounts that do not fit a page, or that a read refers to. */
+  void moveTo(CopyPages.PagesOfTable pages, LongPredicate awaitsVerdicts, Output scratch) {
+    int movedBytes = 0;
+    for (var each = all().iterator(); each.hasNext() && movedBytes < MOST_MOVED_BYTES; ) {
+      ClientVerdicts account = each.next();
+      if (account.tracking || account.hasArchived()) {
+        continue;
+      }
+      account.write(scratch.truncate(0));
+      CallDates.write(account.bornMs(), scratch);
+      if (pages.put(account.client, account.expiresAtS(), scratch)) {
+        movedBytes += scratch.size();
+        each.remove();
+        if (account.peer != null && awaitsVerdicts.test(account.client)) {
+          peers = peers == null ? new Long2ObjectOpenHashMap<>() : peers;
+          peers.put(account.client, account.peer);
+        }
+      }
+    }
+  }
+
+  void remove(long client) {
+    byClient.remove(client);
   }
 
   /** A client's account, opened if need be, and kept for a term from now. */
   ClientVerdicts touch(long client, long nowS) {
-    ClientVerdicts account = byClient.get(client);
+    ClientVerdicts account = find(client);
     if (account == null) {
       account = new ClientVerdicts(client);
       byClient.put(client, account);

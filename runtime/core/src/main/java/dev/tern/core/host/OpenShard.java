@@ -13,6 +13,7 @@ import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.copy.Copy;
+import dev.tern.core.copy.CopyPages;
 import dev.tern.core.copy.InheritedReceiptTransfer;
 import dev.tern.core.copy.InheritedReceipts;
 import dev.tern.core.copy.KeyHorizon;
@@ -59,6 +60,7 @@ final class OpenShard {
   private final Ownership ownership;
   private final Activations<Copy> copies;
   private final VerdictArchiveSweep archives;
+  private final CopyPages pages;
   private final InheritedReceiptTransfer estate;
   private final KeyHorizon horizon;
   private final Counterparts counterparts;
@@ -79,6 +81,7 @@ final class OpenShard {
     this.tasks = new TaskFinisher(shard, caller, relays, catalog, this::taskStorage);
     this.ownership = new Ownership(shard, catalog, caller, tasks);
     this.archives = new VerdictArchiveSweep(shard, this::tidyCopy);
+    this.pages = new CopyPages(shard, archives);
     RecentClients clients = new RecentClients(shard);
     UnheardVerdicts unheard = new UnheardVerdicts(shard);
     this.copies =
@@ -86,7 +89,7 @@ final class OpenShard {
             shard,
             StoreKeys.Role.COPY,
             (among, type, id) ->
-                new Copy(among, type, id, archives, clients, unheard, tasks::callAtCopy));
+                new Copy(among, type, id, archives, pages, clients, unheard, tasks::callAtCopy));
     shard.onOffer(new HomeShortcut(shard, catalog, ownership, copies)::take);
     shard.meta().storedCopies().start();
     this.estate = new InheritedReceiptTransfer(shard);
@@ -424,6 +427,7 @@ final class OpenShard {
   void discard() {
     ownership.homes().discard();
     copies.discard();
+    pages.discard();
     tasks.discard();
     shard.meta().storedCopies().discard();
     if (topics != null) {

@@ -50,6 +50,7 @@ public final class CopyMemory implements PendingWork.Chore {
   private final ByteBudget reserve;
   private final ByteBudget light;
   private final ByteBudget names;
+  private final ByteBudget pages;
   private final ArrayDeque<Sleeper> sleepers = new ArrayDeque<>();
   private final ArrayDeque<Sleeper> loads = new ArrayDeque<>();
 
@@ -66,6 +67,7 @@ public final class CopyMemory implements PendingWork.Chore {
     this.reserve = new ByteBudget(awake.limitBytes() / 4);
     this.light = reserve.part(awake.limitBytes() / 8);
     this.names = new ByteBudget(awake.limitBytes() / 2);
+    this.pages = new ByteBudget(awake.limitBytes());
     this.wokeAtMs = loop.millis();
   }
 
@@ -92,9 +94,15 @@ public final class CopyMemory implements PendingWork.Chore {
     return names;
   }
 
-  /** The room that idle actors must leave for both. */
+  /** For the records that crowded copies keep of their clients, whether they wait or rest. */
+  public ByteBudget pages() {
+    return pages;
+  }
+
+  /** The room that idle actors must leave for all three. */
   public long claimedBytes() {
-    return Math.min(awake.usedBytes() + names.usedBytes(), shareBytes);
+    return Math.min(awake.usedBytes() + names.usedBytes(), shareBytes)
+        + Math.min(pages.usedBytes(), shareBytes);
   }
 
   /** Whether copies that can should give their memory back. */

@@ -38,6 +38,11 @@ public record HostThresholds(
     return stagedPieceBytes < DEFAULTS.stagedPieceBytes ? stagedPieceBytes : commitBytes;
   }
 
+  /** A copy whose header has more accounts than this, or more marks, moves them to pages. */
+  public int recordsInHeader() {
+    return offloadedUpdates / 2;
+  }
+
   public HostThresholds withOffloadedUpdates(int updates) {
     return new HostThresholds(commitBytes, verdictPageBytes, pushBytes, updates, stagedPieceBytes);
   }

@@ -5,6 +5,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The layout of a shard's keys in the store. The first byte says what a key holds. One more is
@@ -26,6 +27,12 @@ public final class StoreKeys {
     Role(char letter) {
       this.letter = letter;
     }
+  }
+
+  /** The tables of a copy's header that can overflow into pages. Ordinals are on disk. */
+  public enum PagedTable {
+    ACCOUNTS,
+    STREAM_MARKS
   }
 
   private static final char CHANGES = 'f';
@@ -258,6 +265,21 @@ public final class StoreKeys {
   /** The number at which such a page begins. */
   public static long archivedSpan(byte[] key) {
     return new Input(key, key.length - Long.BYTES, Long.BYTES).readLong();
+  }
+
+  /** The key of a page of records. It lies among the archive's keys, and is shorter than those. */
+  public static byte[] recordPage(ActorId actor, PagedTable table, int page) {
+    return start(ARCHIVE, actor).writeByte(table.ordinal()).writeByte(page).toBytes();
+  }
+
+  /** For a key of the archive, null unless it is of a page of records. */
+  public static @Nullable PagedTable tableOfPage(byte[] key) {
+    Input in = afterActor(key);
+    return in.remaining() == 2 ? in.readEnum(PagedTable.values()) : null;
+  }
+
+  public static int numberOfPage(byte[] key) {
+    return key[key.length - 1];
   }
 
   /** The key that marks an actor as having something undelivered, and the prefix of its entries. */
