@@ -8,6 +8,7 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.NumberedKey;
 import dev.tern.core.shard.HostThresholds;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.StoppedStore;
@@ -196,6 +197,32 @@ final class StoppedCopiesTest {
     next.restore("east", backUp(disk));
 
     assertThat(receipts).extracting(this::inquire).hasOnlyElementsOfType(Answer.Rejected.class);
+  }
+
+  @Test
+  void soAreTheAccountsThatWereMovedToPages() {
+    old.confirm("east", append(1));
+    int east = old.region("east").entry().orElseThrow().id();
+    for (long number : List.of(1L, 2L)) {
+      old.world.runForMs(2000);
+      submit(
+          false,
+          LongStream.range(0, 10)
+              .mapToObj(
+                  it ->
+                      append(10 * number + it)
+                          .withIdempotencyKey(new NumberedKey(east, it, number, 1).text()))
+              .toArray(Request[]::new));
+    }
+    StoppedStore disk = diskAt(Stage.JOURNALED);
+    assertThat(store.keys(LOBBY.shard(), StoreKeys.archives(LOBBY))).isNotEmpty();
+
+    next.restore("east", backUp(disk));
+
+    assertThat(receipts)
+        .hasSize(20)
+        .extracting(this::inquire)
+        .hasOnlyElementsOfType(Answer.Confirmed.class);
   }
 
   /** The first attempt is overtaken once it has put the actor back, or has ordered the journal. */

@@ -39,14 +39,6 @@ public final class AuthorizedConnection implements Peer {
   /** A verdict for an id that was forgotten is dropped, and the client asks for it in a while. */
   private static final int IDS_KEPT = 4096;
 
-  /** A single-instance actor keeps every outcome from the client's floor up, in its header. */
-  private static final int MOST_ABOVE_FLOOR = 512;
-
-  private static final Answer FLOOR_TOO_LOW =
-      new Answer.Refused(
-          Answer.Cause.OVERLOADED,
-          "this client has too many updates of the actor open; let the oldest end first");
-
   private static final Answer NO_UPDATES =
       new Answer.Invalid(Answer.Flaw.FORBIDDEN, "no rule lets this subject update the actor");
 
@@ -221,8 +213,8 @@ public final class AuthorizedConnection implements Peer {
     if (!toCopy
         && ask instanceof Call call
         && !call.id().named()
-        && call.id().sequence() - call.floor() >= MOST_ABOVE_FLOOR) {
-      return FLOOR_TOO_LOW;
+        && call.id().sequence() - call.floor() >= SubjectQuotas.MOST_ABOVE_FLOOR) {
+      return SubjectQuotas.FLOOR_TOO_LOW;
     }
     boolean charged =
         switch (ask) {

@@ -6,6 +6,7 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
+import dev.tern.core.NumberedKey;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.WatchCursor;
@@ -41,39 +42,83 @@ public final class GuardedCaller implements Tern {
       SubjectQuotas allowances,
       VerifiedToken pass,
       int heldBytes) {
+    this(
+        caller,
+        loop,
+        policy,
+        allowances,
+        pass,
+        new SubjectCallIds(pass.identity().subject()),
+        heldBytes);
+  }
+
+  private GuardedCaller(
+      Caller caller,
+      Loop loop,
+      AccessPolicy policy,
+      SubjectQuotas allowances,
+      VerifiedToken pass,
+      SubjectCallIds scope,
+      int heldBytes) {
     this.heldBytes = heldBytes;
     this.allowances = allowances;
     this.caller = caller;
     this.loop = loop;
     this.policy = policy;
     this.pass = pass;
-    this.scope = new SubjectCallIds(pass.identity().subject());
+    this.scope = scope;
+  }
+
+  /** The same client's, for a request of another size. */
+  public GuardedCaller holding(int bytes) {
+    return new GuardedCaller(caller, loop, policy, allowances, pass, scope, bytes);
+  }
+
+  /** Why this client may not go on with a watch that it began under another token, or null. */
+  public @Nullable Answer objectionToWatch(Request query) {
+    return policy.objection(
+        pass, query.method(), query.key(), query.arguments(), false, loop.wallMs());
   }
 
   /** A call that has no order among others. */
   @Override
   public void call(Request request, Consumer<Answer> given) {
     if (admits(request, given)) {
-      start(request, caller.newStream(), 0, given);
+      start(request, caller.newStream(), 0, false, given);
     }
   }
 
-  /** See {@link Caller#call(Request, UpdateStream, long, Consumer)}. */
+  /**
+   * See {@link Caller#call(Request, UpdateStream, long, Consumer)}.
+   *
+   * @param fresh whether the client says that no earlier attempt can have been applied
+   */
   public void call(
-      Request request, UpdateStream stream, long leastVersion, Consumer<Answer> given) {
+      Request request,
+      UpdateStream stream,
+      long leastVersion,
+      boolean fresh,
+      Consumer<Answer> given) {
     boolean toCopy = isForCopy(request.method());
     if (admits(request, given) && (!toCopy || admitsNumber(stream.id(), given))) {
-      start(request, stream, leastVersion, given);
+      start(request, stream, leastVersion, fresh, given);
     }
   }
 
   private void start(
-      Request request, UpdateStream stream, long leastVersion, Consumer<Answer> given) {
-    Consumer<Answer> listener = charging(request.arguments().length, given);
+      Request request,
+      UpdateStream stream,
+      long leastVersion,
+      boolean fresh,
+      Consumer<Answer> given) {
+    NumberedKey key = NumberedKey.of(request);
+    Consumer<Answer> listener = charging(request, key, given);
     if (listener == null) {
       return;
     }
-    if (needsScope(request)) {
+    if (key != null) {
+      caller.call(named(request), scope.inward(key), fresh, stream, outward(key.id(), listener));
+    } else if (needsScope(request)) {
       CallId id = idOf(request);
       caller.call(named(request), scope.inward(id), stream, outward(id, listener));
     } else {
@@ -83,12 +128,14 @@ public final class GuardedCaller implements Tern {
 
   /** See {@link Caller#callOnce(Request, boolean, Consumer)}. */
   public void callOnce(Request request, boolean awaitVerdict, Consumer<Answer> given) {
-    Consumer<Answer> listener =
-        admits(request, given) ? charging(request.arguments().length, given) : null;
+    NumberedKey key = NumberedKey.of(request);
+    Consumer<Answer> listener = admits(request, given) ? charging(request, key, given) : null;
     if (listener == null) {
       return;
     }
-    if (needsScope(request)) {
+    if (key != null) {
+      caller.callOnce(named(request), scope.inward(key), awaitVerdict, outward(key.id(), listener));
+    } else if (needsScope(request)) {
       CallId id = idOf(request);
       caller.callOnce(named(request), scope.inward(id), awaitVerdict, outward(id, listener));
     } else {
@@ -203,6 +250,27 @@ public final class GuardedCaller implements Tern {
       decline(listener, SubjectQuotas.TOO_MANY_NUMBERS);
     }
     return fits;
+  }
+
+  /** A player who numbers its own updates is held to the bounds of a Java client. */
+  private boolean admitsKey(Request update, NumberedKey key, Consumer<Answer> listener) {
+    if (isForCopy(update.method())) {
+      return admitsNumber(key.stream(), listener);
+    }
+    boolean fits =
+        key.number() - key.floor() < SubjectQuotas.MOST_ABOVE_FLOOR
+            || Role.SERVICE.isHeldBy(pass.identity());
+    if (!fits) {
+      decline(listener, SubjectQuotas.FLOOR_TOO_LOW);
+    }
+    return fits;
+  }
+
+  private @Nullable Consumer<Answer> charging(
+      Request request, @Nullable NumberedKey key, Consumer<Answer> listener) {
+    return key == null || admitsKey(request, key, listener)
+        ? charging(request.arguments().length, listener)
+        : null;
   }
 
   /** Holds a player's allowance until the first answer. Null if it is used up. */

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
+import dev.tern.core.NumberedKey;
 import dev.tern.core.call.UpdateReceipt;
 import java.util.HexFormat;
 
@@ -50,6 +51,10 @@ public final class SubjectCallIds {
 
   CallId inward(CallId id) {
     return id.withClient(inward(id.client()));
+  }
+
+  NumberedKey inward(NumberedKey key) {
+    return key.inStream(inward(key.stream()));
   }
 
   UpdateReceipt inward(UpdateReceipt receipt) {

@@ -20,6 +20,14 @@ public final class SubjectQuotas {
           Answer.Cause.OVERLOADED,
           "this subject has used too many clients or sockets in the last 20 minutes; keep one open");
 
+  /** A single-instance actor keeps every outcome from the client's floor up, in its header. */
+  static final int MOST_ABOVE_FLOOR = 512;
+
+  static final Answer FLOOR_TOO_LOW =
+      new Answer.Refused(
+          Answer.Cause.OVERLOADED,
+          "this client has too many updates of the actor open; let the oldest end first");
+
   private static final long MOST_BYTES = 4 << 20;
   private static final int CALL_OVERHEAD_BYTES = 2048;
 

@@ -9,6 +9,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
+import dev.tern.core.NumberedKey;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.StreamPosition;
 import dev.tern.core.call.UpdateReceipt;
@@ -35,6 +36,10 @@ public final class Caller implements Tern {
       new Answer.Refused(Answer.Cause.OVERLOADED, "this caller has too many watches; close some");
   private static final Answer CLOSED =
       new Answer.Refused(Answer.Cause.NOT_OWNER, "this caller is closed; use another");
+
+  private static final Answer OTHER_REGION =
+      new Answer.InDoubt(
+          "this key was numbered for another region, and only that can tell whether it was applied; ask there, or read the actor");
 
   private final Loop loop;
   private final Routes routes;
@@ -107,7 +112,9 @@ public final class Caller implements Tern {
   }
 
   private void update(Request request, UpdateStream stream, Consumer<Answer> listener) {
-    if (request.idempotencyKey() != null) {
+    if (NumberedKey.of(request) instanceof NumberedKey key) {
+      call(request, key, false, stream, listener);
+    } else if (request.idempotencyKey() != null) {
       call(request, CallId.named(request.idempotencyKey()), stream, listener);
     } else if (!mayBeTentative(request)) {
       callNumbered(request, null, observing(request, stream, listener));
@@ -131,6 +138,21 @@ public final class Caller implements Tern {
     } else {
       call(request, id, 0, observing(request, stream, listener));
     }
+  }
+
+  /**
+   * The same, under the id that the request's key spells.
+   *
+   * @param fresh whether its client knows that no earlier attempt can have been applied
+   */
+  public void call(
+      Request request,
+      NumberedKey key,
+      boolean fresh,
+      UpdateStream stream,
+      Consumer<Answer> listener) {
+    Place place = mayBeTentative(request) ? new Place(stream, stream.positionOf(request)) : null;
+    callAs(request, key, fresh, place, Interest.BOTH, observing(request, stream, listener));
   }
 
   /** Calls under an id given from outside, such as one derived from a task's, in no order. */
@@ -157,6 +179,8 @@ public final class Caller implements Tern {
   public void callOnce(Request request, boolean awaitVerdict, Consumer<Answer> listener) {
     if (request.method().kind() == ActorMethod.Kind.QUERY) {
       query(request, 0, listener);
+    } else if (NumberedKey.of(request) instanceof NumberedKey key) {
+      callOnce(request, key, awaitVerdict, listener);
     } else if (mayBeTentative(request)) {
       CallId id = CallId.namedOrRandom(request.idempotencyKey(), loop.random());
       callOnce(request, id, awaitVerdict, listener);
@@ -168,13 +192,13 @@ public final class Caller implements Tern {
   /** As {@link #callOnce(Request, boolean, Consumer)}, under a named id given from outside. */
   public void callOnce(
       Request request, CallId id, boolean awaitVerdict, Consumer<Answer> listener) {
-    callAs(
-        request,
-        id,
-        0,
-        null,
-        awaitVerdict ? Interest.VERDICT_BY_DEADLINE : Interest.FIRST,
-        listener);
+    callAs(request, id, 0, null, Interest.once(awaitVerdict), listener);
+  }
+
+  /** The same, under the id that the request's key spells. */
+  public void callOnce(
+      Request request, NumberedKey key, boolean awaitVerdict, Consumer<Answer> listener) {
+    callAs(request, key, false, null, Interest.once(awaitVerdict), listener);
   }
 
   /** Gives exactly one answer, which is tentative if the update has no verdict yet. */
@@ -311,15 +335,44 @@ public final class Caller implements Tern {
       @Nullable Place place,
       Interest interest,
       Consumer<Answer> listener) {
+    if (prepare(request, id, floor, place, interest, listener) instanceof PendingCall call) {
+      courier.open(call);
+    }
+  }
+
+  private void callAs(
+      Request request,
+      NumberedKey key,
+      boolean fresh,
+      @Nullable Place place,
+      Interest interest,
+      Consumer<Answer> listener) {
+    int region = routes.region();
+    if (!fresh && mayBeTentative(request) && region != 0 && region != key.region()) {
+      decline(listener, OTHER_REGION);
+    } else if (prepare(request, key.id(), key.floor(), place, interest, listener)
+        instanceof PendingCall call) {
+      call.key = key;
+      call.calledBefore = !fresh;
+      courier.open(call);
+    }
+  }
+
+  /** Null if the call is declined. */
+  private @Nullable PendingCall prepare(
+      Request request,
+      CallId id,
+      long floor,
+      @Nullable Place place,
+      Interest interest,
+      Consumer<Answer> listener) {
     ActorId actor = actorOf(request);
     if (!admits(actor, request, listener)) {
-      return;
+      return null;
     }
-    if (mayBeTentative(request)) {
-      watched.submit(actor, request, id, floor, place, interest, listener);
-    } else {
-      courier.open(new PendingCall(actor, request, id, floor, listener));
-    }
+    return mayBeTentative(request)
+        ? watched.watching(actor, request, id, floor, place, interest, listener)
+        : new PendingCall(actor, request, id, floor, listener);
   }
 
   private boolean admits(ActorId actor, Request request, Consumer<Answer> listener) {

@@ -4,6 +4,7 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.NumberedKey;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.CallMessage;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ abstract class PendingRequest {
   /** The id of the region that the last attempt was meant for. */
   int region;
 
+  /** Null unless its client spelled its id in its idempotency key. */
+  @Nullable NumberedKey key;
+
   /** For a task, the era of the latest restore that was known of at the last attempt. */
   int era;
 
@@ -68,6 +72,15 @@ abstract class PendingRequest {
 
   boolean writes() {
     return request != null && request.method().kind() != ActorMethod.Kind.QUERY;
+  }
+
+  /** The region for the next attempt, now that the routes lead to this one. */
+  final int regionFor(int routed) {
+    if (key != null && request != null) {
+      // A single-instance actor takes its clients along to any region.
+      return Caller.mayBeTentative(request) ? key.region() : routed;
+    }
+    return !doubtful || outlivesRegion() ? routed : region;
   }
 
   /** Whether any incarnation of the region could tell a repeat from a new call. */

@@ -254,8 +254,7 @@ final class RequestTracker {
     }
     int shard = exchange.actor.shard();
     Link link = route(shard);
-    int region =
-        !exchange.doubtful || exchange.outlivesRegion() ? routes.region() : exchange.region;
+    int region = exchange.regionFor(routes.region());
     runs.makeWayFor(exchange, link, region);
     if (order.holds(exchange, link)) {
       return false;

@@ -33,7 +33,11 @@ final class WatchedUpdates {
     /** One answer: the verdict, or at the deadline the tentative answer. */
     VERDICT_BY_DEADLINE,
     /** One answer, the first. */
-    FIRST
+    FIRST;
+
+    static Interest once(boolean awaitVerdict) {
+      return awaitVerdict ? VERDICT_BY_DEADLINE : FIRST;
+    }
   }
 
   private record Key(ActorId actor, CallId id) {}
@@ -60,7 +64,8 @@ final class WatchedUpdates {
     return count;
   }
 
-  void submit(
+  /** A call whose verdict is awaited from here on. The caller must open it. */
+  PendingCall watching(
       ActorId actor,
       Request request,
       CallId id,
@@ -86,7 +91,7 @@ final class WatchedUpdates {
         };
     submission.place = place;
     watch.submission = submission;
-    courier.open(submission);
+    return submission;
   }
 
   /** Awaits the verdict of an update that an inquiry has just found tentative. */

@@ -4,6 +4,7 @@ import dev.tern.api.Instances;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.NumberedKey;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.SimClient;
@@ -38,6 +39,7 @@ final class ReceiptWorkload {
   private final World world;
   private final double gapMs;
   private final double keyedShare;
+  private final double playerShare;
   private int floodsLeft;
 
   ReceiptWorkload(SimCluster cluster) {
@@ -45,6 +47,7 @@ final class ReceiptWorkload {
     this.turnover = new RegionTurnover(cluster, this::connectSome, this::killClients);
     this.gapMs = 25 << world.random().nextInt(3);
     this.keyedShare = world.random().nextDouble(0.6);
+    this.playerShare = world.random().nextBoolean() ? 0 : world.random().nextDouble(0.5);
     this.floodsLeft = world.random().nextInt(4);
     for (int i = world.random().nextInt(1, 4); i > 0; i--) {
       subjects.add(new ProbedActor(Instances.MULTI, "m" + world.random().nextInt(100) + "-" + i));
@@ -229,13 +232,23 @@ final class ReceiptWorkload {
       request = SingleProbeRef.Requests.append(subject.key(), tag, 0);
       request = picky ? request.withMoveHere() : request;
     }
-    request = keyed ? request.withIdempotencyKey("key-" + tag) : request;
+    int region = client.routes().region();
+    if (!keyed && region != 0 && world.chance(playerShare)) {
+      int player = world.random().nextInt(1, 100);
+      request = request.withIdempotencyKey(new NumberedKey(region, player, tag, 1).text());
+    } else if (keyed) {
+      request = request.withIdempotencyKey("key-" + tag);
+    }
     updates.add(new TrackedUpdate(subject, tag, request, client.region().name(), world.millis()));
     call(client, updates.getLast());
   }
 
   /** A key that has no verdict may move to an heir only if its own region will never be back. */
   boolean mayRepeat(SimClient client, TrackedUpdate update) {
+    if (update.numberedByPlayer()) {
+      // Where its number is not known, the repeat must be left in doubt.
+      return update.youngAt(world.millis());
+    }
     if (!update.keyed() || !update.youngAt(world.millis())) {
       return false;
     }

@@ -5,6 +5,7 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.NumberedKey;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.history.Intent;
@@ -18,11 +19,13 @@ import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Clients that call a few probes at random, open loop. The seed draws the mix. */
 final class SimWorkload {
   private static final int MAX_SUBJECTS = 24;
+  private static final int PLAYERS = 40;
 
   /** Enough that a copy rebases its view in the background. */
   private static final int FLOOD_CALLS = 150;
@@ -30,7 +33,7 @@ final class SimWorkload {
   private static final int[] PADDING_BYTES = {16, 300, 5_000, 40_000};
 
   /** A call under an idempotency key, which any client may make again. */
-  private record Named(String region, boolean regional, Consumer<SimClient> call) {}
+  private record Named(Predicate<SimClient> holdsFor, Consumer<SimClient> call) {}
 
   private final World world;
   private final HistoryRecorder recorder;
@@ -49,6 +52,7 @@ final class SimWorkload {
   private final int maxSubjects;
   private final double moveShare;
   private final double namedShare;
+  private final double numberedKeyShare;
   private final double paddedShare;
   private final boolean crowded;
   private int floodsLeft;
@@ -63,6 +67,7 @@ final class SimWorkload {
     this.maxSubjects = MAX_SUBJECTS * magnitude;
     this.moveShare = share();
     this.namedShare = share();
+    this.numberedKeyShare = share();
     this.paddedShare = share();
     this.crowded = world.random().nextBoolean();
     this.floodsLeft = world.chance(0.1) ? 2 : 0;
@@ -157,7 +162,9 @@ final class SimWorkload {
     int padding =
         world.chance(paddedShare) ? PADDING_BYTES[world.random().nextInt(PADDING_BYTES.length)] : 0;
     Intent.Append append = new Intent.Append(nextTag(), rule, ifVersion, padding);
-    if (world.chance(namedShare)) {
+    if (world.chance(numberedKeyShare)) {
+      appendAsPlayer(client, subject, append);
+    } else if (world.chance(namedShare)) {
       callNamed(
           client,
           subject.multi(),
@@ -170,6 +177,24 @@ final class SimWorkload {
     } else {
       recorder.append(client, subject, append, maybeMove(subject));
     }
+  }
+
+  /** Any client may stand for the gateway that the player has reconnected to. */
+  private void appendAsPlayer(SimClient client, ProbedActor subject, Intent.Append append) {
+    int region = client.routes().region();
+    String key =
+        new NumberedKey(region, world.random().nextInt(1, PLAYERS), append.tag(), 1).text();
+    named.add(
+        new Named(
+            by -> !subject.multi() || by.routes().region() == region,
+            by ->
+                recorder.append(
+                    by,
+                    subject,
+                    append,
+                    it -> maybeMove(subject).apply(it).withIdempotencyKey(key))));
+    world.count("update under a numbered key");
+    named.getLast().call().accept(client);
   }
 
   private void burst(SimClient client) {
@@ -201,15 +226,13 @@ final class SimWorkload {
 
   /** Ids of updates to multi-instance actors hold only within the region that took them. */
   private void callNamed(SimClient client, boolean regional, Consumer<SimClient> call) {
-    named.add(new Named(client.region().name(), regional, call));
+    named.add(
+        new Named(by -> !regional || by.region().name().equals(client.region().name()), call));
     call.accept(client);
   }
 
   private void repeat(SimClient client) {
-    List<Named> allowed =
-        named.stream()
-            .filter(it -> !it.regional() || it.region().equals(client.region().name()))
-            .toList();
+    List<Named> allowed = named.stream().filter(it -> it.holdsFor().test(client)).toList();
     if (!allowed.isEmpty()) {
       (world.random().nextBoolean() ? allowed.getLast() : pick(allowed)).call().accept(client);
     }

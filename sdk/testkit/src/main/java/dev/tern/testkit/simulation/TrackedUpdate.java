@@ -2,6 +2,7 @@ package dev.tern.testkit.simulation;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.NumberedKey;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimRegion;
@@ -49,7 +50,11 @@ final class TrackedUpdate {
   }
 
   boolean keyed() {
-    return request.idempotencyKey() != null;
+    return request.idempotencyKey() != null && !numberedByPlayer();
+  }
+
+  boolean numberedByPlayer() {
+    return NumberedKey.of(request) != null;
   }
 
   /** Whether its outcome must still be kept, with a minute to spare for the asking. */

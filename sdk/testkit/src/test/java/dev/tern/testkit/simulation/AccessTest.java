@@ -168,7 +168,7 @@ final class AccessTest {
     List<Answer> byRequests = new ArrayList<>();
 
     for (int i = 0; i < 300; i++) {
-      eve.call(update, scenario.inWest.caller().newStream(), 0, bySockets::add);
+      eve.call(update, scenario.inWest.caller().newStream(), 0, false, bySockets::add);
       eve.call(update, byRequests::add);
     }
     scenario.world.runForMs(2000);

@@ -1,0 +1,64 @@
+package dev.tern.core;
+
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Request;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An update's idempotency key that spells a numbered {@link CallId}, as {@code
+ * tern#REGION.STREAM.NUMBER.FLOOR}. Whoever numbers its updates so can repeat one through any node,
+ * and costs an actor one record for them all.
+ *
+ * @param region the only one in which a multi-instance actor knows the number
+ * @param floor every lower number of the stream has ended, at this actor
+ */
+public record NumberedKey(int region, long stream, long number, long floor) {
+  private static final String PREFIX = "tern#";
+  private static final int STREAM_DIGITS = 16;
+  private static final long MOST_NUMBER = 1L << 53;
+
+  /** Null unless the request is an update with such a key. Any other key is just a name. */
+  public static @Nullable NumberedKey of(Request request) {
+    return request.idempotencyKey() instanceof String key
+            && key.startsWith(PREFIX)
+            && request.method().kind() == ActorMethod.Kind.UPDATE
+        ? parse(key)
+        : null;
+  }
+
+  private static @Nullable NumberedKey parse(String key) {
+    int streamAt = key.indexOf('.') + 1;
+    int numberAt = streamAt + STREAM_DIGITS + 1;
+    int floorAt = key.lastIndexOf('.') + 1;
+    if (floorAt <= numberAt || key.charAt(numberAt - 1) != '.') {
+      return null;
+    }
+    try {
+      NumberedKey it =
+          new NumberedKey(
+              Integer.parseInt(key, PREFIX.length(), streamAt - 1, 10),
+              HexFormat.fromHexDigitsToLong(key, streamAt, numberAt - 1),
+              Long.parseLong(key, numberAt, floorAt - 1, 10),
+              Long.parseLong(key, floorAt, key.length(), 10));
+      boolean sound =
+          it.region > 0 && it.floor > 0 && it.floor <= it.number && it.number < MOST_NUMBER;
+      return sound ? it : null;
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
+  }
+
+  public CallId id() {
+    return CallId.numbered(stream, number);
+  }
+
+  public NumberedKey inStream(long other) {
+    return new NumberedKey(region, other, number, floor);
+  }
+
+  /** The key as a client sends it. */
+  public String text() {
+    return PREFIX + region + "." + HexFormat.of().toHexDigits(stream) + "." + number + "." + floor;
+  }
+}
