@@ -19,4 +19,9 @@ public interface ClientAuthenticator {
   default @Nullable RateLimits rates() {
     return null;
   }
+
+  /** How many connections of each kind to take. */
+  default OpenFiles openFiles() {
+    return OpenFiles.HERE;
+  }
 }

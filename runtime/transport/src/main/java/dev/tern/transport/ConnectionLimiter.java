@@ -31,13 +31,19 @@ public final class ConnectionLimiter {
    * @param served false until it has made a request, so that idlers go before their neighbours
    */
   public record Client(String name, boolean served) {
+    private static final String SUBJECT = "subject ";
+
     public static Client strangerAt(Channel channel) {
       return new Client(addressOf(channel), false);
     }
 
     /** The subject is empty where no token is asked for. */
     public static Client servedAs(String subject, Channel channel) {
-      return new Client(subject.isEmpty() ? addressOf(channel) : "subject " + subject, true);
+      return new Client(subject.isEmpty() ? addressOf(channel) : SUBJECT + subject, true);
+    }
+
+    private boolean isSubject() {
+      return name.startsWith(SUBJECT);
     }
 
     private static String addressOf(Channel channel) {
@@ -72,12 +78,32 @@ public final class ConnectionLimiter {
 
   /** Counts a channel that belongs to a loop, until it closes. */
   public void enter(Channel channel) {
-    enter(channel, Client.strangerAt(channel));
+    follow(channel, add(channel, Client.strangerAt(channel)));
   }
 
-  /** The same, for a channel whose client is known. */
-  public void enter(Channel channel, Client client) {
-    Channel displaced = add(channel, client);
+  /**
+   * The same for a channel that is meant to last, whose client would come straight back if it were
+   * displaced. Without room, it gets in only if some client has two more than its own.
+   */
+  public boolean tryEnter(Channel channel, Client client) {
+    Channel displaced;
+    synchronized (this) {
+      if (room() <= 0 && byCount.lastKey() < connectionsOf(client) + 2) {
+        return false;
+      }
+      displaced = add(channel, client);
+    }
+    follow(channel, displaced);
+    return true;
+  }
+
+  /** Whether a subject with no connection yet would get in by {@link #tryEnter}. */
+  public synchronized boolean takesNewSubjects() {
+    return room() > 0
+        || (byCount.lastKey() > 1 && byCount.lastEntry().getValue().getFirst().isSubject());
+  }
+
+  private void follow(Channel channel, @Nullable Channel displaced) {
     channel.closeFuture().addListener(_ -> exempt(channel));
     if (displaced != null) {
       displaced.close();

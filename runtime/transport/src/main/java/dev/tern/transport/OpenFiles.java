@@ -22,15 +22,30 @@ public record OpenFiles(long sockets, int http, int ternPort, int waiting) {
   /** All but WebSockets fit in this many. */
   private static final int OTHER_FILES = 32_768;
 
+  /** What WebSockets must leave to HTTP and the node's own port, however many are wanted. */
+  private static final int LEAST_SPARE = 1900;
+
   private static final int SOCKETS_WITH_FEW_FILES = 8192;
 
   public static OpenFiles within(long files) {
-    long sockets = Math.max(files - OTHER_FILES, Math.min(files / 2, SOCKETS_WITH_FEW_FILES));
-    int spare = (int) (files - sockets - Math.min(files / 4, MOST_RESERVED));
+    return within(files, 0);
+  }
+
+  /** The same, where so many WebSockets are wanted. More than usual leave the others less. */
+  public static OpenFiles within(long files, long wantedSockets) {
+    long usual = Math.max(files - OTHER_FILES, Math.min(files / 2, SOCKETS_WITH_FEW_FILES));
+    long unreserved = files - Math.min(files / 4, MOST_RESERVED);
+    long sockets = Math.max(usual, Math.min(wantedSockets, unreserved - LEAST_SPARE));
+    int spare = (int) (unreserved - sockets);
     int http = Math.min(spare / 9 * 5, MOST_HTTP);
     int waiting = Math.min(spare / 9, MOST_WAITING);
     return new OpenFiles(
         sockets, http, Math.min(spare - http - waiting, MOST_AT_TERN_PORT), waiting);
+  }
+
+  /** This process's files, where so many WebSockets are wanted. */
+  public static OpenFiles hereWith(long wantedSockets) {
+    return within(limit(), wantedSockets);
   }
 
   /** A limit that has room for so many WebSockets. */
@@ -38,7 +53,8 @@ public record OpenFiles(long sockets, int http, int ternPort, int waiting) {
     return (long) sockets + OTHER_FILES;
   }
 
-  private static long limit() {
+  /** How many files this process may have open. */
+  public static long limit() {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
             && unix.getMaxFileDescriptorCount() > 0
         ? unix.getMaxFileDescriptorCount()

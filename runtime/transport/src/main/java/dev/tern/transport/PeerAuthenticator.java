@@ -22,7 +22,7 @@ final class PeerAuthenticator {
   private final TransportSettings settings;
   private final @Nullable ClientAuthenticator doorman;
   private final @Nullable RateLimiter limiter;
-  private final ConnectionLimiter crowd = ConnectionLimiter.ofAtMost(OpenFiles.HERE.ternPort());
+  private final ConnectionLimiter crowd;
 
   private long reportedNanos = System.nanoTime() - REPORT_EVERY_NANOS;
 
@@ -34,6 +34,9 @@ final class PeerAuthenticator {
     this.limiter = limiter;
     this.settings = settings;
     this.doorman = doorman;
+    this.crowd =
+        ConnectionLimiter.ofAtMost(
+            (doorman == null ? OpenFiles.HERE : doorman.openFiles()).ternPort());
   }
 
   void arrived(Channel channel) {

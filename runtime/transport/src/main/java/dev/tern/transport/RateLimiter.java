@@ -48,6 +48,7 @@ public final class RateLimiter {
   final RateTable strangers;
   private final RateTable connections;
   private final RateLimits rates;
+  private final int mostWaiting;
   private final TrafficCounters traffic;
   private final Set<String> nodeDoors = ConcurrentHashMap.newKeySet();
   private final AtomicLong reportedNanos = new AtomicLong(System.nanoTime() - REPORT_EVERY_NANOS);
@@ -55,7 +56,8 @@ public final class RateLimiter {
   /** Only the accepting thread uses it. */
   private int waiting;
 
-  RateLimiter(RateLimits rates, TrafficCounters traffic) {
+  RateLimiter(RateLimits rates, int mostWaiting, TrafficCounters traffic) {
+    this.mostWaiting = mostWaiting;
     this.rates = rates;
     this.traffic = traffic;
     this.subjects =
@@ -85,7 +87,7 @@ public final class RateLimiter {
   }
 
   private void waitForTurn(Channel channel, int bucket, int tries, Consumer<Channel> arrivals) {
-    if (tries == 0 || waiting >= OpenFiles.HERE.waiting()) {
+    if (tries == 0 || waiting >= mostWaiting) {
       report(Limit.STRANGER_CONNECTIONS, ConnectionLimiter.Client.strangerAt(channel).name());
       channel.unsafe().closeForcibly();
       return;

@@ -92,8 +92,10 @@ public final class Tls {
     return new TlsGate(this, refusal);
   }
 
-  SslHandler accept(ByteBufAllocator memory) {
-    return Objects.requireNonNull(accepting).newHandler(memory, HANDSHAKES);
+  SslHandler accept(Channel channel) {
+    // Only the HTTP port accepts and never dials.
+    Executor steps = dialling == null ? HandshakeQueue.PLAYERS.handshakeOf(channel) : HANDSHAKES;
+    return Objects.requireNonNull(accepting).newHandler(channel.alloc(), steps);
   }
 
   /** The handler checks that the certificate names the host. */

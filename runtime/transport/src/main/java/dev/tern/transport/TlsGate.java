@@ -26,7 +26,7 @@ final class TlsGate extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf stream, List<Object> unused) {
     if (!refused && stream.getByte(stream.readerIndex()) == HANDSHAKE_RECORD) {
-      context.pipeline().replace(this, "tls", tls.accept(context.alloc()));
+      context.pipeline().replace(this, "tls", tls.accept(context.channel()));
       return;
     }
     stream.skipBytes(stream.readableBytes());

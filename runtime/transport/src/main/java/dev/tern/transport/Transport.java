@@ -46,8 +46,11 @@ public final class Transport implements AutoCloseable {
   private volatile @Nullable Address self;
   private @Nullable TurnLoop acceptor;
 
-  private Transport(TransportSettings settings, @Nullable RateLimits rates) {
-    this.limiter = rates == null ? null : new RateLimiter(rates, traffic);
+  private Transport(TransportSettings settings, @Nullable ClientAuthenticator doorman) {
+    this.limiter =
+        doorman != null && doorman.rates() instanceof RateLimits rates
+            ? new RateLimiter(rates, doorman.openFiles().waiting(), traffic)
+            : null;
     this.settings = settings;
     this.sockets = new Sockets(settings);
   }
@@ -72,7 +75,7 @@ public final class Transport implements AutoCloseable {
       InetSocketAddress bind,
       String advertisedHost,
       @Nullable ClientAuthenticator doorman) {
-    Transport transport = new Transport(settings, doorman == null ? null : doorman.rates());
+    Transport transport = new Transport(settings, doorman);
     PeerAuthenticator admission = new PeerAuthenticator(settings, doorman, transport.limiter);
     try {
       Channel port = transport.accept(bind, channel -> transport.receive(channel, admission));

@@ -12,7 +12,7 @@ class ClientThrottleTest {
   @Test
   void readsThatAreEachTooSmallToCostAnythingAddUp() {
     RateLimiter limiter =
-        new RateLimiter(new RateLimits(1, 1, 1, List.of()), new TrafficCounters());
+        new RateLimiter(new RateLimits(1, 1, 1, List.of()), 1, new TrafficCounters());
     ClientThrottle throttle =
         new ClientThrottle(limiter, new EmbeddedChannel(new ChannelInboundHandlerAdapter()));
 

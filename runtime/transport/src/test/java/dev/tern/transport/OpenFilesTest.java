@@ -10,7 +10,17 @@ class OpenFilesTest {
   @ParameterizedTest
   @ValueSource(longs = {256, 1024, 2048, 8192, 20_000, 32_768, 40_960, 1 << 20, Long.MAX_VALUE})
   void allConnectionsTogetherLeaveTheStoreItsFiles(long files) {
-    OpenFiles rooms = OpenFiles.within(files);
+    assertLeavesTheStoreItsFiles(files, OpenFiles.within(files));
+    assertLeavesTheStoreItsFiles(files, OpenFiles.within(files, 10_000_000));
+  }
+
+  @Test
+  void aNodeThatAsksForMoreSocketsGetsThemFromTheOtherConnections() {
+    assertThat(OpenFiles.within(20_000, 12_600).sockets()).isEqualTo(12_600);
+    assertThat(OpenFiles.within(20_000, 100)).isEqualTo(OpenFiles.within(20_000));
+  }
+
+  private static void assertLeavesTheStoreItsFiles(long files, OpenFiles rooms) {
 
     assertThat(files - rooms.sockets() - rooms.http() - rooms.ternPort() - rooms.waiting())
         .isGreaterThanOrEqualTo(Math.min(files / 4, 4096));

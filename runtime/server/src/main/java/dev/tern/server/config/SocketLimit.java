@@ -21,7 +21,7 @@ final class SocketLimit {
   static int read(SettingsReader settings, OpenFiles files, boolean secured) {
     int usual = of(Runtime.getRuntime().maxMemory(), files, secured);
     int sockets = settings.number("network.max_sockets", usual, 1, 10_000_000);
-    long most = Math.max(usual, files.sockets());
+    long most = Math.max(usual, OpenFiles.hereWith(sockets).sockets());
     if (sockets > most) {
       throw new BadConfig(
           ("network.max_sockets is %d, but the limit on open files has room for %d; lower it, or"
