@@ -1,5 +1,7 @@
 package dev.tern.server.config;
 
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -11,15 +13,17 @@ import org.jspecify.annotations.Nullable;
  * One entry of {@code security.issuers}: a login service, and what its keys may sign.
  *
  * @param issuer what its tokens' {@code iss} must be, or null if they must have none
- * @param keys its JWKS file
+ * @param keys its JWKS file, or null if it publishes that
+ * @param jwksUri where it does
  * @param roles those that it may give. Any others in its tokens are ignored.
  */
-public record IssuerConfig(@Nullable String issuer, Path keys, Set<String> roles) {
+public record IssuerConfig(
+    @Nullable String issuer, @Nullable Path keys, @Nullable URI jwksUri, Set<String> roles) {
   /** How an entry looks, for errors. */
   public static final String EXAMPLE =
-      "[[security.issuers]] with issuer = \"https://login.example\", keys = \"login-keys.json\" and roles = [], which lists the roles that it may give";
+      "[[security.issuers]] with issuer = \"https://login.example\", keys = \"login-keys.json\" (or else a jwks_uri) and roles = [], which lists the roles that it may give";
 
-  private static final Set<String> FIELDS = Set.of("issuer", "keys", "roles");
+  private static final Set<String> FIELDS = Set.of("issuer", "keys", "jwks_uri", "roles");
 
   /** Its errors quote no value, in case a secret was pasted for the path. */
   static List<IssuerConfig> read(SettingsReader settings, Path base) {
@@ -37,21 +41,42 @@ public record IssuerConfig(@Nullable String issuer, Path keys, Set<String> roles
   private static IssuerConfig entry(Object value, Path base) {
     if (value instanceof Map<?, ?> fields
         && FIELDS.containsAll(fields.keySet())
-        && fields.containsKey("keys")
+        && fields.containsKey("keys") != fields.containsKey("jwks_uri")
         && fields.get("roles") instanceof List<?> roles) {
+      URI jwksUri = fields.containsKey("jwks_uri") ? trustworthy(fields.get("jwks_uri")) : null;
       Path keys =
-          new SettingsReader(Map.of("security.issuers", fields))
-              .secretPath("security.issuers.keys", base, null);
+          jwksUri != null
+              ? null
+              : new SettingsReader(Map.of("security.issuers", fields))
+                  .secretPath("security.issuers.keys", base, null);
       try {
         return new IssuerConfig(
             fields.containsKey("issuer") ? ValueParsers.text(fields.get("issuer")) : null,
             keys,
+            jwksUri,
             roles.stream().map(ValueParsers::text).collect(Collectors.toUnmodifiableSet()));
       } catch (IllegalArgumentException e) {
         throw malformed();
       }
     }
     throw malformed();
+  }
+
+  /** Whoever could change the keys on their way could sign any player's token. */
+  private static URI trustworthy(Object value) {
+    try {
+      URI uri = new URI(ValueParsers.text(value));
+      if (uri.getHost() instanceof String host
+          && ("https".equals(uri.getScheme())
+              || ("http".equals(uri.getScheme())
+                  && Set.of("localhost", "127.0.0.1", "[::1]").contains(host)))) {
+        return uri;
+      }
+    } catch (URISyntaxException | IllegalArgumentException _) {
+      // The advice below holds.
+    }
+    throw new BadConfig(
+        "security.issuers: a jwks_uri must start with https://, or with http://localhost");
   }
 
   private static BadConfig malformed() {

@@ -11,11 +11,13 @@ import dev.tern.server.config.IssuerConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.SecurityConfig;
 import dev.tern.transport.ClientAuthenticator;
+import dev.tern.transport.OpenFiles;
 import dev.tern.transport.RateLimits;
 import dev.tern.transport.ReloadingFiles;
 import dev.tern.transport.Tls;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -33,11 +35,13 @@ public final class NodeAuthentication implements ClientAuthenticator, AutoClosea
   private record Secured(
       ReloadingFiles<Tls> node,
       ReloadingFiles<Tls> web,
+      TrustedKeys keys,
       TokenVerifier tokens,
       ScheduledExecutorService reloader) {}
 
   private final AccessPolicy policy;
   private final RateLimits rates;
+  private final OpenFiles files;
   private final @Nullable Secured secured;
 
   /** Throws {@link BadConfig} if a certificate or a key is not usable. */
@@ -45,6 +49,7 @@ public final class NodeAuthentication implements ClientAuthenticator, AutoClosea
     SecurityConfig security = config.security();
     policy = new AccessPolicy(catalog, security == null ? List.of() : security.rules());
     rates = config.limits();
+    files = OpenFiles.hereWith(config.network().maxSockets());
     secured = security == null ? null : secure(config.cluster(), security);
     policy.rules().forEach(rule -> warnIfIdle(rule, catalog));
   }
@@ -65,21 +70,28 @@ public final class NodeAuthentication implements ClientAuthenticator, AutoClosea
               Pem.checkPair(null, it.httpCertificate(), it.httpKey());
               return Tls.ofWeb(it.httpCertificate(), it.httpKey());
             });
-    ReloadingFiles<TokenKeys> keys =
+    ReloadingFiles<TokenKeys> keyFiles =
         follow(
             Stream.concat(Stream.of(it.tokenKeys()), it.issuers().stream().map(IssuerConfig::keys))
+                .filter(Objects::nonNull)
                 .toList(),
             () -> TokenKeys.read(it.tokenKeys(), it.issuers()));
+    TrustedKeys keys = new TrustedKeys(keyFiles, it.issuers());
     ScheduledExecutorService reloader =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tern-reload").daemon().factory());
     var _ =
         reloader.scheduleWithFixedDelay(
-            () -> List.of(node, web, keys).forEach(ReloadingFiles::refresh),
+            () -> {
+              node.refresh();
+              web.refresh();
+              keys.refresh();
+            },
             RELOAD_EVERY_MS,
             RELOAD_EVERY_MS,
             TimeUnit.MILLISECONDS);
-    return new Secured(node, web, new TokenVerifier(keys, it.audience()), reloader);
+    return new Secured(
+        node, web, keys, new TokenVerifier(keys, keys::noteUnknownKey, it.audience()), reloader);
   }
 
   private static <T> ReloadingFiles<T> follow(List<Path> files, Supplier<T> reader) {
@@ -123,6 +135,11 @@ public final class NodeAuthentication implements ClientAuthenticator, AutoClosea
   }
 
   @Override
+  public OpenFiles openFiles() {
+    return files;
+  }
+
+  @Override
   public AccessPolicy policy() {
     return policy;
   }
@@ -141,6 +158,7 @@ public final class NodeAuthentication implements ClientAuthenticator, AutoClosea
   public void close() {
     if (secured != null) {
       secured.reloader().shutdown();
+      secured.keys().close();
     }
   }
 }

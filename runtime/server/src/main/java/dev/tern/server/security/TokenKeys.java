@@ -10,6 +10,7 @@ import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKMatcher;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.OctetKeyPair;
 import com.nimbusds.jose.jwk.OctetSequenceKey;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jwt.SignedJWT;
@@ -26,11 +27,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The keys whose signatures a node accepts, each tied to an issuer and to the roles it may give.
  */
 final class TokenKeys {
+  private static final Logger LOG = LoggerFactory.getLogger(TokenKeys.class);
+
   /** RFC 7518, section 3.3. */
   private static final int LEAST_RSA_BITS = 2048;
 
@@ -59,8 +64,10 @@ final class TokenKeys {
     try {
       keys.addOperators(operatorKeys);
       for (int entry = 0; entry < issuers.size(); entry++) {
-        reading = issuers.get(entry).keys();
-        keys.addLoginService(entry, issuers.get(entry));
+        if (issuers.get(entry).keys() instanceof Path file) {
+          reading = file;
+          keys.addLoginFile(entry, issuers.get(entry), file);
+        }
       }
       return keys;
     } catch (IOException e) {
@@ -80,30 +87,60 @@ final class TokenKeys {
                 .formatted(file, IssuerConfig.EXAMPLE));
       }
       operatorThumbprints.add(key.computeThumbprint().toString());
-      add("operators", file, key, null, _ -> true);
+      add("operators", file.toString(), key, null, _ -> true);
     }
   }
 
-  private void addLoginService(int entry, IssuerConfig service)
-      throws IOException, ParseException, JOSEException {
-    for (JWK key : JWKSet.parse(Files.readString(service.keys())).getKeys()) {
-      if (operatorThumbprints.contains(key.computeThumbprint().toString())) {
-        throw new IllegalArgumentException(
-            service.keys()
-                + " has a key that is also in token_keys, and so could make an admin. Give the operators a new one, with 'tern certs --rotate-token-key --retire-token-keys'");
+  /**
+   * These and what a login service publishes. Nobody here can mend that, so a key that will not do
+   * is passed over.
+   */
+  TokenKeys with(int entry, IssuerConfig service, List<JWK> published) {
+    TokenKeys more = new TokenKeys();
+    more.byId.putAll(byId);
+    more.operatorThumbprints.addAll(operatorThumbprints);
+    for (JWK key : published) {
+      try {
+        more.addLoginKey(entry, service, "a jwks_uri", key);
+      } catch (JOSEException | IllegalArgumentException e) {
+        LOG.warn("Passing over the published key {}: {}", key.getKeyID(), e.getMessage());
       }
-      add("issuer " + entry, service.keys(), key, service.issuer(), service.roles()::contains);
     }
+    return more;
+  }
+
+  /** Keys of other types are ignored, as RFC 7517 asks in section 5, unless there are only such. */
+  private void addLoginFile(int entry, IssuerConfig service, Path file)
+      throws IOException, ParseException, JOSEException {
+    List<JWK> keys = JWKSet.parse(Files.readString(file)).getKeys();
+    boolean anyUsable = !keys.stream().allMatch(OctetKeyPair.class::isInstance);
+    for (JWK key : keys) {
+      if (key instanceof OctetKeyPair && anyUsable) {
+        LOG.warn("Passing over the key {} in {}: Tern does not verify EdDSA", key.getKeyID(), file);
+      } else {
+        addLoginKey(entry, service, file.toString(), key);
+      }
+    }
+  }
+
+  private void addLoginKey(int entry, IssuerConfig service, String source, JWK key)
+      throws JOSEException {
+    if (operatorThumbprints.contains(key.computeThumbprint().toString())) {
+      throw new IllegalArgumentException(
+          source
+              + " has a key that is also in token_keys, and so could make an admin. Give the operators a new one, with 'tern certs --rotate-token-key --retire-token-keys'");
+    }
+    add("issuer " + entry, source, key, service.issuer(), service.roles()::contains);
   }
 
   private void add(
-      String owner, Path file, JWK key, @Nullable String issuer, Predicate<String> gives)
+      String owner, String source, JWK key, @Nullable String issuer, Predicate<String> gives)
       throws JOSEException {
     if (key instanceof RSAKey rsa
         && rsa.getModulus().decodeToBigInteger().bitLength() < LEAST_RSA_BITS) {
       throw new IllegalArgumentException(
           "%s has an RSA key of under %d bits, which can be broken. Remove it, and sign with a longer one"
-              .formatted(file, LEAST_RSA_BITS));
+              .formatted(source, LEAST_RSA_BITS));
     }
     String id =
         "%s %s %s %s %s"

@@ -38,6 +38,7 @@ final class TokenVerifier {
 
   private final Supplier<TokenKeys> keys;
   private final String audience;
+  private final Runnable onUnknownKey;
   private final Cache<String, VerifiedToken> verified =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_CHARS)
@@ -45,7 +46,8 @@ final class TokenVerifier {
           .executor(Runnable::run)
           .build();
 
-  TokenVerifier(Supplier<TokenKeys> keys, String audience) {
+  TokenVerifier(Supplier<TokenKeys> keys, Runnable onUnknownKey, String audience) {
+    this.onUnknownKey = onUnknownKey;
     this.keys = keys;
     this.audience = audience;
   }
@@ -91,6 +93,7 @@ final class TokenVerifier {
       throw refusal("the token is not a signed JWT whose roles, if any, are a list of names");
     }
     if (signers.isEmpty()) {
+      onUnknownKey.run();
       throw refusal("the token is not signed by a key that this cluster trusts");
     }
     List.of("exp", "nbf", "iat").forEach(name -> checkTime(name, written.get(name)));

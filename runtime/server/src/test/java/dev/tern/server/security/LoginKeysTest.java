@@ -7,19 +7,26 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.KeyUse;
+import com.nimbusds.jose.jwk.OctetKeyPair;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.HttpServer;
 import dev.tern.api.Identity;
 import dev.tern.api.Invalid;
 import dev.tern.core.Catalog;
+import dev.tern.core.access.VerifiedToken;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.ConfigFile;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
@@ -29,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +50,12 @@ final class LoginKeysTest {
       keys = "login.json"
       roles = ["moderator"]
       """;
+
+  /** The public key of RFC 8037, appendix A. */
+  private static final JWK ED25519 =
+      new OctetKeyPair.Builder(
+              Curve.Ed25519, new Base64URL("11qYAYKxCrfVS_7TyWQHOg7hcvPapiMlrwIaaPcHURo"))
+          .build();
 
   private final Path folder;
   private final TokenIssuer operators;
@@ -170,6 +184,68 @@ final class LoginKeysTest {
     assertThatThrownBy(() -> node(LOGIN.replace("login.json", "{secret}")))
         .hasMessageContaining("must be the path")
         .hasMessageNotContaining("{secret}");
+  }
+
+  @Test
+  void aKeyOfAnUnknownTypeIsPassedOverUnlessThereIsNoOther() throws Exception {
+    write("login.json", ED25519, login);
+    assertThat(rolesOf(signed(login, "login"), LOGIN)).isEmpty();
+
+    write("login.json", ED25519);
+    assertRefusedAtStart(LOGIN, "expected a JWKS");
+  }
+
+  @Test
+  void aJwksUriIsFollowedThroughAnOutageAndARotation() throws Exception {
+    RSAKey next = new RSAKeyGenerator(2048).keyID("next").generate();
+    RSAKey weak = new RSAKeyGenerator(1024, true).generate();
+    AtomicReference<String> body = new AtomicReference<>("down for maintenance");
+    HttpServer service = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    service.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(body.get().getBytes(StandardCharsets.UTF_8));
+          }
+        });
+    service.start();
+    try (NodeAuthentication node =
+        node(publishedAt("http://127.0.0.1:" + service.getAddress().getPort() + "/keys"))) {
+      assertThat(node.admit(admin()).identity().roles()).containsExactly("admin");
+
+      body.set(new JWKSet(List.of(ED25519, weak, ownKey(), login)).toString());
+      VerifiedToken first = onceAdmitted(node, signed(login, "login", "admin", "moderator"));
+      assertThat(first.identity().roles()).containsExactly("moderator");
+
+      body.set(new JWKSet(next).toString());
+      onceAdmitted(node, signed(next, "login"));
+      assertThat(first.validAt(System.currentTimeMillis())).isFalse();
+    } finally {
+      service.stop(0);
+    }
+  }
+
+  @Test
+  void aJwksUriThatCouldBeTamperedWithIsRefused() {
+    assertRefusedAtStart(publishedAt("http://login.example/keys"), "https://");
+    assertRefusedAtStart(publishedAt("login.json"), "https://");
+  }
+
+  private static String publishedAt(String uri) {
+    return LOGIN.replace("keys = \"login.json\"", "jwks_uri = \"" + uri + "\"");
+  }
+
+  private static VerifiedToken onceAdmitted(NodeAuthentication node, String token)
+      throws InterruptedException {
+    for (int tries = 0; tries < 1200; tries++) {
+      try {
+        return node.admit(token);
+      } catch (Invalid _) {
+        Thread.sleep(100);
+      }
+    }
+    return node.admit(token);
   }
 
   private void assertRefusedAtStart(String more, String hint) {

@@ -43,9 +43,9 @@ class TokenVerifierTest {
   TokenVerifierTest(@TempDir Path folder) throws JOSEException, IOException {
     file = Files.writeString(folder.resolve("keys.json"), new JWKSet(key).toString());
     Path none = Files.writeString(folder.resolve("operators.json"), new JWKSet().toString());
-    List<IssuerConfig> login = List.of(new IssuerConfig("login", file, Set.of("judge")));
+    List<IssuerConfig> login = List.of(new IssuerConfig("login", file, null, Set.of("judge")));
     keys = new ReloadingFiles<>(List.of(file), () -> TokenKeys.read(none, login));
-    tokens = new TokenVerifier(keys, "game");
+    tokens = new TokenVerifier(keys, () -> {}, "game");
   }
 
   private static JWTClaimsSet.Builder claims() {

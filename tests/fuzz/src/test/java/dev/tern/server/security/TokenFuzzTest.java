@@ -51,8 +51,8 @@ final class TokenFuzzTest {
                 new ECKeyGenerator(Curve.P_256).generate()));
     Path file = Files.writeString(folder.resolve("keys"), trusted.toString(false));
     Path none = Files.writeString(folder.resolve("operators"), new JWKSet().toString());
-    TokenKeys keys = TokenKeys.read(none, List.of(new IssuerConfig(null, file, Set.of())));
-    tokens = new TokenVerifier(() -> keys, "game");
+    TokenKeys keys = TokenKeys.read(none, List.of(new IssuerConfig(null, file, null, Set.of())));
+    tokens = new TokenVerifier(() -> keys, () -> {}, "game");
   }
 
   static Stream<byte[]> parts() {
