@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class TernNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TernNode.class);
 
-  /** Leaves room for the other steps in the 45 s that operators are told to allow a stop. */
+  /** Leaves room for the other steps in the 60 s that operators are told to allow a stop. */
   private static final long SPARED_WITHIN_S = 20;
 
   private final NodeConfig config;
@@ -103,7 +103,12 @@ public final class TernNode implements AutoCloseable {
       operations = new NodeOperations(config, parts, catalog, reporter, transport);
       HttpServer http = new HttpServer(config, transport, parts.httpLoops(), access, operations);
       stops.push(() -> await("finish the HTTP requests", http.finish(), 3));
-      stops.push(() -> await("hand over the shards", operations.drainHosts(), 12));
+      stops.push(
+          () ->
+              await(
+                  "hand over the shards and the players",
+                  CompletableFuture.allOf(http.sendPlayersAway(), operations.drainHosts()),
+                  12));
       refusal =
           identity
               .mismatch()
@@ -240,9 +245,9 @@ public final class TernNode implements AutoCloseable {
   }
 
   /**
-   * Hands the shards to other hosts, answers the open HTTP requests, waits until the store can do
-   * without it, hands over Raft leadership, and stops. A step that takes too long is cut short,
-   * which costs no more than a crash would.
+   * Hands the shards to other hosts, closes the WebSockets, answers the open HTTP requests, waits
+   * until the store can do without it, hands over Raft leadership, and stops. A step that takes too
+   * long is cut short, which costs no more than a crash would.
    */
   @Override
   public synchronized void close() {

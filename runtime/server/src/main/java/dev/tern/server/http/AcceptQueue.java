@@ -131,6 +131,7 @@ final class AcceptQueue {
         new StringBuilder("HTTP/1.1 " + response.code() + " Too Many Requests\r\n");
     head.append("Content-Type: " + response.contentType() + "\r\n")
         .append("Content-Length: " + response.body().length + "\r\n")
+        .append("Access-Control-Allow-Origin: *\r\n")
         .append("Cache-Control: no-store\r\nConnection: close\r\n\r\n");
     return ByteBuffer.allocateDirect(head.length() + response.body().length)
         .put(head.toString().getBytes(ISO_8859_1))

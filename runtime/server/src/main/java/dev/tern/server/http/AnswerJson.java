@@ -18,8 +18,17 @@ final class AnswerJson {
   private AnswerJson() {}
 
   static Response of(ActorMethod method, Answer answer) {
+    return of(method, answer, false);
+  }
+
+  /** A socket's updates have an order, so its tentative answers also say where their view ends. */
+  static Response placed(ActorMethod method, Answer answer) {
+    return of(method, answer, true);
+  }
+
+  private static Response of(ActorMethod method, Answer answer, boolean placed) {
     try {
-      return render(method, answer);
+      return render(method, answer, placed);
     } catch (Malformed | UncheckedIOException e) {
       // The call has run, so neither "refused" nor "invalid" would be true.
       LOG.error(
@@ -32,13 +41,19 @@ final class AnswerJson {
     }
   }
 
-  private static Response render(ActorMethod method, Answer answer) {
+  private static Response render(ActorMethod method, Answer answer, boolean placed) {
     return switch (answer) {
       case Answer.Confirmed it -> Response.json(200, json -> confirmed(method, it, json));
       case Answer.Tentative it ->
           Response.json(
               method.kind() == ActorMethod.Kind.UPDATE ? 202 : 200,
-              json -> tentative(method, it, json));
+              json -> {
+                tentative(method, it, json);
+                if (placed) {
+                  json.writeNumberField("epoch", it.epoch());
+                  json.writeNumberField("position", it.position());
+                }
+              });
       case Answer.Rejected it -> Response.json(409, json -> rejected(it, json));
       case Answer.Refused it ->
           it.cause() == Answer.Cause.OVERLOADED

@@ -43,8 +43,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** A loop that is behind ends a connection with so many open, or refusals fill its turns. */
   private static final int GREEDY_FROM = 8;
 
-  /** A connection is closed if a whole such period passes without a request being completed. */
-  private static final long IDLE_MS = 120_000;
+  /**
+   * A connection is closed if a whole such period passes without a request being completed. A load
+   * balancer must be the first to close, or a request could cross that, and some wait 600 s.
+   */
+  private static final long IDLE_MS = 620_000;
 
   /** All the requests in one read are started, so this caps a connection's share of a turn. */
   private static final int READ_BYTES = 8192;
@@ -231,17 +234,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     knock.release();
     idle.cancel();
     channel.pipeline().remove(this).remove(meter);
-    door.open(
+    door.upgrade(
         channel,
         knock.request(),
         Objects.requireNonNull(share),
         throttle,
         pass -> {
           identify(pass);
-          crowd.exempt(channel);
-          door.crowd()
-              .enter(
-                  channel, ConnectionLimiter.Client.servedAs(pass.identity().subject(), channel));
+          boolean fits =
+              door.crowd()
+                  .tryEnter(
+                      channel,
+                      ConnectionLimiter.Client.servedAs(pass.identity().subject(), channel));
+          if (fits) {
+            crowd.exempt(channel);
+          }
+          return fits;
         });
   }
 
@@ -249,6 +257,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (request.decoderResult().isFailure()) {
       request.headers().clear();
     }
+    RequestTarget.dropAuthority(request);
     reading = new OpenRequest(request, budget);
     reading.openedAtMs = loop.millis();
     open.add(reading);

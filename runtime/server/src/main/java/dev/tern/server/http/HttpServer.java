@@ -72,7 +72,7 @@ Connection: close\r
       List<Gateway> gateways,
       NodeAuthentication access,
       OperatorApi operations) {
-    this(config, transport, gateways, access, operations, OpenFiles.HERE);
+    this(config, transport, gateways, access, operations, access.openFiles());
   }
 
   HttpServer(
@@ -84,7 +84,8 @@ Connection: close\r
       OpenFiles files) {
     this.crowd = ConnectionLimiter.ofAtMost(files.http());
     this.spareArrivals = files.waiting();
-    OperatorRoutes operator = new OperatorRoutes(operations, config.region());
+    ConnectionLimiter players = new ConnectionLimiter(config.network().maxSockets());
+    OperatorRoutes operator = new OperatorRoutes(operations, config.region(), players);
     this.tls = access.webTls();
     OriginCheck origins = new OriginCheck(config.network(), tls != null);
     this.gateways = gateways;
@@ -92,7 +93,7 @@ Connection: close\r
       gateway.endpoint().execute(() -> gateway.caller().limitWatchedValues(WATCHED_BYTES));
     }
     this.transport = transport;
-    ConnectionLimiter players = new ConnectionLimiter(config.network().maxSockets());
+
     this.routers =
         gateways.stream()
             .map(
@@ -109,6 +110,7 @@ Connection: close\r
                           budget,
                           new Fanout(gateway.endpoint()),
                           players,
+                          new OpenSockets(gateway.endpoint()),
                           new PacedQueue(gateway.endpoint(), WebSocketUpgrader.UPGRADES_A_ROUND));
                   return new Router(
                       gateway, actors, operator, origins, new PathAuthorizer(access), sockets);
@@ -118,6 +120,17 @@ Connection: close\r
     HttpWarmup.run(access.policy().catalog());
     var bind = new InetSocketAddress(config.network().bind(), config.network().httpPort());
     this.port = transport.accept(bind, this::deal);
+  }
+
+  /**
+   * Closes the WebSockets, over some seconds if they are many, and takes no more. Completes once
+   * all have gone.
+   */
+  public CompletableFuture<Void> sendPlayersAway() {
+    return CompletableFuture.allOf(
+        routers.stream()
+            .map(it -> it.sockets().open().sendAway())
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /** Takes no more connections. Completes once every open request has been answered. */

@@ -5,6 +5,7 @@ import dev.tern.core.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -13,7 +14,9 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Date;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -160,6 +163,7 @@ final class OpenRequest {
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, given.contentType())
         .setInt(HttpHeaderNames.CONTENT_LENGTH, given.body().length)
+        .set(HttpHeaderNames.DATE, DateFormatter.format(Date.from(Instant.now())))
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
         .set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
     given.headers().forEach(encoded.headers()::set);

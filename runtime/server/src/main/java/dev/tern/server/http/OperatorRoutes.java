@@ -3,6 +3,8 @@ package dev.tern.server.http;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.server.config.ValueParsers;
 import dev.tern.server.http.OperatorApi.Progress;
+import dev.tern.transport.ConnectionLimiter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -25,12 +27,17 @@ final class OperatorRoutes {
       List.of(
           "the region's store does not answer, so only tentative calls are served; see 'tern status'");
 
+  private static final String FULL =
+      "this node is full of WebSockets; add nodes, or raise network.max_sockets";
+
   static final Response HEALTHY = Response.text(200, TEXT, "ok\n");
 
   private final OperatorApi operations;
   private final String region;
+  private final ConnectionLimiter sockets;
 
-  OperatorRoutes(OperatorApi operations, String region) {
+  OperatorRoutes(OperatorApi operations, String region, ConnectionLimiter sockets) {
+    this.sockets = sockets;
     this.operations = operations;
     this.region = region;
   }
@@ -55,8 +62,12 @@ final class OperatorRoutes {
                         ? CompletableFuture.completedFuture(waits)
                         : operations.storeAnswers().thenApply(it -> it ? waits : NO_STORE)),
         waits -> {
-          List<String> warnings = operations.warnings();
-          boolean ready = waits.isEmpty() && (!strict || warnings.isEmpty());
+          List<String> warnings = new ArrayList<>(operations.warnings());
+          if (sockets.room() <= 0) {
+            warnings.add(FULL);
+          }
+          boolean ready =
+              waits.isEmpty() && sockets.takesNewSubjects() && (!strict || warnings.isEmpty());
           return Response.text(
               ready ? 200 : 503,
               TEXT,

@@ -1,12 +1,16 @@
 package dev.tern.server.http;
 
 import dev.tern.api.spi.Utf8;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +19,18 @@ import org.jspecify.annotations.Nullable;
  * name the same actor.
  */
 record RequestTarget(List<String> path, Map<String, String> parameters) {
+  private static final Pattern ABSOLUTE = Pattern.compile("(?is)https?://([^/?]+)(/.*)");
+
+  /** Turns a target in absolute form into a path and a Host, as RFC 9112 asks in section 3.2.2. */
+  static void dropAuthority(HttpRequest request) {
+    if (!request.uri().startsWith("/")) {
+      Matcher parts = ABSOLUTE.matcher(request.uri());
+      if (parts.matches()) {
+        request.setUri(parts.group(2)).headers().set(HttpHeaderNames.HOST, parts.group(1));
+      }
+    }
+  }
+
   static RequestTarget parse(String uri) {
     if (!uri.startsWith("/")) {
       throw BadRequest.malformed("the path must start with /");

@@ -49,6 +49,10 @@ final class Router {
     return clearance.charge(request, throttle);
   }
 
+  WebSocketUpgrader sockets() {
+    return sockets;
+  }
+
   LoadShedder punctuality() {
     return punctuality;
   }
@@ -152,8 +156,7 @@ final class Router {
       case "/v1/time" -> CompletableFuture.completedFuture(actors.time());
       case "/v1/admin/tasks" -> operator.stuckTasks(target);
       case "/v1/openapi.json" -> CompletableFuture.completedFuture(actors.describe());
-      case WebSocketUpgrader.PATH ->
-          throw BadRequest.malformed("this path takes a WebSocket, version 13");
+      case WebSocketUpgrader.PATH -> CompletableFuture.completedFuture(WebSocketUpgrader.NO_KNOCK);
       default -> throw unknown("GET " + path);
     };
   }

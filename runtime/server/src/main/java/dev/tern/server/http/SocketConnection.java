@@ -1,5 +1,6 @@
 package dev.tern.server.http;
 
+import dev.tern.api.spi.Utf8;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.SlowClientBuffers;
@@ -10,6 +11,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
@@ -22,7 +24,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,12 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
    */
   private static final long IDLE_MS = 60_000;
 
+  /**
+   * A stopping node waits so long for the client's own close. A call that crossed its close would
+   * otherwise reset the connection, and could take the last answers with it.
+   */
+  private static final long CLOSE_WITHIN_MS = 500;
+
   /** These are counted one by one, because a turn could bring more of them than memory holds. */
   private static final int LARGE_ANSWER_BYTES = 16 << 10;
 
@@ -51,6 +59,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private final SlowClientBuffers.Share share;
   private final UnparsedBytes unparsed;
   private final SocketSession session;
+  private final OpenSockets among;
 
   /** By the id of their watch. The arrays are shared with all the loop's other watchers. */
   private final SequencedMap<Long, byte[]> unpushed = new LinkedHashMap<>(2);
@@ -66,14 +75,18 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
       WebSocketUpgrader door,
       SlowClientBuffers.Share share,
       UnparsedBytes unparsed,
-      Consumer<VerifiedToken> admitted) {
+      SocketThrottle reads,
+      Predicate<VerifiedToken> admits) {
     this.channel = channel;
     this.wire = channel.pipeline().context(WebSocketFrameEncoder.class);
     this.loop = door.gateway().endpoint();
     this.idle = new IdleTimer(loop, IDLE_MS, channel::close);
     this.fanout = door.fanout();
     this.share = share;
-    this.session = new SocketSession(this, door, admitted);
+    SocketToken token = new SocketToken(channel, loop, door.doorman());
+    reads.onStranger(token::finishNow);
+    this.session = new SocketSession(this, door, token, admits, reads::identify);
+    this.among = door.open();
     this.unparsed = unparsed;
     share.countInstead(() -> session.heldBytes() + unparsed.count());
   }
@@ -119,14 +132,31 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     flush();
   }
 
+  /** Closes the socket because the node is stopping, once its calls have their first answers. */
+  void goAway() {
+    session.finish(
+        () ->
+            close(
+                WebSocketCloseStatus.ENDPOINT_UNAVAILABLE,
+                "this node is stopping; connect to another"));
+  }
+
+  void closeAsFull() {
+    close(WebSocketCloseStatus.TRY_AGAIN_LATER, "this node is full; connect to another");
+  }
+
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     idle.start();
+    among.add(this);
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     if (closing || !channel.isOpen()) {
+      if (frame instanceof CloseWebSocketFrame) {
+        channel.close();
+      }
       return;
     }
     idle.noteUse();
@@ -135,8 +165,13 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     switch (frame) {
       case TextWebSocketFrame _ when session.lapsed() -> closeLapsed();
       case TextWebSocketFrame _ -> {
-        session.receive(ByteBufUtil.getBytes(frame.content()));
-        share.grew();
+        byte[] bytes = ByteBufUtil.getBytes(frame.content());
+        if (Utf8.decode(bytes, 0, bytes.length) instanceof String text) {
+          session.receive(text, bytes.length);
+          share.grew();
+        } else {
+          close(WebSocketCloseStatus.INVALID_PAYLOAD_DATA, "text must be UTF-8");
+        }
       }
       case PingWebSocketFrame _ -> {
         channel.write(new PongWebSocketFrame(frame.content().retain()), channel.voidPromise());
@@ -160,11 +195,14 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     closing = true;
     session.end();
     idle.cancel();
+    among.remove(this);
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+    if (cause instanceof TooLongFrameException) {
+      close(WebSocketCloseStatus.MESSAGE_TOO_BIG, "make larger calls over HTTP");
+    } else if (!(cause instanceof IOException || cause instanceof DecoderException)) {
       LOG.error("Dropping the WebSocket of {}", channel.remoteAddress(), cause);
     }
     channel.close();
@@ -214,7 +252,11 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
       session.end();
       channel
           .writeAndFlush(new CloseWebSocketFrame(status, reason))
-          .addListener(ChannelFutureListener.CLOSE);
+          .addListener(
+              status.equals(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE)
+                  ? ChannelFutureListener.CLOSE_ON_FAILURE
+                  : ChannelFutureListener.CLOSE);
+      loop.scheduleMs(CLOSE_WITHIN_MS, channel::close);
     }
   }
 }

@@ -24,10 +24,11 @@ record SocketMessage(long id, JsonNode fields) {
           "args",
           "idempotencyKey",
           KeyDates.FIELD,
+          "fresh",
           "after",
           "traceparent");
 
-  static SocketMessage parse(byte[] text) {
+  static SocketMessage parse(String text) {
     JsonNode fields;
     try {
       fields = JsonCalls.parse(text);
@@ -59,6 +60,14 @@ record SocketMessage(long id, JsonNode fields) {
       throw BadRequest.malformed("the field \"" + name + "\" must be a string of whole characters");
     }
     return value.textValue();
+  }
+
+  boolean flag(String name) {
+    JsonNode value = fields.path(name);
+    if (!value.isMissingNode() && !value.isNull() && !value.isBoolean()) {
+      throw BadRequest.malformed("the field \"" + name + "\" must be true or false");
+    }
+    return value.booleanValue();
   }
 
   /** The call as it would be named over HTTP. */

@@ -1,5 +1,6 @@
 package dev.tern.server.http;
 
+import dev.tern.api.Identity;
 import dev.tern.api.Invalid;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What one WebSocket's client has asked for, and whose token it holds. See docs/watching.md. */
@@ -28,11 +30,23 @@ final class SocketSession {
   private static final Response NO_ROOM =
       Response.overloaded("this socket or its node has too many requests open; let some end");
 
-  private record Watch(Runnable stop, int bytes) {}
+  private static final Response STOPPING =
+      Response.unavailable("this node is stopping; connect to another");
+  private static final Response FULL =
+      Response.unavailable("this node has all the sockets that it can hold; connect to another");
+  private static final Response RENEWING =
+      Response.overloaded("this socket's last token is still being checked; wait for that answer");
+
+  /** What a greeting tells, so that a client knows that it may number its keys and renew. */
+  private static final int PROTOCOL = 2;
+
+  private record Watch(Request query, Runnable stop) {}
 
   private final SocketConnection socket;
   private final WebSocketUpgrader door;
-  private final Consumer<VerifiedToken> admitted;
+  private final SocketToken token;
+  private final Predicate<VerifiedToken> admits;
+  private final Consumer<Identity> identified;
 
   private final UpdateStream stream;
   private final Map<Long, Watch> watches = new HashMap<>(2);
@@ -40,11 +54,29 @@ final class SocketSession {
   private long watchedBytes;
   private int openCalls;
   private @Nullable VerifiedToken pass;
+  private @Nullable GuardedCaller guarded;
 
-  SocketSession(SocketConnection socket, WebSocketUpgrader door, Consumer<VerifiedToken> admitted) {
+  /** The open calls that await their first answer. */
+  private int unanswered;
+
+  /** Once the node is stopping, what to do when there are none. */
+  private @Nullable Runnable whenAnswered;
+
+  /**
+   * @param admits says, once, whether the node has room for the socket
+   * @param identified hears of each token that is taken
+   */
+  SocketSession(
+      SocketConnection socket,
+      WebSocketUpgrader door,
+      SocketToken token,
+      Predicate<VerifiedToken> admits,
+      Consumer<Identity> identified) {
     this.socket = socket;
     this.door = door;
-    this.admitted = admitted;
+    this.token = token;
+    this.admits = admits;
+    this.identified = identified;
     this.stream = door.gateway().caller().newStream();
   }
 
@@ -57,13 +89,13 @@ final class SocketSession {
     return watchedBytes + stream.heldBytes();
   }
 
-  void receive(byte[] text) {
+  void receive(String text, int bytes) {
     long id = 0;
     door.punctuality().expect();
     try {
       SocketMessage message = SocketMessage.parse(text);
       id = message.id();
-      dispatch(message, text.length);
+      dispatch(message, bytes);
     } catch (Invalid e) {
       send(id, BadRequest.of(e.answer()).response());
     } catch (BadRequest e) {
@@ -76,19 +108,32 @@ final class SocketSession {
     List.copyOf(watches.keySet()).forEach(this::unwatch);
   }
 
+  /** Refuses whatever comes from here on, and acts once every call has its first answer. */
+  void finish(Runnable then) {
+    whenAnswered = then;
+    if (unanswered == 0) {
+      then.run();
+    }
+  }
+
   private void dispatch(SocketMessage message, int bytes) {
     long id = message.id();
     String op = message.text("op");
-    if (pass == null) {
-      send(id, greet(op, message.textOrNull("token")));
+    if (whenAnswered != null && !op.equals("ping")) {
+      send(id, STOPPING);
       return;
     }
-    GuardedCaller caller = door.actors().callerFor(pass, bytes);
+    if (guarded == null) {
+      greet(id, op, message.textOrNull("token"));
+      return;
+    }
+    GuardedCaller caller = guarded.holding(bytes);
     switch (op) {
       case "call" -> {
         Request asked = request(message);
         long least = ActorRoutes.leastVersion(message.target(), asked.method());
         stream.reserve(asked);
+        boolean fresh = message.flag("fresh");
         Request request = dated(asked, message);
         Reply reply = new Reply(id);
         if (door.punctuality().admit(0, reply::first) instanceof Consumer<Response> inTime) {
@@ -97,7 +142,7 @@ final class SocketSession {
               inTime,
               request.method(),
               bytes,
-              to -> caller.call(request, stream, least, to));
+              to -> caller.call(request, stream, least, fresh, to));
         }
       }
       case "follow" -> {
@@ -115,38 +160,107 @@ final class SocketSession {
       case "unwatch" -> unwatch(id);
       case "mint" -> send(id, door.actors().mintKey());
       case "ping" -> send(id, pong());
+      case "renew" -> renew(id, message.text("token"));
       default ->
           throw BadRequest.malformed(
-              "op cannot be \"" + op + "\" now; use call, follow, watch, unwatch, mint or ping");
+              "op cannot be \""
+                  + op
+                  + "\" now; use call, follow, watch, unwatch, mint, ping or renew");
     }
+  }
+
+  private void greet(long id, String op, @Nullable String presented) {
+    if (!op.equals("hello")) {
+      throw BadRequest.malformed("the first message must have the op \"hello\", and any token");
+    }
+    check(id, presented, it -> welcome(id, it));
+  }
+
+  private void check(long id, @Nullable String presented, Consumer<VerifiedToken> then) {
+    token.check(
+        presented,
+        good -> {
+          try {
+            then.accept(good);
+          } catch (BadRequest e) {
+            send(id, e.response());
+          }
+        },
+        bad -> send(id, BadRequest.of(bad).response()));
   }
 
   /**
    * The region is named with its id, as a retry is safe only in the incarnation that was called.
    */
-  private Response greet(String op, @Nullable String token) {
-    if (!op.equals("hello")) {
-      throw BadRequest.malformed("the first message must have the op \"hello\", and any token");
-    }
+  private void welcome(long id, VerifiedToken first) {
     Routes routes = door.gateway().routes();
     Topology.Region region = routes.topology().region(routes.region());
     if (region == null || routes.topology().gone(routes.region())) {
-      return Response.unavailable("this node is in no region just now; connect to another");
+      throw BadRequest.unavailable("this node is in no region just now; connect to another");
     }
     if (!door.punctuality().started()) {
-      return LoadShedder.STARTING;
+      send(id, LoadShedder.STARTING);
+      return;
     }
     long timeMs = door.actors().timeMs();
-    pass = door.doorman().admit(token);
-    admitted.accept(pass);
-    return Response.json(
-        200,
+    if (!admits.test(first)) {
+      send(id, FULL);
+      socket.closeAsFull();
+      return;
+    }
+    take(
+        id,
+        first,
         json -> {
-          json.writeStringField("status", "ok");
           json.writeStringField("region", region.name());
           json.writeNumberField("regionId", routes.region());
           json.writeNumberField("timeMs", timeMs);
+          json.writeNumberField("protocol", PROTOCOL);
         });
+  }
+
+  private void renew(long id, String presented) {
+    if (token.checking()) {
+      send(id, RENEWING);
+    } else {
+      check(id, presented, it -> renewed(id, it));
+    }
+  }
+
+  /** The open calls and receipts are in one subject's scope, so that must stay. */
+  private void renewed(long id, VerifiedToken newer) {
+    if (pass == null || !newer.identity().subject().equals(pass.identity().subject())) {
+      throw BadRequest.malformed("this token names another subject; use a socket for each subject");
+    }
+    long timeMs = door.actors().timeMs();
+    GuardedCaller caller = take(id, newer, json -> json.writeNumberField("timeMs", timeMs));
+    Map.copyOf(watches)
+        .forEach(
+            (watch, it) -> {
+              if (caller.objectionToWatch(it.query()) instanceof Answer objection) {
+                changed(watch, it.query().method(), Change.ending(0, objection));
+              }
+            });
+  }
+
+  private GuardedCaller take(long id, VerifiedToken good, Response.Fields told) {
+    pass = good;
+    GuardedCaller caller = door.actors().callerFor(good, 0);
+    guarded = caller;
+    identified.accept(good.identity());
+    send(
+        id,
+        Response.json(
+            200,
+            json -> {
+              json.writeStringField("status", "ok");
+              told.write(json);
+              if (good.expiresAtMs() != Long.MAX_VALUE) {
+                json.writeNumberField(
+                    "expiresInMs", good.expiresAtMs() - door.gateway().endpoint().wallMs());
+              }
+            }));
+    return caller;
   }
 
   private Response pong() {
@@ -187,6 +301,7 @@ final class SocketSession {
       return;
     }
     openCalls++;
+    unanswered++;
     start.accept(
         answer -> {
           boolean isFirst = heldBytes[0] > 0;
@@ -196,7 +311,10 @@ final class SocketSession {
           openCalls -= verdictFollows ? 0 : 1;
           if (isFirst) {
             reply.givenUp = reply.answered;
-            first.accept(AnswerJson.of(method, answer));
+            first.accept(AnswerJson.placed(method, answer));
+            if (--unanswered == 0 && whenAnswered != null) {
+              whenAnswered.run();
+            }
           } else if (!reply.givenUp) {
             send(reply.id, AnswerJson.of(method, answer));
           }
@@ -209,11 +327,14 @@ final class SocketSession {
       send(id, NO_ROOM);
     } else {
       ActorMethod method = query.method();
-      int bytes = query.key().length() + query.arguments().length;
-      watchedBytes += bytes;
+      watchedBytes += bytesOf(query);
       watches.put(
-          id, new Watch(caller.watch(query, after, change -> changed(id, method, change)), bytes));
+          id, new Watch(query, caller.watch(query, after, change -> changed(id, method, change))));
     }
+  }
+
+  private static int bytesOf(Request query) {
+    return query.key().length() + query.arguments().length;
   }
 
   private void changed(long id, ActorMethod method, Change change) {
@@ -227,8 +348,8 @@ final class SocketSession {
   }
 
   private void unwatch(long id) {
-    if (watches.remove(id) instanceof Watch(Runnable stop, int bytes)) {
-      watchedBytes -= bytes;
+    if (watches.remove(id) instanceof Watch(Request query, Runnable stop)) {
+      watchedBytes -= bytesOf(query);
       stop.run();
       socket.withdraw(id);
     }

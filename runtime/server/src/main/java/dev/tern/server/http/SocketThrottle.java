@@ -17,11 +17,17 @@ final class SocketThrottle extends ChannelInboundHandlerAdapter {
   private final @Nullable ClientThrottle throttle;
   private final Runnable pace = this::pace;
   private @Nullable Identity caller;
+  private Runnable findCaller = () -> {};
 
   /** With no throttle, only a client that does not read is paused. */
   SocketThrottle(Channel channel, @Nullable ClientThrottle throttle) {
     this.channel = channel;
     this.throttle = throttle;
+  }
+
+  /** Sets what is asked before a frame is charged to a stranger, and may {@link #identify} it. */
+  void onStranger(Runnable find) {
+    findCaller = find;
   }
 
   void identify(Identity known) {
@@ -30,6 +36,9 @@ final class SocketThrottle extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    if (caller == null) {
+      findCaller.run();
+    }
     if (throttle != null && message instanceof WebSocketFrame frame && !admits(throttle, frame)) {
       frame.release();
       channel.close();

@@ -1,7 +1,7 @@
 package dev.tern.server.http;
 
 import dev.tern.core.access.VerifiedToken;
-import dev.tern.transport.ClientAuthenticator;
+import dev.tern.server.security.NodeAuthentication;
 import dev.tern.transport.ClientThrottle;
 import dev.tern.transport.ConnectionLimiter;
 import dev.tern.transport.PacedQueue;
@@ -18,7 +18,8 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns connections into WebSockets on one loop, and holds what those share. */
@@ -26,12 +27,18 @@ record WebSocketUpgrader(
     Gateway gateway,
     LoadShedder punctuality,
     ActorRoutes actors,
-    ClientAuthenticator doorman,
+    NodeAuthentication doorman,
     HttpMemoryBudget budget,
     Fanout fanout,
     ConnectionLimiter crowd,
+    OpenSockets open,
     PacedQueue upgrades) {
   static final String PATH = "/v1/socket";
+
+  static final Response NO_KNOCK =
+      BadRequest.malformed("this path takes a WebSocket, version 13")
+          .response()
+          .with(Map.of("Sec-WebSocket-Version", "13"));
 
   /** A thousand a second. Plain HTTP never waits among them. */
   static final int UPGRADES_A_ROUND = 2;
@@ -41,7 +48,7 @@ record WebSocketUpgrader(
 
   static boolean isKnock(HttpRequest request) {
     HttpHeaders headers = request.headers();
-    return request.uri().equals(PATH)
+    return (request.uri().equals(PATH) || request.uri().startsWith(PATH + "?"))
         && request.method().equals(HttpMethod.GET)
         && headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true)
         && headers.contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
@@ -49,13 +56,17 @@ record WebSocketUpgrader(
         && headers.contains(HttpHeaderNames.SEC_WEBSOCKET_KEY);
   }
 
-  /** Answers the knock. From here on the channel carries frames. */
-  void open(
+  /**
+   * Answers the knock. From here on the channel carries frames.
+   *
+   * @param admits hears whose the socket is, and says whether the node has room for it
+   */
+  void upgrade(
       Channel channel,
       HttpRequest knock,
       SlowClientBuffers.Share share,
       @Nullable ClientThrottle throttle,
-      Consumer<VerifiedToken> admitted) {
+      Predicate<VerifiedToken> admits) {
     var whole =
         new DefaultFullHttpRequest(
             knock.protocolVersion(),
@@ -76,11 +87,6 @@ record WebSocketUpgrader(
         .addLast(
             reads,
             new WebSocketFrameAggregator(LARGEST_MESSAGE_BYTES),
-            new SocketConnection(
-                channel,
-                this,
-                share,
-                unparsed,
-                admitted.andThen(pass -> reads.identify(pass.identity()))));
+            new SocketConnection(channel, this, share, unparsed, reads, admits));
   }
 }

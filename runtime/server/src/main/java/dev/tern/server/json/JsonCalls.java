@@ -82,6 +82,13 @@ public final class JsonCalls {
     in.expectEnd();
   }
 
+  /** Encodes a result again, as a client got it from {@link #writeResult}. */
+  public static byte[] result(ActorMethod method, JsonNode json) {
+    Output out = new Output();
+    new FromJson("the result", out).write(method.result(), json);
+    return out.toBytes();
+  }
+
   /** Encoded arguments as a JSON array, or null if they do not fit the method. */
   public static @Nullable String argumentsAsJson(ActorMethod method, byte[] arguments) {
     StringWriter text = new StringWriter();
@@ -108,6 +115,11 @@ public final class JsonCalls {
     if (text == null) {
       throw new Malformed("the body is not UTF-8; encode it so, or escape all but ASCII");
     }
+    return parse(text);
+  }
+
+  /** The same, for text that has been decoded. */
+  public static JsonNode parse(String text) {
     boolean hasByteOrderMark = text.startsWith("\uFEFF");
     try (JsonParser parser =
         new ExactNumbers(JSON.createParser(hasByteOrderMark ? text.substring(1) : text))) {

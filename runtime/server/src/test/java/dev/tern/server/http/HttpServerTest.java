@@ -231,6 +231,10 @@ class HttpServerTest {
 
   /** Sends one message, whose chars are its bytes, and returns its answer. */
   private String overASocket(String singleQuoted) throws IOException {
+    return overASocket(singleQuoted, "}");
+  }
+
+  private String overASocket(String singleQuoted, String end) throws IOException {
     try (Socket socket = send(Frames.KNOCK)) {
       readUntil(socket, "\r\n\r\n");
       for (String message : List.of("{'id':0,'op':'hello'}", singleQuoted)) {
@@ -239,7 +243,7 @@ class HttpServerTest {
             .write(Frames.text(message.replace('\'', '"').getBytes(ISO_8859_1)));
       }
       readUntil(socket, "}");
-      return readUntil(socket, "}");
+      return readUntil(socket, end);
     }
   }
 
@@ -255,7 +259,7 @@ class HttpServerTest {
   void aSocketsMessageThatIsNotUtf8CallsNothing() throws Exception {
     String call = "{'id':1,'op':'call','actor':'SingleLog','key':'Zoë','method':'entries'}";
 
-    assertThat(overASocket(call)).contains("invalid", "UTF-8");
+    assertThat(overASocket(call, "UTF-8")).endsWith("text must be UTF-8").doesNotContain("{");
     assertThat(node.calls).isEmpty();
   }
 

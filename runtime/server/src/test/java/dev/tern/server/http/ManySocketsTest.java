@@ -3,11 +3,13 @@ package dev.tern.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.server.Loopback;
 import dev.tern.transport.SlowClientBuffers;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -19,7 +21,7 @@ import org.junit.jupiter.api.Timeout;
 /** The bound on WebSockets, which is apart from that on HTTP connections. */
 @Timeout(120)
 class ManySocketsTest {
-  private static final int MOST = 4;
+  private static final int MOST = 100;
 
   private final ScriptedNode node = new ScriptedNode(MOST);
   private final List<Socket> sockets = new ArrayList<>();
@@ -33,7 +35,7 @@ class ManySocketsTest {
   }
 
   @Test
-  void oneSocketTooManyCostsTheOldestAndThoseThatSayNothingCostNone() throws IOException {
+  void oneSocketTooManyIsRefusedAndThoseThatSayNothingCostNone() throws Exception {
     List<Socket> players = new ArrayList<>();
     for (int i = 0; i < MOST; i++) {
       players.add(knock());
@@ -44,10 +46,11 @@ class ManySocketsTest {
     }
     assertThat(answers(players.getFirst(), "ping")).isTrue();
 
-    players.add(knock());
-    assertThat(answers(players.getLast(), "hello")).isTrue();
+    Socket newcomer = knock();
+    assertThat(answers(newcomer, "hello")).isFalse();
 
-    assertThat(players.removeFirst().getInputStream().read()).isEqualTo(-1);
+    assertThat(closeCode(newcomer)).isEqualTo(1013);
+    assertThat(Loopback.get(node.port, "/readyz").text()).contains("full");
     for (Socket player : players) {
       assertThat(answers(player, "ping")).isTrue();
     }
@@ -65,6 +68,30 @@ class ManySocketsTest {
       assertThat(readTo(socket, "\r\n\r\n")).startsWith("HTTP/1.1 101");
       assertThat(answers(socket, "hello")).isTrue();
     }
+  }
+
+  @Test
+  void aStoppingNodeAnswersWhatIsOpenAndThenSaysThatItIsGoingAway() throws Exception {
+    Socket player = knock();
+    answers(player, "hello");
+    String call = "{'id':1,'op':'call','actor':'SingleLog','key':'silent','method':'entries'}";
+    player.getOutputStream().write(Frames.text(call.replace('\'', '"').getBytes(ISO_8859_1)));
+    node.calls.take();
+
+    var gone = node.server.sendPlayersAway();
+
+    assertThat(readTo(player, "}\n")).contains("\"id\":1");
+    assertThat(closeCode(player)).isEqualTo(1001);
+    gone.join();
+    assertThat(closeCode(knock())).isEqualTo(1001);
+  }
+
+  @Test
+  void textThatIsNotUtf8EndsTheSocket() throws IOException {
+    Socket player = knock();
+    player.getOutputStream().write(Frames.text(new byte[] {(byte) 0xFF}));
+
+    assertThat(closeCode(player)).isEqualTo(1007);
   }
 
   @Test
@@ -96,6 +123,12 @@ class ManySocketsTest {
     String message = "{\"id\":0,\"op\":\"" + op + "\"}";
     socket.getOutputStream().write(Frames.text(message.getBytes(ISO_8859_1)));
     return readTo(socket, "}\n").contains("\"ok\"");
+  }
+
+  private static int closeCode(Socket socket) throws IOException {
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    assertThat(in.readUnsignedShort() >> 8).isEqualTo(0x88);
+    return in.readUnsignedShort();
   }
 
   private static String readTo(Socket socket, String end) throws IOException {

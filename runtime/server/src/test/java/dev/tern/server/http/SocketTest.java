@@ -218,6 +218,18 @@ class SocketTest {
     assertThat(multiEntries("dated")).containsExactly("second");
   }
 
+  @Test
+  void aNumberedKeyNamesOneUpdateOnAnySocket() throws Exception {
+    String update =
+        multiAppend(1, "numbered", "a", false)
+            .replace("}", ",'idempotencyKey':'tern#1.00000000000000ab.1.1'");
+
+    assertThat(verdict(new Client().greeted(), update + ",'fresh':true}")).isEqualTo("confirmed");
+    assertThat(verdict(new Client().greeted(), update + "}")).isEqualTo("confirmed");
+
+    assertThat(multiEntries("numbered")).containsExactly("a");
+  }
+
   private static String multiAppend(int id, String key, String entry, boolean keyed) {
     return "{'id':%d,'op':'call','actor':'MultiLog','key':'%s','method':'append','args':['%s']%s}"
         .formatted(id, key, entry, keyed ? ",'idempotencyKey':'" + entry + "'" : "");
