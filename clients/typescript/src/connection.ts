@@ -12,11 +12,14 @@ export interface Socket {
 export interface ConnectionOptions {
   /** The nodes' HTTP addresses, tried in this order. The client keeps to the first region reached. */
   nodes: string[];
-  /** A function is asked at each connection, and so again once its last token has expired. */
+  /** A function is asked at each connection, and again before its last token expires. */
   token?: string | (() => string | Promise<string>);
   /** For Node before 22, which has none built in: pass the one from the `ws` package. */
   WebSocket?: new (url: string) => Socket;
-  /** A silent node is pinged after this long, and given up after as long again. Default 2500. */
+  /**
+   * A node that owes an answer is pinged after so much silence, and given up after as much again.
+   * Default 2500. One that owes none is pinged after 18 times as much, up to 45 s.
+   */
   silenceMs?: number;
 }
 
@@ -33,6 +36,8 @@ export interface Events {
   opened(endpoint: Endpoint): void;
   received(reply: Reply): void;
   dropped(): void;
+  /** Whether the node owes an answer. */
+  busy(): boolean;
   /** The node has told the region's time. */
   timeTold(): void;
   /** A node would not take the token. The connection goes on trying. */
@@ -41,6 +46,13 @@ export interface Events {
 
 /** The id of greetings and pings. Requests are numbered from 1. */
 const OWN_ID = 0;
+const RENEWAL_ID = -1;
+/** An idle socket is pinged after so many `silenceMs`, and before a load balancer would close it. */
+const IDLE_SILENCES = 18;
+const LONGEST_IDLE_MS = 45_000;
+/** A token with less to live is left to expire. Timers cannot wait for longer than the second. */
+const LEAST_RENEWED_MS = 1000;
+const LONGEST_TIMER_MS = 2 ** 31 - 1;
 const LONGEST_PAUSE_MS = 5000;
 /** The longest wait for the answer to a ping, in `silenceMs`, and for how long a longer one holds. */
 const MOST_PATIENCE = 32;
@@ -89,10 +101,15 @@ function subjectOf(token: string | undefined): unknown {
 export class Connection {
   /** Where the socket leads, once the node has taken the token. */
   current?: Endpoint;
+  /** Whether that node knows numbered keys. */
+  numbers = false;
 
   private readonly Socket: new (url: string) => Socket;
   private socket?: Socket;
   private timer?: ReturnType<typeof setTimeout>;
+  private renewal?: ReturnType<typeof setTimeout>;
+  /** Whether the next ping is far off, because nothing was awaited. */
+  private idle = false;
   private region?: string;
   /** Of the last token that was presented. Once a region has taken one, it stays. */
   private subject?: unknown;
@@ -135,11 +152,17 @@ export class Connection {
   }
 
   send(text: string): void {
-    if (this.current) this.socket?.send(text);
+    if (!this.current) return;
+    if (this.idle) {
+      this.endIdleness();
+      this.expectLife();
+    }
+    this.socket?.send(text);
   }
 
   close(): void {
     clearTimeout(this.timer);
+    clearTimeout(this.renewal);
     const socket = this.socket;
     this.socket = this.current = this.time = undefined;
     this.unanswered = [];
@@ -187,7 +210,8 @@ export class Connection {
     else this.refreshTime();
     if (this.current) {
       this.failures = 0;
-      if (reply.id !== OWN_ID) this.events.received(reply);
+      if (reply.id === RENEWAL_ID) this.renewInTime(reply);
+      else if (reply.id !== OWN_ID) this.events.received(reply);
     } else if (reply.region && this.region && reply.region !== this.region) {
       // Another region knows nothing of this one's receipts, and its view lacks their updates.
       const more = this.turn % this.options.nodes.length !== 0;
@@ -195,12 +219,24 @@ export class Connection {
     } else if (reply.region && reply.regionId) {
       this.region = reply.region;
       this.current = { node, region: reply.region, regionId: reply.regionId };
+      this.numbers = (reply.protocol ?? 1) >= 2;
+      this.renewInTime(reply);
       this.events.opened(this.current);
     } else if (reply.status === "invalid") {
       this.deny(reply.reason ?? "the node would not take the token");
     } else {
       this.drop();
     }
+  }
+
+  /** If no token is taken in time, the node closes the socket, and the next one asks again. */
+  private renewInTime({ expiresInMs = 0 }: Reply): void {
+    if (expiresInMs < LEAST_RENEWED_MS || typeof this.options.token !== "function") return;
+    const socket = this.socket;
+    const present = (token?: string) =>
+      this.socket === socket && this.send(withFields(encode({ op: "renew", token }), { id: RENEWAL_ID }));
+    const delayMs = Math.min(LONGEST_TIMER_MS, expiresInMs * (0.7 + 0.2 * Math.random()));
+    this.renewal = setTimeout(() => this.token().then(present, () => {}), delayMs);
   }
 
   private noteTime({ timeMs }: Reply): void {
@@ -237,16 +273,31 @@ export class Connection {
    * silent too until it is whole, and would be asked for again, so the next socket gets longer.
    */
   private expectLife(): void {
+    this.idle = false;
     this.after(this.silenceMs(), () => {
-      this.ping();
-      this.after(this.silenceMs() * (this.current ? this.patience : 1), () => {
-        if (this.current) {
-          this.patience = Math.min(MOST_PATIENCE, 2 * this.patience);
-          this.patientUntilMs = performance.now() + PATIENT_FOR_MS;
-        }
-        this.drop();
-      });
+      this.idle = this.current !== undefined && !this.events.busy();
+      const idleMs = Math.min(LONGEST_IDLE_MS, IDLE_SILENCES * this.silenceMs());
+      if (this.idle) this.after(Math.max(0, idleMs - this.silenceMs()), () => this.probe());
+      else this.probe();
     });
+  }
+
+  private probe(): void {
+    if (this.idle) this.endIdleness();
+    this.ping();
+    this.after(this.silenceMs() * (this.current ? this.patience : 1), () => {
+      if (this.current) {
+        this.patience = Math.min(MOST_PATIENCE, 2 * this.patience);
+        this.patientUntilMs = performance.now() + PATIENT_FOR_MS;
+      }
+      this.drop();
+    });
+  }
+
+  /** The node owed nothing until now, so its silence so far shows no need of patience. */
+  private endIdleness(): void {
+    this.idle = false;
+    this.heardAtMs = performance.now();
   }
 
   private silenceMs(): number {

@@ -19,18 +19,22 @@ export interface Reply {
   /** The time by which the region dates calls. A greeting and a ping are told it. */
   timeMs?: number;
   key?: string;
+  /** From 2 on, a node knows numbered keys and renews tokens. A greeting is told it. */
+  protocol?: number;
+  /** How long the token that was just taken has left. */
+  expiresInMs?: number;
 }
 
 /** What a client sends. docs/watching.md lists the operations. */
 export interface Frame {
-  op: "hello" | "call" | "follow" | "watch" | "unwatch" | "mint" | "ping";
+  op: "hello" | "call" | "follow" | "watch" | "unwatch" | "mint" | "ping" | "renew";
   [field: string]: unknown;
 }
 
 /** A node drops the connection on a larger message. */
 const LARGEST_BYTES = 64 << 10;
-/** For what is added as a message is sent: its id, and a mark, a version or a date. */
-const SPARE_BYTES = 128;
+/** For what is added as a message is sent: its id, and a mark, a version, or a key and its date. */
+const SPARE_BYTES = 180;
 
 /** Random, so that no string of the application's can be taken for one that was wrapped here. */
 const WRAP = randomName();

@@ -41,9 +41,9 @@ export class ScriptedSocket {
   }
 
   /** Its region is the host in its address. */
-  protected greet(timeMs?: number): void {
+  protected greet(more: object = {}): void {
     const region = new URL(this.url).hostname;
-    this.emit("message", JSON.stringify({ id: 0, status: "ok", region, regionId: region.length, timeMs }));
+    this.emit("message", JSON.stringify({ id: 0, status: "ok", region, regionId: region.length, ...more }));
   }
 }
 
@@ -54,6 +54,7 @@ export class Script {
   online = true;
   /** What a greeting tells. A node of an earlier release tells none. */
   timeMs?: number;
+  greeting: { protocol?: number; expiresInMs?: number } = { protocol: 2 };
 
   constructor(t: TestContext, options: Partial<Options> = {}) {
     const script = this;
@@ -64,7 +65,7 @@ export class Script {
       }
 
       protected override greet(): void {
-        if (script.online) super.greet(script.timeMs);
+        if (script.online) super.greet({ timeMs: script.timeMs, ...script.greeting });
         else this.emit("close");
       }
     }

@@ -1,0 +1,92 @@
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { InDoubt } from "tern-client";
+import { MultiLog, SingleLog } from "../game/actors.js";
+import { eventually } from "./support/cluster.js";
+import { Script, type ScriptedSocket } from "./support/scripted.js";
+
+const CONFIRMED = '"status":"confirmed","result":1,"version":1';
+
+function latest(socket: ScriptedSocket) {
+  const frame = JSON.parse(socket.requests.at(-1) ?? "");
+  const [region, stream, ...numbers] = String(frame.idempotencyKey).split(".");
+  return { ...frame, region, stream, numbers: numbers.map(Number) };
+}
+
+describe("a player's client", { timeout: 60_000 }, () => {
+  test("numbers each actor's updates, with a floor that waits for the verdict", async (t) => {
+    const script = new Script(t);
+    const log = script.client.actor(MultiLog, "k");
+    const first = log.append("a");
+    const socket = await script.asked();
+    const opening = latest(socket);
+    socket.answer('"status":"tentative","result":1,"version":0,"receipt":"r"');
+    script.client.actor(SingleLog, "other").append("x").catch(() => {});
+    log.append("b").catch(() => {});
+    assert.deepEqual([opening.region, opening.numbers, opening.fresh], ["tern#4", [1, 1], true]);
+    assert.deepEqual(latest(socket).numbers, [2, 1]);
+
+    socket.emit("message", `{"id":${opening.id},${CONFIRMED}}`);
+    await first;
+    log.append("c").catch(() => {});
+
+    assert.deepEqual(latest(socket).numbers, [3, 2]);
+  });
+
+  test("repeats the same key on a new socket, and no longer calls it fresh", async (t) => {
+    const script = new Script(t);
+    script.client.actor(MultiLog, "k").append("a").catch(() => {});
+    const first = await script.asked();
+    Object.assign(script.greeting, { regionId: 9 });
+    first.emit("close");
+
+    const repeat = latest(await script.asked());
+
+    assert.deepEqual([repeat.idempotencyKey, repeat.fresh], [latest(first).idempotencyKey, undefined]);
+  });
+
+  test("leaves the stream of a key that is in doubt, so that it can still be asked after", async (t) => {
+    const script = new Script(t);
+    const log = script.client.actor(SingleLog, "k");
+    const failure = log.append("a").catch((it) => it);
+    (await script.asked()).emit("close");
+    const socket = await script.asked();
+    const doubted = latest(socket);
+    socket.answer('"status":"invalid","reason":"the token has expired"');
+    assert.ok((await failure) instanceof InDoubt);
+    assert.equal((await failure).idempotencyKey, doubted.idempotencyKey);
+
+    log.append("b").catch(() => {});
+
+    assert.notEqual(latest(socket).stream, doubted.stream);
+  });
+
+  test("gives a node of an earlier release random keys", async (t) => {
+    const script = new Script(t);
+    script.greeting = {};
+    script.client.actor(SingleLog, "k").append("a").catch(() => {});
+
+    const { idempotencyKey, fresh } = latest(await script.asked());
+
+    assert.match(idempotencyKey, /^[0-9a-f]{32}$/);
+    assert.equal(fresh, undefined);
+  });
+
+  test("renews its token on the open socket", async (t) => {
+    const tokens = ["first", "second"];
+    const script = new Script(t, { token: () => tokens.shift() ?? "" });
+    script.greeting.expiresInMs = 1000;
+
+    const { op, token } = latest(await script.asked());
+
+    assert.deepEqual([op, token, script.sockets.length], ["renew", "second", 1]);
+  });
+
+  test("gives up a node that froze while nothing was awaited", async (t) => {
+    const script = new Script(t, { silenceMs: 20 });
+
+    await eventually("a second socket", () => script.sockets.length > 1);
+
+    assert.equal(script.sockets[0]?.closed, true);
+  });
+});
