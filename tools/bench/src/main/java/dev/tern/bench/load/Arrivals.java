@@ -62,7 +62,8 @@ final class Arrivals {
 
   private void visit(LoginEvent visit, FaultState situation) {
     GeneratorShare part = stage.part();
-    int itsLane = nextVisit % lanes;
+    int itsLane =
+        (stage.world().workload().sockets() == null ? nextVisit : visit.session()) % lanes;
     if (visit.region() == region && itsLane == lane) {
       composer.visit(visit, situation);
     } else if (visit.login()

@@ -26,6 +26,7 @@ import java.util.stream.Collectors;
 final class CallFactory {
   private static final int VISIT_BYTES = 64;
   private static final int ANY_SESSION = 0;
+  private static final int MOST_DRAWS = 1024;
 
   private final LoadClient lane;
   private final WorkloadModel world;
@@ -46,8 +47,7 @@ final class CallFactory {
   void call(int opIndex, double scheduledMs, FaultState situation, RandomGenerator random) {
     Op op = world.workload().ops().get(opIndex);
     int timeMs = (int) scheduledMs;
-    int session =
-        mindsCaller(op) ? world.sessions().draw(lane.region(), timeMs, random) : ANY_SESSION;
+    int session = mindsCaller(op) ? drawCaller(timeMs, random) : ANY_SESSION;
     Draft draft =
         new Draft(
             session,
@@ -65,9 +65,9 @@ final class CallFactory {
     if (!draft.allKeyed) {
       lane.forgo(entry, "the match's host region has never answered");
     } else if (draft.nested) {
-      lane.send(entry, step.request(), new RelayedCall(lane, entry, draft.traces));
+      lane.send(entry, session, step.request(), new RelayedCall(lane, entry, draft.traces));
     } else {
-      lane.send(entry, step.request(), new Call(entry, draft.traces.getFirst()));
+      lane.send(entry, session, step.request(), new Call(entry, draft.traces.getFirst()));
     }
   }
 
@@ -88,8 +88,18 @@ final class CallFactory {
         entry(op, visit.atMs(), itinerary, lane.stage().rulebook().logoutDeadlineMs());
     lane.send(
         entry,
+        visit.session(),
         request,
         new Call(entry, new CallObserver(lane, player, id, BenchState.NO_CLAIM, false)));
+  }
+
+  /** If the lane has hardly any of the region's sockets, another's session opens a second. */
+  private int drawCaller(int timeMs, RandomGenerator random) {
+    int session = world.sessions().draw(lane.region(), timeMs, random);
+    for (int draws = 1; draws < MOST_DRAWS && !lane.carries(session); draws++) {
+      session = world.sessions().draw(lane.region(), timeMs, random);
+    }
+    return session;
   }
 
   /**
@@ -100,6 +110,7 @@ final class CallFactory {
     return choice == Op.Choice.OWN
         || choice == Op.Choice.ROSTER
         || !op.then().isEmpty()
+        || world.workload().sockets() != null
         || world.sessions().hasDoubleLogins();
   }
 

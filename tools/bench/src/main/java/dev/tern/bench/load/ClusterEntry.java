@@ -1,5 +1,6 @@
 package dev.tern.bench.load;
 
+import dev.tern.bench.players.PlayerEntry;
 import dev.tern.client.TernClient;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.cluster.Routes;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The way into a cluster.
@@ -17,22 +19,24 @@ import java.util.function.UnaryOperator;
  * @param seeds a region's nodes, or none while it has none
  * @param linger the least time between two rounds of a client's sending
  * @param credentials gives a client whatever the cluster asks of it
+ * @param players null unless the sessions are real players
  */
 public record ClusterEntry(
     IntFunction<List<Address>> seeds,
     Eviction eviction,
     Duration linger,
-    UnaryOperator<TernClient.Builder> credentials) {
+    UnaryOperator<TernClient.Builder> credentials,
+    @Nullable PlayerEntry players) {
 
   /** For a client whose caller keeps the pace itself, and whose calls should not wait twice. */
   ClusterEntry withoutLinger() {
-    return new ClusterEntry(seeds, eviction, Duration.ZERO, credentials);
+    return new ClusterEntry(seeds, eviction, Duration.ZERO, credentials, players);
   }
 
   /** For a client that does not follow its region's routes as they are. */
   ClusterEntry routedBy(UnaryOperator<Routes> routing) {
     return new ClusterEntry(
-        seeds, eviction, linger, client -> credentials.apply(client).routing(routing));
+        seeds, eviction, linger, client -> credentials.apply(client).routing(routing), players);
   }
 
   /** Has a region's nodes drop their idle actors from memory. */

@@ -21,9 +21,12 @@ public final class Generator implements AutoCloseable {
   /** Fewer lanes make fuller messages, but a lane must never be too busy to keep its schedule. */
   private static final int CALLS_PER_LANE_S = 60_000;
 
+  private static final int SOCKET_CALLS_PER_LANE_S = 8000;
+
   private static final int MOST_LANES = 64;
   private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(3);
   private static final int REDIAL_MS = 500;
+  private static final int LAST_PUSH_MS = 1000;
 
   private final GeneratorContext stage;
   private final ClusterEntry site;
@@ -59,6 +62,7 @@ public final class Generator implements AutoCloseable {
    */
   public void start(RunClock clock, int lanesARegion) {
     GeneratorShare part = stage.part();
+    int callsPerLaneS = site.players() == null ? CALLS_PER_LANE_S : SOCKET_CALLS_PER_LANE_S;
     for (int region = 0; region < stage.world().workload().regions().size(); region++) {
       if (!part.regions().contains(region)) {
         dial(region, CallerSettings.defaults(), _ -> {}, clock);
@@ -68,7 +72,7 @@ public final class Generator implements AutoCloseable {
           Math.clamp(
               lanesARegion > 0
                   ? lanesARegion
-                  : (long) Math.ceil(stage.world().peakRate(region) / part.of() / CALLS_PER_LANE_S),
+                  : (long) Math.ceil(stage.world().peakRate(region) / part.of() / callsPerLaneS),
               1,
               MOST_LANES);
       for (int i = 0; i < count; i++) {
@@ -78,13 +82,27 @@ public final class Generator implements AutoCloseable {
                 region,
                 i * part.of() + part.index(),
                 count * part.of(),
-                Math.max(1, (int) site.linger().toMillis()),
+                site.players() == null ? Math.max(1, (int) site.linger().toMillis()) : 1,
                 clock,
-                checker.feed());
+                checker.feed(),
+                site.players());
         lanes.add(lane);
         dial(region, lane.settings(), lane::start, clock);
       }
     }
+  }
+
+  /** How long before the clock reaches 0 the generator needs for its players to connect. */
+  public static Duration timeForPlayers(WorkloadModel world) {
+    long players = world.scale().count(world.workload().sessions().onlineAtStart());
+    return world.workload().sockets() == null
+        ? Duration.ZERO
+        : Duration.ofSeconds(players / SessionSockets.JOINING_A_SECOND + 2);
+  }
+
+  /** How many real players are connected and watching. */
+  public int playersWatching() {
+    return lanes.stream().mapToInt(LoadClient::playersWatching).sum();
   }
 
   /** Whether every call has been made and has had its last answer. */
@@ -107,6 +125,10 @@ public final class Generator implements AutoCloseable {
     dialling = false;
     for (Thread dialler : diallers) {
       dialler.join();
+    }
+    if (site.players() != null) {
+      // A lane may have found its watches up to date just before another's last update.
+      Thread.sleep(LAST_PUSH_MS);
     }
     lanes.forEach(LoadClient::stop);
     return lanes.stream().map(it -> it.scorecard().tally()).toList();

@@ -5,15 +5,19 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.bench.check.Checker;
 import dev.tern.bench.check.Observation;
+import dev.tern.bench.players.PlayerClient;
+import dev.tern.bench.players.PlayerEntry;
 import dev.tern.bench.score.TallyRecorder;
 import dev.tern.bench.workload.Workload;
 import dev.tern.client.TernClient;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import dev.tern.transport.Endpoint;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +47,9 @@ final class LoadClient {
   private final VisibilityProbes probes;
   private final ReceiptPoller inquiries;
   private final Arrivals arrivals;
+  private final IntPredicate ownSessions;
+  private final @Nullable PlayerEntry players;
+  private volatile @Nullable SessionSockets sockets;
   private volatile @Nullable TernClient client;
   private volatile @Nullable RuntimeException failure;
   private volatile boolean drained;
@@ -61,7 +68,10 @@ final class LoadClient {
       int lanes,
       int roundMs,
       RunClock clock,
-      Checker.Feed feed) {
+      Checker.Feed feed,
+      @Nullable PlayerEntry players) {
+    this.players = players;
+    this.ownSessions = session -> players == null || session % lanes == lane;
     this.roundMs = roundMs;
     this.stage = stage;
     this.region = region;
@@ -95,7 +105,26 @@ final class LoadClient {
   void start(TernClient connected) {
     connectedMs = clock.nowMs();
     client = connected;
+    connected.loop().execute(this::connectPlayers);
     connected.loop().execute(this::turn);
+  }
+
+  private void connectPlayers() {
+    if (players != null) {
+      var around =
+          new PlayerClient.Surroundings(
+              (Endpoint) loop(), players, region, this::attemptEnded, this::fail);
+      sockets = new SessionSockets(this, around, ownSessions);
+    }
+  }
+
+  /** Whether this lane makes a session's calls. Only a socket ties a session to one lane. */
+  boolean carries(int session) {
+    return ownSessions.test(session);
+  }
+
+  int playersWatching() {
+    return sockets instanceof SessionSockets it ? it.watching() : 0;
   }
 
   /** Whether every call has been made and has had its last answer. */
@@ -110,6 +139,9 @@ final class LoadClient {
       play(stage.world().timeline().endMs());
     } else {
       CompletableFuture.runAsync(inquiries::abandonAll, mine.loop()::execute).join();
+      if (sockets instanceof SessionSockets it) {
+        CompletableFuture.runAsync(it::close, mine.loop()::execute).join();
+      }
       mine.close();
     }
     if (failure != null) {
@@ -122,14 +154,18 @@ final class LoadClient {
     feed.flush();
   }
 
-  void send(TallyRecorder.Entry entry, Request request, Consumer<Answer> call) {
+  void send(TallyRecorder.Entry entry, int session, Request request, Consumer<Answer> call) {
     if (entry.scheduledMs() < connectedMs) {
       forgo(entry, "the caller's region did not serve yet");
       return;
     }
     scorecard.offered(entry, clock.nowMs() - entry.scheduledMs());
     opened();
-    Objects.requireNonNull(client).caller().call(request, call);
+    if (sockets instanceof SessionSockets it) {
+      it.call(session, request, call);
+    } else {
+      Objects.requireNonNull(client).caller().call(request, call);
+    }
   }
 
   /** Counts a call that could not be sent as failed. */
@@ -203,7 +239,8 @@ final class LoadClient {
       flushedMs = nowMs;
       feed.flush();
     }
-    drained = nextMs == endMs && open == 0;
+    drained =
+        nextMs == endMs && open == 0 && (!(sockets instanceof SessionSockets it) || it.upToDate());
     double waitMs = nextMs == endMs ? FLUSH_EVERY_MS : nextMs + roundMs - clock.nowMs();
     loop().schedule((long) (Math.max(0, waitMs) * 1e6), this::turn);
   }

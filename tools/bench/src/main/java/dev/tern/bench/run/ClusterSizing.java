@@ -118,10 +118,13 @@ public final class ClusterSizing {
         .jvmOptions(jvmOptions(world))
         .apps(List.of(ClusterSpec.appOf(BenchState.class)))
         .settings(
-            options.defaults()
-                ? Tuning.untuned(options.settings())
-                : Tuning.onOneMachine(workload, options.settings()))
-        .secured(options.secured())
+            PlayerSetup.settings(
+                world,
+                this::nodes,
+                options.defaults()
+                    ? Tuning.untuned(options.settings())
+                    : Tuning.onOneMachine(workload, options.settings())))
+        .secured(options.secured() || workload.sockets() != null)
         .faultShim(true)
         .attached(true)
         .syncDelay(FaultInjector.delay(workload.storage().syncMs()))

@@ -6,6 +6,7 @@ import dev.tern.bench.explain.StallEvidence;
 import dev.tern.bench.load.ActorKeys;
 import dev.tern.bench.load.ActorPreloader;
 import dev.tern.bench.load.ClusterEntry;
+import dev.tern.bench.load.Generator;
 import dev.tern.bench.load.GeneratorShare;
 import dev.tern.bench.load.RunClock;
 import dev.tern.bench.report.BenchReport;
@@ -128,14 +129,17 @@ public final class LocalRun {
             region -> nodesOf(region, LocalNode::address),
             region -> nodesOf(region, LocalNode::name).forEach(cluster::evictIdle),
             options.linger(),
-            this::authorize);
+            this::authorize,
+            PlayerSetup.entry(world.workload(), cluster));
     UsageMeter meter = new UsageMeter(this::watchNodes);
     try (Checker checker = TimedRun.checker(world.workload(), roll, true);
         TimedRun drive = new TimedRun(world, roll, part, site, checker, say)) {
       ActorPreloader census = new ActorPreloader(world, roll, part, site, checker, say);
       load(census);
       Map<String, Long> wanBefore = wanBytes();
-      RunClock clock = RunClock.startingAt(Instant.now().plus(TIME_TO_CONNECT));
+      RunClock clock =
+          RunClock.startingAt(
+              Instant.now().plus(TIME_TO_CONNECT).plus(Generator.timeForPlayers(world)));
       List<Tally> tallies = underFaults(drive, meter, clock);
       Map<String, Long> wan = wanBytes();
       wan.replaceAll((link, bytes) -> bytes - wanBefore.getOrDefault(link, 0L));
@@ -315,7 +319,10 @@ public final class LocalRun {
             + Runtime.getRuntime().availableProcessors()
             + " cores and one disk with the generator");
     notes.add("nodes were given " + spec.jvmOptions() + " and " + spec.settings());
-    notes.add("clients sent their calls in rounds of " + options.linger().toNanos() / 1000 + " us");
+    notes.add(
+        world.workload().sockets() == null
+            ? "clients sent their calls in rounds of " + options.linger().toNanos() / 1000 + " us"
+            : "each session was a WebSocket over TLS, with a token and a watch; calls left once a millisecond");
     notes.add(
         "approximated: power loss freezes a process and undoes its unsynced writes; clock steps and isolation act inside the process");
     if (spec.regions().size() > 1) {

@@ -45,7 +45,12 @@ public final class RemoteRun {
       Workload workload, Scale scale, ServerList fleet, Duration linger, Consumer<String> say) {
     this.world = new WorkloadModel(workload, scale);
     this.roll = new ActorKeys(world);
-    this.site = new ClusterEntry(fleet::seeds, fleet::evictIdle, linger, UnaryOperator.identity());
+    if (world.workload().sockets() != null) {
+      throw new BadWorkload(
+          "a workload with [sockets] runs on one machine only; remove that table");
+    }
+    this.site =
+        new ClusterEntry(fleet::seeds, fleet::evictIdle, linger, UnaryOperator.identity(), null);
     this.fleet = fleet;
     this.say = say;
   }

@@ -144,13 +144,16 @@ final class TimedRun implements AutoCloseable {
     say.accept(
         String.format(
             Locale.ROOT,
-            "%4d s  %-10s %,9.0f calls/s  %6.2f%% succeeded  %6.2f%% on time  %d violations",
+            "%4d s  %-10s %,9.0f calls/s  %6.2f%% succeeded  %6.2f%% on time  %d violations%s",
             until,
             world.timeline().phaseAt(from * 1000).name(),
             offered / (until - from),
             100 * sum(TallyKind.SUCCEEDED, from, until) / offered,
             100 * sum(TallyKind.ON_TIME, from, until) / offered,
-            checker.violationsSoFar()));
+            checker.violationsSoFar(),
+            world.workload().sockets() == null
+                ? ""
+                : "  " + generator.playersWatching() + " sockets"));
   }
 
   private double sum(TallyKind counter, int from, int until) {

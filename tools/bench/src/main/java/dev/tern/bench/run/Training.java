@@ -126,7 +126,8 @@ public final class Training {
             region -> cluster.seeds(regions.get(region)),
             _ -> cluster.evictIdle(RECORDED),
             LINGER,
-            it -> it);
+            it -> it,
+            null);
     try (Checker checker = TimedRun.checker(world.workload(), keys, true);
         TimedRun load = new TimedRun(world, keys, whole, entry, checker, _ -> {});
         ExecutorService beside = Executors.newCachedThreadPool()) {

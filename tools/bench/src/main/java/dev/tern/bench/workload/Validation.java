@@ -46,6 +46,9 @@ final class Validation {
     workload.phases().forEach(this::phase);
     faults();
     pass(workload.pass());
+    require(
+        workload.sockets() == null || workload.sockets().tokenLifeS() >= 10,
+        "sockets.token_life_s: must be at least 10");
     if (!problems.isEmpty()) {
       throw new BadWorkload(String.join("\n", problems));
     }

@@ -2,6 +2,7 @@ package dev.tern.bench.workload;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A workload file, field for field and before scaling. docs/bench.md says what each one means. */
 public record Workload(
@@ -19,7 +20,8 @@ public record Workload(
     List<Op> ops,
     List<Phase> phases,
     List<Fault> faults,
-    Pass pass) {
+    Pass pass,
+    @Nullable PlayerSockets sockets) {
 
   /** The scales that the file's author suggests. */
   public record SuggestedScale(double oneMachine, double cluster) {}
@@ -70,6 +72,9 @@ public record Workload(
       double activitySigma,
       double roamShare,
       double doubleLoginShare) {}
+
+  /** The one table that may be left out. With it, each session is a real player's WebSocket. */
+  public record PlayerSockets(int tokenLifeS) {}
 
   /** How sessions gather in matches, and players in guilds. */
   public record Groups(
@@ -152,6 +157,6 @@ public record Workload(
   public Workload withSeed(long other) {
     return new Workload(
         schema, name, other, scale, topology, storage, kinds, hot, sessions, groups, client, ops,
-        phases, faults, pass);
+        phases, faults, pass, sockets);
   }
 }

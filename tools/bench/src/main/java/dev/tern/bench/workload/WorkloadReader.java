@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,7 +48,9 @@ public final class WorkloadReader {
   public static Workload parse(String toml) {
     Workload workload;
     try {
-      workload = STRICT.readValue(toml, Workload.class);
+      ObjectNode tables = (ObjectNode) STRICT.readTree(toml);
+      tables.putIfAbsent("sockets", tables.nullNode());
+      workload = STRICT.treeToValue(tables, Workload.class);
     } catch (JsonMappingException e) {
       throw new BadWorkload(path(e) + ": " + explain(e));
     } catch (JsonProcessingException e) {

@@ -5,4 +5,5 @@ package dev.tern.bench.world;
  *
  * @param doubleLogin one of a pair of logins by one player from two regions
  */
-public record LoginEvent(int atMs, int player, int region, boolean login, boolean doubleLogin) {}
+public record LoginEvent(
+    int atMs, int session, int player, int region, boolean login, boolean doubleLogin) {}

@@ -182,7 +182,7 @@ final class SessionPlanner {
   }
 
   private void logIn(int player, int region, boolean doubleLogin) {
-    visits.add(new LoginEvent(nowMs, player, region, true, doubleLogin));
+    visits.add(new LoginEvent(nowMs, sessions.size(), player, region, true, doubleLogin));
     int startMs = nowMs + FIRST_CALL_AFTER_MS;
     int session =
         sessions.add(
@@ -206,7 +206,7 @@ final class SessionPlanner {
       } else if (sessions.isCalling(session, nowMs)) {
         visits.add(
             new LoginEvent(
-                nowMs, sessions.player(session), sessions.region(session), false, false));
+                nowMs, session, sessions.player(session), sessions.region(session), false, false));
         goOffline(session);
         return;
       } else {

@@ -101,19 +101,19 @@ public final class Sessions {
     return !doubled.isEmpty();
   }
 
-  int size() {
+  public int size() {
     return players.size();
   }
 
-  int region(int session) {
+  public int region(int session) {
     return regions.getInt(session);
   }
 
-  boolean hasEnded(int session, int timeMs) {
+  public boolean hasEnded(int session, int timeMs) {
     return endsMs.getInt(session) <= timeMs;
   }
 
-  boolean isCalling(int session, int timeMs) {
+  public boolean isCalling(int session, int timeMs) {
     return startsMs.getInt(session) <= timeMs && !hasEnded(session, timeMs);
   }
 }
