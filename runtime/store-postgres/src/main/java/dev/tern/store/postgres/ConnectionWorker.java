@@ -10,6 +10,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +40,7 @@ final class ConnectionWorker<Q, A> implements AutoCloseable {
   private final Thread thread;
   private @Nullable Connection connection;
   private String lastTrouble = "";
+  private int lastPid;
 
   ConnectionWorker(String name, Supplier<@Nullable PostgresDatabase> database, Work<Q, A> work) {
     this.database = database;
@@ -107,7 +109,8 @@ final class ConnectionWorker<Q, A> implements AutoCloseable {
         if (!(database.get() instanceof PostgresDatabase known)) {
           throw new SQLException("this node does not know its region's store yet");
         }
-        connection = known.connect();
+        connection = known.connect(lastPid);
+        lastPid = connection.unwrap(PGConnection.class).getBackendPID();
       }
       work.serve(connection, round);
       lastTrouble = "";

@@ -11,8 +11,12 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
+import java.util.stream.IntStream;
 import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+import org.postgresql.jdbcurlresolver.PgPassParser;
 
 /**
  * Where one region's tables are.
@@ -33,6 +37,9 @@ public record PostgresDatabase(String url, String schema, String identity) {
 
   /** Seconds of silence after which a server is given up, and the URL is tried afresh. */
   private static final String SILENCE_S = "10";
+
+  /** Less than that, so that no process waits for a lock once its client has gone. */
+  private static final int LOCK_WAIT_S = 9;
 
   /** PostgreSQL cuts a longer one short, and two regions could then have the same. */
   private static final int LONGEST_NAME = 63;
@@ -108,8 +115,14 @@ public record PostgresDatabase(String url, String schema, String identity) {
         && value(sql, "SELECT id FROM identity").equals(identity);
   }
 
-  /** A connection to exactly this store, whose commits are durable. */
-  Connection connect() throws SQLException {
+  /**
+   * A connection to exactly this store, whose commits are durable.
+   *
+   * @param replacedPid the server's process for the connection that this one replaces, or 0. One
+   *     that waits for a standby never notices that its client has gone. So it gets no successor,
+   *     or those would use up the server's connections.
+   */
+  Connection connect(int replacedPid) throws SQLException {
     Connection connection = dial(url, schema);
     try (Statement sql = connection.createStatement()) {
       require(
@@ -119,6 +132,14 @@ public record PostgresDatabase(String url, String schema, String identity) {
           value(sql, "SELECT pg_is_in_recovery()").equals("f"),
           "the server is a standby, which may be behind; name the primary");
       require(value(sql, "SHOW fsync").equals("on"), "the server has fsync off; turn it on");
+      require(
+          value(
+                  sql,
+                  "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND pid = "
+                      + replacedPid)
+              .equals("0"),
+          "an earlier commit still waits for a synchronous standby; bring one back");
+      sql.execute("SET lock_timeout = '" + LOCK_WAIT_S + "s'");
       // Set even if it is right, or the session would follow the server when that is lowered.
       boolean applies = value(sql, "SHOW synchronous_commit").equals("remote_apply");
       sql.execute("SET synchronous_commit = " + (applies ? "remote_apply" : "on"));
@@ -142,6 +163,7 @@ public record PostgresDatabase(String url, String schema, String identity) {
     options.setProperty("connectTimeout", "2");
     options.setProperty("socketTimeout", SILENCE_S);
     options.setProperty("targetServerType", "primary");
+    passwordOfAHost(url).ifPresent(it -> options.setProperty("password", it));
     Connection connection = new Driver().connect(url, options);
     require(connection != null, "the URL must start with jdbc:postgresql:");
     // Not as an option of the driver's, which the URL would override for all regions alike.
@@ -152,6 +174,22 @@ public record PostgresDatabase(String url, String schema, String identity) {
       connection.close();
       throw e;
     }
+  }
+
+  /** The driver looks in .pgpass for all of a URL's hosts as one name, where psql tries each. */
+  private static Optional<String> passwordOfAHost(String url) {
+    Properties parts = Driver.parseURL(url, null);
+    if (parts == null || PGProperty.PASSWORD.getOrDefault(parts) != null) {
+      return Optional.empty();
+    }
+    String[] hosts = parts.getProperty(PGProperty.PG_HOST.getName()).split(",", -1);
+    String[] ports = parts.getProperty(PGProperty.PG_PORT.getName()).split(",", -1);
+    String database = PGProperty.PG_DBNAME.getOrDefault(parts);
+    String user = PGProperty.USER.getOrDefault(parts);
+    return IntStream.range(0, Math.min(hosts.length, ports.length))
+        .mapToObj(it -> PgPassParser.getPassword(hosts[it], ports[it], database, user))
+        .filter(Objects::nonNull)
+        .findFirst();
   }
 
   private static String quoted(String name) {

@@ -20,7 +20,7 @@ public final class StoppedDatabase implements StoppedStore {
 
   public StoppedDatabase(PostgresDatabase database) {
     try {
-      connection = database.connect();
+      connection = database.connect(0);
       connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
       connection.setAutoCommit(false);
     } catch (SQLException e) {

@@ -13,6 +13,8 @@ import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
 import dev.tern.transport.TransportSettings;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +23,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What was checked when a connection was made must hold for as long as it is used. */
 final class PostgresOpenConnectionsIT {
@@ -124,6 +127,48 @@ final class PostgresOpenConnectionsIT {
     try (PostgresStore store = open()) {
       assertThat(fence(store, 1)).isInstanceOf(Result.Ok.class);
       assertThat(commit(store, 1, "1")).isInstanceOf(Result.Ok.class);
+    }
+  }
+
+  @Test
+  void aCommitThatWaitsForAnAbsentStandbyIsNotJoinedByMore() throws SQLException {
+    try (PostgresStore store = open()) {
+      fence(store, 1);
+      server.execute("ALTER SYSTEM SET synchronous_standby_names = 'absent'");
+      server.crash();
+      server.start();
+
+      Patience.until(
+          "the refusal of a second connection",
+          () -> commit(store, 1, "1").toString(),
+          it -> it.contains("synchronous standby"));
+
+      assertThat(
+              server.execute(
+                  "SELECT FROM pg_stat_activity WHERE application_name = 'tern' AND state = 'active'"))
+          .isOne();
+      server.execute("ALTER SYSTEM SET synchronous_standby_names = ''");
+      server.execute("SELECT pg_reload_conf()");
+      Patience.until("a commit", () -> commit(store, 1, "1"), Result.Ok.class::isInstance);
+    }
+  }
+
+  @Test
+  void aUrlOfTwoHostsFindsItsPasswordUnderEither(@TempDir Path home)
+      throws IOException, SQLException {
+    server.execute("CREATE ROLE game SUPERUSER LOGIN PASSWORD 'lantern'");
+    server.askPasswordOf("game");
+    server.crash();
+    server.start();
+    String url =
+        server.url().replaceFirst("127.0.0.1:(\\d+)", "$0,localhost:$1").replace("=tern", "=game");
+    Path passwords =
+        Files.writeString(home.resolve("pgpass"), "localhost:*:postgres:game:lantern\n");
+    System.setProperty("org.postgresql.pgpassfile", passwords.toString());
+    try {
+      assertThat(PostgresDatabase.provision(url, "oregon", 1).holdsStore()).isTrue();
+    } finally {
+      System.clearProperty("org.postgresql.pgpassfile");
     }
   }
 

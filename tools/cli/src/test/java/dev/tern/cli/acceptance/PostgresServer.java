@@ -41,6 +41,13 @@ final class PostgresServer implements AutoCloseable {
     run("pg_ctl", "start", "--pgdata=data", "--log=log", "--options=" + options);
   }
 
+  /** From the next start on, this user must give its password. */
+  void askPasswordOf(String user) throws IOException {
+    Path rules = folder.resolve("data/pg_hba.conf");
+    Files.writeString(
+        rules, "host all " + user + " 127.0.0.1/32 scram-sha-256\n" + Files.readString(rules));
+  }
+
   /** Ends every process at once, with no checkpoint. The next start recovers from the log. */
   void crash() {
     run("pg_ctl", "stop", "--pgdata=data", "--mode=immediate");
