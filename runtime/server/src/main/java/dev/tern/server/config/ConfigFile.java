@@ -9,18 +9,29 @@ import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A node's configuration as a TOML file. Relative paths in it start at the file's folder. */
 public final class ConfigFile {
+  private static final Pattern VARIABLE = Pattern.compile("\\$\\{env:(\\w+)}");
+
   private ConfigFile() {}
 
   /** Reads and checks a file, or throws {@link BadConfig}. */
   public static NodeConfig read(Path file) {
+    return read(file, System.getenv());
+  }
+
+  /** The same. In a string, {@code ${env:NAME}} stands for one of these variables. */
+  public static NodeConfig read(Path file, Map<String, String> environment) {
     try {
-      Map<?, ?> settings = new TomlMapper().readValue(Files.readString(file), Map.class);
+      Map<?, ?> written = new TomlMapper().readValue(Files.readString(file), Map.class);
+      Map<?, ?> settings = (Map<?, ?>) expanded(written, environment);
       return NodeConfig.of(settings, folderOf(file));
     } catch (JsonProcessingException e) {
       JsonLocation at = e.getLocation();
@@ -54,6 +65,29 @@ public final class ConfigFile {
         });
     Files.writeString(file, String.join("", tables.values()));
     return config;
+  }
+
+  private static Object expanded(Object value, Map<String, String> environment) {
+    return switch (value) {
+      case String text ->
+          VARIABLE
+              .matcher(text)
+              .replaceAll(it -> Matcher.quoteReplacement(variable(it.group(1), environment)));
+      case List<?> items -> items.stream().map(it -> expanded(it, environment)).toList();
+      case Map<?, ?> fields -> {
+        Map<Object, Object> all = new LinkedHashMap<>();
+        fields.forEach((name, it) -> all.put(name, expanded(it, environment)));
+        yield all;
+      }
+      default -> value;
+    };
+  }
+
+  private static String variable(String name, Map<String, String> environment) {
+    if (environment.get(name) instanceof String value) {
+      return value;
+    }
+    throw new BadConfig("the environment has no variable " + name + "; set it");
   }
 
   private static Path folderOf(Path file) {
