@@ -17,6 +17,6 @@ USER 10001
 VOLUME /var/lib/tern
 # Nodes and Java clients; HTTP.
 EXPOSE 7100 7101
-# The launcher execs the JVM, so SIGTERM reaches the node. Allow it 45 s to hand over.
+# The launcher execs the JVM, so SIGTERM reaches the node. Allow it 60 s to hand over.
 ENTRYPOINT ["/opt/tern/bin/tern"]
 CMD ["node", "--config", "/etc/tern/node.toml"]

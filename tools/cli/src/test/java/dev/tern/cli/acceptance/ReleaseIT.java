@@ -1,6 +1,7 @@
 package dev.tern.cli.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.core.Formats;
 import dev.tern.local.ClusterSpec;
@@ -13,6 +14,8 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -73,14 +76,14 @@ class ReleaseIT {
   }
 
   @Test
-  void theKubernetesExamplesConfigurationIsValidForEachPod() throws IOException {
-    String template = Files.readString(Path.of("../..", "deploy", "kubernetes", "node.toml"));
-    for (String pod : Patience.keys("virginia", 3)) {
-      assertThat(
-              ConfigFile.read(Files.writeString(folder.resolve(pod), template.replace("POD", pod)))
-                  .name())
-          .isEqualTo(pod);
+  void theKubernetesExamplesConfigurationIsValidForEachPod() {
+    Path file = Path.of("../..", "deploy", "kubernetes", "node.toml");
+    for (String zone : List.of("a", "b", "c")) {
+      for (String pod : Patience.keys("virginia-" + zone, 2)) {
+        assertThat(ConfigFile.read(file, Map.of("POD", pod, "ZONE", zone)).name()).isEqualTo(pod);
+      }
     }
+    assertThatThrownBy(() -> ConfigFile.read(file, Map.of())).hasMessageContaining("POD");
   }
 
   private String run(int exitCode, String... words) throws IOException, InterruptedException {
