@@ -69,3 +69,17 @@ tests:
           - { labels: '{alertname="TernStuckTasks"}', value: 1 }
           - { labels: '{alertname="TernRegionLost"}', value: 1 }
           - { labels: '{alertname="TernRegionLeavingSlowly"}', value: 1 }
+
+  - name: a group's replicas are all down, and another region leads the directory
+    interval: 1m
+    input_series:
+      - { series: 'tern_replica_leading{region="a",group="1"}', values: 1x5 stale }
+      - { series: 'tern_replica_leading{region="b",group="1"}', values: 1x5 stale }
+      - { series: 'tern_region_standing{region="a",name="b",standing="left"}', values: 1x20 }
+      - { series: 'tern_replica_leading{region="a",group="directory"}', values: 0x20 }
+      - { series: 'tern_replica_members{region="a",group="directory"}', values: 3x20 }
+    promql_expr_test:
+      - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="TernStoreHasNoLeader",region="a"}', value: 1 }

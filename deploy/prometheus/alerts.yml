@@ -21,14 +21,25 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "No host in {{ $labels.region }} hears from {{ $labels.peer_region }}" }
 
+      # A group whose replicas are all down has no series, so this goes by those of the last hour.
       - alert: TernStoreHasNoLeader
-        expr: max by (region, group) (tern_replica_leading{group!="directory"}) == 0
+        expr: >-
+          max by (region, group) (max_over_time(tern_replica_leading{group!="directory"}[1h]))
+          unless max by (region, group) (tern_replica_leading) == 1
+          unless on (region) label_replace(
+            tern_region_standing{standing=~"left|recovered"}
+            unless on (name) tern_region_standing{standing!~"left|recovered"},
+          "region", "$1", "name", "(.+)")
         for: 30s
         labels: { severity: critical }
         annotations: { summary: "Group {{ $labels.group }} in {{ $labels.region }} has no leader" }
 
+      # Only a Prometheus that scrapes all of the directory's replicas can tell.
       - alert: TernDirectoryHasNoLeader
-        expr: max(tern_replica_leading{group="directory"}) == 0
+        expr: >-
+          max(tern_replica_leading{group="directory"}) == 0
+          unless count(max_over_time(tern_replica_leading{group="directory"}[1d]))
+          < max(tern_replica_members{group="directory"})
         for: 2m
         labels: { severity: critical }
         annotations: { summary: "The directory has no leader" }
