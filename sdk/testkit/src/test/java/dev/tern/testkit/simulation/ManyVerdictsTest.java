@@ -204,6 +204,7 @@ final class ManyVerdictsTest {
 
   @Test
   void aCopyTurnsNewClientsAwayBeforeItsHeaderOutgrowsABatch() {
+    scenario.restartEastWithoutPages();
     List<Answer> heard = new ArrayList<>();
     for (int client = 1; client <= 101_000; client++) {
       scenario.inEast.caller().call(update, CallId.numbered(client, 1), 0, heard::add);

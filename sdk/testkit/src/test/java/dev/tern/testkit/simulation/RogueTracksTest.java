@@ -154,6 +154,7 @@ final class RogueTracksTest {
   }
 
   private void swellHeader() {
+    scenario.restartEastWithoutPages();
     for (int client = 1; client <= 15_000; client++) {
       scenario.inEast.caller().call(DOOMED, CallId.numbered(client, 1), 0, _ -> {});
       scenario.world.runForMs(client % 1000 == 0 ? 20 : 0);

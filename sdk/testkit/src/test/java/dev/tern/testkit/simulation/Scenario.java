@@ -10,6 +10,7 @@ import dev.tern.api.spi.TypedMethod;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.shard.HostThresholds;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
@@ -135,6 +136,14 @@ final class Scenario {
         }
       }
     }
+  }
+
+  /** Restarts the east with copies that keep all in their headers, as when their pages are full. */
+  void restartEastWithoutPages() {
+    cluster.useThresholds(HostThresholds.DEFAULTS.withOffloadedUpdates(1 << 30));
+    east.nodes().forEach(SimNode::crash);
+    east.nodes().forEach(SimNode::start);
+    world.runForMs(5000);
   }
 
   void partition() {
