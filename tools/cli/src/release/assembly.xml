@@ -22,6 +22,8 @@
         <include>LICENSE</include>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
+        <include>clients/csharp/Directory.Build.props</include>
+        <include>clients/csharp/src/**</include>
         <include>deploy/**</include>
         <include>docs/**</include>
       </includes>

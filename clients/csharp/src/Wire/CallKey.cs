@@ -1,0 +1,88 @@
+#nullable enable
+using System;
+using Tern.Json;
+
+namespace Tern.Wire
+{
+    /// <summary>The idempotency key of an update or a task, and its date.</summary>
+    internal sealed class CallKey
+    {
+        /// <summary>Less than an outcome is promised to be kept, or a late retry would be taken for a new call.</summary>
+        private const long RepeatWithinMs = 14 * 60_000;
+
+        /// <summary>A key that was given may already be 15 minutes old, and outcomes are kept for 20.</summary>
+        private const long GivenKeyWithinMs = 3 * 60_000;
+        private const long KeyLastsMs = 15 * 60_000;
+
+        private readonly Session _session;
+        private readonly string _actor;
+        private readonly bool _given;
+        private readonly bool _mayBeNumbered;
+        private readonly Moment _made;
+
+        /// <summary>When the first attempt left that may have been applied.</summary>
+        private Moment _sent;
+        private long? _dateMs;
+        private KeyStream? _stream;
+        private long _number;
+        private long _regionId;
+
+        public CallKey(Session session, string actor, string? given, bool mayBeNumbered)
+        {
+            (_session, _actor, _given, _mayBeNumbered, Text) = (session, actor, given != null, mayBeNumbered, given);
+            _made = _sent = new Moment(session.Platform);
+        }
+
+        /// <summary>Unless the application gave it, it is made for the first attempt.</summary>
+        public string? Text { get; private set; }
+
+        public bool EndedInDoubtBefore => _given && _session.Doubted.Find(Name);
+
+        private string Name => $"{_actor}\n{Text}";
+
+        public bool MayBeForgotten(bool doubtful) => _given ? _made.AgoMs > GivenKeyWithinMs : doubtful && _sent.AgoMs > RepeatWithinMs;
+
+        /// <summary>What an attempt adds to its frame. Once an earlier one may have been applied, that stays the same.</summary>
+        public JsonWriter ForAttempt(ConnectedNode node, bool doubtful)
+        {
+            var more = new JsonWriter();
+            long? nowMs = _session.Connection.RegionTimeMs;
+            if (!doubtful && _given)
+            {
+                _dateMs = nowMs is long it ? Math.Min(_dateMs ?? long.MaxValue, it - _made.AgoMs - KeyLastsMs) : null;
+            }
+            else if (!doubtful)
+            {
+                (_sent, _dateMs) = (new Moment(_session.Platform), nowMs);
+                Make(node.RegionId);
+                if (_stream != null)
+                {
+                    more.Name("fresh").WriteRaw("true");
+                }
+            }
+            return more.Member("idempotencyKey", _given ? null : Text).Member("keyDate", _dateMs);
+        }
+
+        public void End(bool inDoubt)
+        {
+            _stream?.End(_number, inDoubt);
+            if (inDoubt)
+            {
+                _session.Doubted.Set(Name, true);
+            }
+        }
+
+        private void Make(long regionId)
+        {
+            if (Text == null && _mayBeNumbered && _session.Connection.TakesNumberedKeys && _session.Streams.Of(_actor) is { IsFull: false } stream)
+            {
+                (_stream, _number) = (stream, stream.Begin());
+            }
+            if (_stream != null && regionId != _regionId)
+            {
+                (Text, _regionId) = (_stream.KeyOf(_number, regionId), regionId);
+            }
+            Text ??= Guid.NewGuid().ToString("N");
+        }
+    }
+}

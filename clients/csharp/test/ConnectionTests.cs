@@ -1,0 +1,132 @@
+using System.Text;
+
+namespace Tern.Tests;
+
+/// <summary>What a client carries from one socket to the next, and when it gives one up.</summary>
+internal static class ConnectionTests
+{
+    public static async Task ACallThatReachesNoNodeIsRefused()
+    {
+        using var script = new Script(it => it.Timeout = TimeSpan.FromSeconds(10)) { Online = false };
+        Task call = script.Single.Append("a");
+
+        script.RunFor(10_000);
+
+        await Fails<RefusedException>(call, "no node could be reached (it broke)");
+    }
+
+    public static void AClientKeepsToTheRegionThatItReachedFirst()
+    {
+        using var script = new Script(null, "http://west", "http://far-east");
+        _ = script.Single.Append("a");
+
+        script.Asked().Break();
+
+        Same(script.Asked().Region, "west");
+    }
+
+    public static async Task AClientKeepsToTheSubjectThatItWasFirstTakenFor()
+    {
+        string subject = "guest";
+        using var script = new Script(it => it.Token = () => TokenOf(subject));
+        Task appended = script.Single.Append("a");
+        script.Asked().Break();
+
+        subject = "ana";
+        script.RunFor(1000);
+
+        await Fails<InDoubtException>(appended, "another subject");
+    }
+
+    public static void ATokenIsRenewedOnItsSocketBeforeItExpires()
+    {
+        using var script = new Script(it => it.Token = () => TokenOf("ana")) { ExpiresInMs = 10_000 };
+
+        Same(script.Asked().All("op"), new[] { "renew" });
+        Holds(script.SteadyMs is >= 7000 and <= 9000, $"it came after {script.SteadyMs} ms");
+    }
+
+    public static void OnlyANodeThatOwesAnAnswerIsSoonGivenUp()
+    {
+        using var script = new Script();
+        script.RunFor(30_000);
+        Same(script.Sockets.Single().Pings, 0);
+
+        _ = script.Single.Entries();
+        script.RunFor(5000);
+
+        Same((script.Sockets[0].Pings, script.Sockets[0].Closed), (1, true));
+    }
+
+    public static void ANewSocketIsToldTheVersionThatTheLastOneShowed()
+    {
+        using var script = new Script();
+
+        // Even the first says 0, which a node refuses if the method has become an update.
+        Same(LeastOfNextQuery("tentative", 7), 0);
+        // Only an actor that was restored answers with less.
+        Same(LeastOfNextQuery("confirmed", 3), 7);
+        Same(LeastOfNextQuery("confirmed", 3), 3);
+
+        object? LeastOfNextQuery(string status, int version)
+        {
+            _ = script.Multi.WithView(ActorView.Confirmed).Entries();
+            ScriptedSocket socket = script.Asked();
+            socket.Answer($""" "status":"{status}","result":[],"version":{version} """);
+            socket.Break();
+            return socket.Requests[0]["minVersion"];
+        }
+    }
+
+    public static void AWatchSkipsToTheLatestValueAndResumesFromItsMark()
+    {
+        using var script = new Script();
+        List<long> seen = [];
+        using Watch watch = script.Single.Watching().Entries(it => seen.Add(it.Version));
+        script.Asked().Answer(Value(1));
+        script.Asked().Answer(Value(2));
+        script.Asked().Break();
+        ScriptedSocket next = script.Asked();
+
+        next.Answer(Value(3));
+        watch.Dispose();
+        script.RunFor(1);
+
+        Same(seen, new[] { 2 });
+        Same((next.All("op"), next.All("after")), (new[] { "watch", "unwatch" }, new[] { "m2", null }));
+    }
+
+    public static async Task AWatchEndsAtAValueThatItsNodeCouldNotReadOrItsListenerThrowsAt()
+    {
+        using var script = new Script();
+        using Watch unread = script.Single.Watching().Entries(_ => Holds(false, "pushed"));
+        script.Asked().Answer(""" "mark":"m","status":"in_doubt","reason":"cannot read it" """);
+        using Watch throwing = script.Single.Watching().Entries(_ => Holds(false, "a bug"));
+        script.Asked().Answer(Value(1));
+        script.RunFor(1);
+
+        await Fails<InDoubtException>(unread.Ended);
+        await Fails<InvalidOperationException>(throwing.Ended, "a bug");
+    }
+
+    public static void AValueThatTakesLongerToArriveThanSilenceIsBorneDoesArrive()
+    {
+        using var script = new Script();
+        bool arrived = false;
+        using Watch watch = script.Single.Watching().Entries(_ => arrived = true);
+
+        for (int tries = 0; !arrived; tries++)
+        {
+            Holds(tries < 10, "it never arrived");
+            ScriptedSocket socket = script.Asked();
+            script.RunFor(12_000);
+            socket.Answer(Value(1));
+            script.RunFor(1);
+        }
+    }
+
+    private static string Value(int version) => $""" "mark":"m{version}","status":"confirmed","result":[],"version":{version} """;
+
+    private static Task<string> TokenOf(string subject) =>
+        Task.FromResult($"e30.{Convert.ToBase64String(Encoding.UTF8.GetBytes($$"""{"a":[1],"sub":"{{subject}}"}""")).TrimEnd('=')}.{Guid.NewGuid()}");
+}
