@@ -181,6 +181,11 @@ public final class TernClient implements Tern, AutoCloseable {
     return ActorId.mintKey(birthRegion, KEYS);
   }
 
+  @Override
+  public <T> CompletableFuture<T> newFuture() {
+    return new ClientFuture<>(endpoint);
+  }
+
   /** An operator's view of a type's actors, such as {@code PlayerType.INSTANCE}. */
   public <A> StoredActors<A> stored(ActorType<A> type) {
     return new StoredActors<>(type, states, () -> schemas);

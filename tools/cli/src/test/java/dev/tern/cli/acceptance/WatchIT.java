@@ -1,6 +1,7 @@
 package dev.tern.cli.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.InDoubt;
 import dev.tern.api.Lost;
@@ -8,6 +9,7 @@ import dev.tern.api.Reading;
 import dev.tern.api.Refused;
 import dev.tern.api.Tern;
 import dev.tern.api.Watch;
+import dev.tern.client.TernClient;
 import dev.tern.lanternfall.probe.MultiLogRef;
 import dev.tern.lanternfall.probe.SingleLogRef;
 import dev.tern.local.ClusterSpec;
@@ -41,6 +43,7 @@ class WatchIT {
       Tern virginia = cluster.client("virginia");
       Tern oregon = cluster.client("oregon");
       appendToAll(virginia, ENTRIES.getFirst()).join();
+      waitingOnTheClientsThreadThrows(cluster.client("virginia"));
       List<Watcher> watchers = new ArrayList<>();
       for (int log = 0; log < LOGS; log++) {
         watchers.add(new Watcher(virginia, log, 0));
@@ -58,6 +61,14 @@ class WatchIT {
 
       watchers.forEach(Watcher::check);
     }
+  }
+
+  private static void waitingOnTheClientsThreadThrows(TernClient tern) {
+    CompletableFuture<Integer> waiting =
+        CompletableFuture.supplyAsync(
+            () -> SingleLogRef.of(tern, "log-0").entries().thenApply(List::size).join(),
+            tern.loop()::execute);
+    assertThatThrownBy(waiting::join).hasMessageContaining("thenCompose");
   }
 
   private static CompletableFuture<?> appendToAll(Tern tern, String entry) {
