@@ -1,6 +1,7 @@
 package dev.tern.cli;
 
 import dev.tern.cli.project.Project;
+import dev.tern.cli.project.WatchedProject;
 import dev.tern.cli.recovery.RestoreCommand;
 import dev.tern.lanternfall.Player;
 import dev.tern.local.ClusterSpec;
@@ -9,16 +10,19 @@ import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.Restore;
 import dev.tern.server.AppScanner;
+import dev.tern.server.config.BadConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 @Command(
     name = "up",
@@ -94,9 +98,61 @@ final class UpCommand extends ClusterCommand implements Runnable {
       description = "Found the cluster from a backup, under a new name. May be repeated.")
   List<Path> backups = new ArrayList<>();
 
+  @Option(
+      names = "--watch",
+      description =
+          "Stay, and deploy the project at --app each time that it is saved. A new cluster then has one node by default.")
+  boolean watch;
+
   @Override
   public void run() {
-    apps = Project.jarsOf(apps);
+    if (!watch) {
+      start(Project.jarsOf(apps));
+      return;
+    }
+    if (apps.size() != 1 || !Files.isRegularFile(apps.getFirst().resolve("pom.xml"))) {
+      throw new ParameterException(
+          command.commandLine(), "--watch needs one --app, which is a Maven project's folder.");
+    }
+    regions = command.commandLine().getParseResult().matchedOptionValue("--regions", 1);
+    nodes = command.commandLine().getParseResult().matchedOptionValue("--nodes", 1);
+    WatchedProject project = new WatchedProject(apps.getFirst());
+    if (LocalCluster.exists(dir)
+        && cluster().nodes().stream().allMatch(it -> it.state().holdsProcess())) {
+      deploy(project::firstJars);
+    } else {
+      start(project.firstJars());
+    }
+    follow(project);
+  }
+
+  private void follow(WatchedProject project) {
+    // So that the first edit finds the compiler warm.
+    var _ = project.compile();
+    say("Watching for changes. Ctrl-C ends that, and leaves the cluster running.");
+    try {
+      while (true) {
+        project.awaitChange();
+        say("Building ...");
+        deploy(project::build);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void deploy(Supplier<List<Path>> build) {
+    try {
+      UpgradeCommand.upgrade(cluster(), cluster().rollout().nodes(), build.get(), this::say);
+    } catch (LocalClusterException | BadConfig e) {
+      say(e.getMessage());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void start(List<Path> jars) {
+    apps = jars;
     // The cluster says in its own words which jar is not there.
     if (!apps.isEmpty() && apps.stream().allMatch(Files::exists)) {
       AppScanner.requireComplete(apps);

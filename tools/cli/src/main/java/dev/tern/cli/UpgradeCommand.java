@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -35,16 +36,21 @@ final class UpgradeCommand extends ClusterCommand implements Callable<Integer> {
     LocalCluster cluster = cluster();
     List<LocalNode> chosen =
         nodes.isEmpty() ? cluster.rollout().nodes() : nodes.stream().map(cluster::node).toList();
-    List<Path> jars = Project.jarsOf(apps);
+    upgrade(cluster, chosen, Project.jarsOf(apps), this::say);
+    return 0;
+  }
+
+  static void upgrade(
+      LocalCluster cluster, List<LocalNode> chosen, List<Path> jars, Consumer<String> say)
+      throws InterruptedException {
     BuildCheck check = cluster.rollout().check();
-    check.requireFit(jars).forEach(this::say);
+    check.requireFit(jars).forEach(say);
     MigrateCommand.requireFinished(
-        check.migrationsEndedBy(jars), CallCommand.Where.of(dir, null), new AuthorityOption());
+        check.migrationsEndedBy(jars), CallCommand.Where.of(cluster.dir(), null), new AuthorityOption());
     cluster.rollout().stage(jars);
     for (LocalNode node : chosen) {
       cluster.rollout().restart(node.name());
-      say(node.name() + " runs the new build.");
+      say.accept(node.name() + " runs the new build.");
     }
-    return 0;
   }
 }
