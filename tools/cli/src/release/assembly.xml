@@ -29,6 +29,12 @@
       </includes>
     </fileSet>
   </fileSets>
+  <files>
+    <file>
+      <source>../../clients/java/target/tern-client-shaded.jar</source>
+      <outputDirectory>lib/sdk</outputDirectory>
+    </file>
+  </files>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.jar.JarFile;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The jars of the Tern that is running, as a Maven repository. A new project carries one, so that
@@ -26,6 +27,7 @@ import java.util.regex.Pattern;
  */
 record Artifacts(Map<String, Path> jars, String builtAs, String version) {
   private static final Pattern JAR = Pattern.compile("(tern-[a-z-]+)-(\\d.*)\\.jar");
+  private static final String CLIENT = "tern-client";
   private static final Set<String> TOOLS =
       Set.of("tern-cli", "tern-bench", "tern-local", "tern-lanternfall");
 
@@ -42,12 +44,24 @@ record Artifacts(Map<String, Path> jars, String builtAs, String version) {
     if (!jars.containsKey("tern-codegen")) {
       throw new LocalClusterException("Tern's jars are not on the class path. Run ./tern new.");
     }
+    jars.computeIfPresent(CLIENT, (_, plain) -> shadedBeside(plain));
     StringBuilder digests = new StringBuilder();
     for (Path jar : jars.values()) {
       digests.append(sha1(Files.readAllBytes(jar)));
     }
     String mark = sha1(digests.toString().getBytes(UTF_8)).substring(0, 10);
     return new Artifacts(jars, builtAs, builtAs.replace("-SNAPSHOT", "") + "-" + mark);
+  }
+
+  /** The client with its own Netty. A release keeps it off the class path, in a folder. */
+  private static Path shadedBeside(Path client) {
+    return Stream.of("tern-client-shaded.jar", "sdk/tern-client-shaded.jar")
+        .map(client::resolveSibling)
+        .filter(Files::exists)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new LocalClusterException("tern-client-shaded.jar is not beside " + client + "."));
   }
 
   void writeRepository(Path root) throws IOException {
@@ -57,7 +71,11 @@ record Artifacts(Map<String, Path> jars, String builtAs, String version) {
       write(root, name, "jar", Files.readAllBytes(artifact.getValue()));
       try (JarFile jar = new JarFile(artifact.getValue().toFile())) {
         var pom = jar.getEntry("META-INF/maven/dev.tern/" + name + "/pom.xml");
-        writePom(root, name, new String(jar.getInputStream(pom).readAllBytes(), UTF_8));
+        String text = new String(jar.getInputStream(pom).readAllBytes(), UTF_8);
+        writePom(
+            root,
+            name,
+            name.equals(CLIENT) ? text.replace(">tern-transport<", ">tern-core<") : text);
       }
     }
   }

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.cli.Main;
 import dev.tern.local.ClusterSpec;
+import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +43,9 @@ class ProjectLibrariesIT {
       }
       """;
 
+  private static final String CONNECT =
+      "void main(String[] seeds) { dev.tern.client.TernClient.connect(seeds).close(); }";
+
   private final TestCluster cluster = new TestCluster(ProjectLibrariesIT.class);
 
   @TempDir Path desk;
@@ -50,7 +57,8 @@ class ProjectLibrariesIT {
   }
 
   @Test
-  void upCheckAndUpgradeBringThemAndAJarWithoutThemIsRefused() throws IOException {
+  void upCheckAndUpgradeBringThemAndAJarWithoutThemIsRefused()
+      throws IOException, InterruptedException {
     Path project = desk.resolve("game");
     assertThat(Main.commandLine().execute("new", project.toString())).isZero();
     Path pom = project.resolve("pom.xml");
@@ -68,9 +76,50 @@ class ProjectLibrariesIT {
     cluster.run("upgrade --app " + project);
     assertThat(cluster.run("call Herald/one/announce ana")).contains("ANA");
 
+    Thread watching =
+        Thread.ofVirtual().start(() -> cluster.attempt("up --watch --app " + project));
+    try {
+      Patience.until(
+          "the watch", () -> Files.exists(project.resolve("target/tern-watch")), it -> it);
+      Files.writeString(actor, ACTOR.formatted("initials"));
+      Patience.until(
+          "the edit",
+          () -> cluster.attempt("call Herald/one/announce ana").output(),
+          it -> it.contains("\"a\""));
+    } finally {
+      watching.interrupt();
+      watching.join();
+    }
+    cluster.local().awaitServing();
+    callWithNoOtherNetty(project);
+
     cluster.run("down");
     TestCluster.Outcome bare = cluster.attempt("up --app " + project.resolve("target/game.jar"));
     assertThat(bare.exitCode()).isNotZero();
     assertThat(bare.output()).contains("WordUtils, which is in none of the jars");
+  }
+
+  /** The project's client must not depend on the Netty that a framework chooses. */
+  private void callWithNoOtherNetty(Path project) throws IOException, InterruptedException {
+    String classPath;
+    try (Stream<Path> files = Files.walk(project.resolve("lib/dev/tern/tern-client"))) {
+      classPath =
+          Stream.concat(
+                  files.map(Path::toString),
+                  Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                      .filter(it -> !it.matches(".*(netty|tern-transport|tern-client).*")))
+              .collect(Collectors.joining(File.pathSeparator));
+    }
+    Process client =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                classPath,
+                Files.writeString(desk.resolve("Connect.java"), CONNECT).toString(),
+                "127.0.0.1:" + cluster.local().nodes().getFirst().address().port())
+            .redirectErrorStream(true)
+            .start();
+    String said = new String(client.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(client.waitFor()).as("%s", said).isZero();
   }
 }
