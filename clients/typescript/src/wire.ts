@@ -1,4 +1,5 @@
 import { InDoubt, Invalid, Refused, Rejected, type TernError } from "./errors.js";
+import { parseExactly } from "./exact.js";
 
 /** What a node sends: the body of an HTTP answer, and the id of the request. */
 export interface Reply {
@@ -39,11 +40,6 @@ const SPARE_BYTES = 180;
 /** Random, so that no string of the application's can be taken for one that was wrapped here. */
 const WRAP = randomName();
 const WRAPPED = new RegExp(`"${WRAP}(-?\\d+)"`, "g");
-/** Of text in which no string holds a quote. To step over escapes would overflow the stack. */
-const TOKEN = /"[^"]*":?|-?\d[\d.eE+-]*/g;
-/** Only a number that is not finite has its first letter or sign escaped. */
-const NOT_FINITE = /^"\\u00(?:4EaN|49nfinity|2DInfinity)"$/;
-const MAY_NEED_CARE = /\d{16}|"\d+":|"\\u00[24]/;
 
 /** A frame as text, which later changes to the objects in it do not reach. */
 export function encode(frame: Frame): string {
@@ -75,40 +71,8 @@ function exactly(this: Record<string, unknown>, name: string, value: unknown): u
   return large || typeof value === "bigint" ? WRAP + BigInt(value as number | bigint) : value;
 }
 
-/** As `JSON.parse`, but it rounds no integer, reorders no map, and knows NaN and the infinities. */
 export function decode(text: string): Reply {
-  if (!MAY_NEED_CARE.test(text)) return JSON.parse(text);
-  const unquoted = text.replace(/\\["\\]/g, (it) => (it === '\\"' ? "\\u0022" : it));
-  return JSON.parse(unquoted.replace(TOKEN, wrap), (_, value) => unwrap(value));
-}
-
-function wrap(token: string): string {
-  if (/^"\d+":$/.test(token)) return `"${WRAP}${token.slice(1)}`;
-  if (NOT_FINITE.test(token)) return `"${WRAP}${JSON.parse(token)}"`;
-  const large = /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token));
-  return large ? `"${WRAP}${token}"` : token;
-}
-
-function unwrap(value: unknown): unknown {
-  if (typeof value === "string" && value.startsWith(WRAP)) {
-    const number = value.slice(WRAP.length);
-    return /\d/.test(number) ? BigInt(number) : Number(number);
-  }
-  if (typeof value !== "object" || !value || Array.isArray(value)) return value;
-  return inOrder(Object.entries(value).map(([name, it]) => [name.replace(WRAP, ""), it]));
-}
-
-/** A plain object lists names such as "1337" first. Only a proxy can list them where they stood. */
-function inOrder(entries: [string, unknown][]): object {
-  const plain = Object.fromEntries(entries);
-  const names = entries.map(([name]) => name);
-  if (Object.keys(plain).every((name, i) => name === names[i])) return plain;
-  return new Proxy(plain, {
-    ownKeys(it) {
-      const kept = names.filter((name) => Object.hasOwn(it, name));
-      return [...new Set([...kept, ...Reflect.ownKeys(it)])];
-    },
-  });
+  return parseExactly(text) as Reply;
 }
 
 export function failureOf({ status, reason = status, lost }: Reply): TernError {
