@@ -1,4 +1,6 @@
 package dev.tern.cli;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Mixin;
 
 import dev.tern.cli.bench.BenchCommand;
 import dev.tern.cli.bench.BenchSocketsCommand;
@@ -59,21 +61,36 @@ import picocli.CommandLine.ScopeType;
       TypesCommand.class,
     })
 public final class Main {
+  static final class HelpOption {
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
       scope = ScopeType.INHERIT,
       description = "Show this help.")
   boolean help;
+}
+
+@Mixin HelpOption help = new HelpOption();
 
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    boolean isCall = args.length > 0 && args[0].equals("call");
+    System.exit((isCall ? callAlone() : commandLine()).execute(args));
   }
 
   public static CommandLine commandLine() {
-    return new CommandLine(new Main())
+    return configured(new CommandLine(new Main()));
+  }
+
+  /** To describe all the other commands takes a third of a call's time. */
+  private static CommandLine callAlone() {
+    CommandSpec tern = CommandSpec.create().name("tern").addMixin("help", CommandSpec.forAnnotatedObject(new HelpOption()));
+    return configured(new CommandLine(tern).addSubcommand(new CallCommand()));
+  }
+
+  private static CommandLine configured(CommandLine commands) {
+    return commands
         .setExpandAtFiles(false)
         .setExecutionStrategy(Main::runIfDecoded)
         .setExecutionExceptionHandler(Main::explain);
