@@ -3,7 +3,9 @@ package dev.tern.testkit.cookbook;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.api.Ranking;
 import dev.tern.api.Rejected;
+import dev.tern.api.Tern;
 import dev.tern.testkit.junit.SimulatedTern;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -24,7 +26,11 @@ final class CookbookTest {
           List.of("virginia", "sydney"),
           3,
           1,
-          List.of(BackpackType.INSTANCE, StashType.INSTANCE, CollectorType.INSTANCE));
+          List.of(
+              BackpackType.INSTANCE,
+              StashType.INSTANCE,
+              CollectorType.INSTANCE,
+              LeaderboardType.INSTANCE));
 
   @AfterEach
   void close() {
@@ -87,6 +93,24 @@ final class CookbookTest {
 
     assertThat(ana.show().join()).isEqualTo("70 [pawn, pawn]");
     assertThat(bo.show().join()).isEqualTo("130 []");
+  }
+
+  @Test
+  void aLeaderboardRanksOverAllItsParts() {
+    Tern near = tern.in("virginia");
+    for (int i = 0; i < 20; i++) {
+      tern.await(Leaderboard.submit(near, "spring", "p" + i, 10L * i));
+    }
+
+    powerCut();
+
+    assertThat(tern.await(Leaderboard.submit(near, "spring", "p15", 0))).isEqualTo(5);
+    assertThat(tern.await(Leaderboard.submit(near, "spring", "p0", 185))).isEqualTo(2);
+    assertThat(tern.await(Leaderboard.top(near, "spring", 3)))
+        .map(Ranking.Entry::name)
+        .containsExactly("p19", "p0", "p18");
+    assertThat(LeaderboardType.INSTANCE.onlyReads(LeaderboardType.BEST.id())).isTrue();
+    assertThat(LeaderboardType.INSTANCE.alwaysReadsBack()).isTrue();
   }
 
   private void powerCut() {
