@@ -25,6 +25,7 @@ import javax.annotation.processing.Generated;
 import javax.annotation.processing.ProcessingEnvironment;
 import javax.annotation.processing.RoundEnvironment;
 import javax.annotation.processing.SupportedAnnotationTypes;
+import javax.annotation.processing.SupportedOptions;
 import javax.lang.model.SourceVersion;
 import javax.lang.model.element.Element;
 import javax.lang.model.element.Modifier;
@@ -32,7 +33,9 @@ import javax.lang.model.element.TypeElement;
 import javax.lang.model.util.ElementFilter;
 
 /** Writes a type and a reference for each {@link Actor}, and registers actors and interceptors. */
-@SupportedAnnotationTypes("dev.tern.api.*")
+// All, since the compiler warns of an option whose processor it has had no reason to call.
+@SupportedAnnotationTypes("*")
+@SupportedOptions(SlowQueryWarning.OPTION)
 public final class ActorProcessor extends AbstractProcessor {
 
   private final Map<Integer, String> actorsById = new HashMap<>();

@@ -154,7 +154,12 @@ final class ActorReader {
         .map(
             it ->
                 QueryProof.proved(
-                    it, environment.getElementUtils(), actor, types.structs(), methods))
+                    it,
+                    environment.getElementUtils(),
+                    actor,
+                    types.structs(),
+                    methods,
+                    new SlowQueryWarning(environment, it, types.structs())::give))
         .orElse(Set.of());
   }
 

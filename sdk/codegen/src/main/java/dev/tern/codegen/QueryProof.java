@@ -1,6 +1,8 @@
 package dev.tern.codegen;
 
 import com.sun.source.tree.MethodTree;
+import com.sun.source.tree.Tree;
+import com.sun.source.util.TreePath;
 import com.sun.source.util.Trees;
 import dev.tern.api.spi.ActorMethod;
 import java.util.ArrayDeque;
@@ -8,7 +10,9 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.lang.model.element.Element;
@@ -19,6 +23,7 @@ import javax.lang.model.type.DeclaredType;
 import javax.lang.model.type.TypeKind;
 import javax.lang.model.util.ElementFilter;
 import javax.lang.model.util.Elements;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proves that a query changes nothing that is stored, so that it may share its object with the
@@ -49,13 +54,18 @@ final class QueryProof {
     this.elements = elements;
   }
 
-  /** The names of the queries for which it holds. */
+  /**
+   * The names of the queries for which it holds, or a {@link ValuesOnlyProof} does.
+   *
+   * @param unproved is told each other query, and the place that stands in its way
+   */
   static Set<String> proved(
       Trees trees,
       Elements elements,
       TypeElement actor,
       List<StructModel> structs,
-      List<ActorModel.Method> methods) {
+      List<ActorModel.Method> methods,
+      BiConsumer<String, TreePath> unproved) {
     QueryProof proof =
         new QueryProof(trees, elements, new KnownFields(trees, elements, structs).unknownOf(actor));
     for (StructModel struct : structs) {
@@ -67,12 +77,25 @@ final class QueryProof {
     }
     methods.forEach(method -> method.parameters().forEach(it -> proof.addEnums(it.type())));
     Mutability types = new Mutability(structs);
-    return methods.stream()
-        .filter(it -> it.kind() == ActorMethod.Kind.QUERY)
-        .filter(it -> it.parameters().stream().noneMatch(given -> types.runsAdapter(given.type())))
-        .map(ActorModel.Method::name)
-        .filter(proof::holds)
-        .collect(Collectors.toSet());
+    Set<String> values =
+        structs.getFirst().members().stream()
+            .filter(it -> !types.isMutable(it.type()) && !types.runsAdapter(it.type()))
+            .map(it -> it.owner().canonicalName() + "." + it.name())
+            .collect(Collectors.toSet());
+    Set<String> proved = new HashSet<>();
+    for (ActorModel.Method method : methods) {
+      if (method.kind() == ActorMethod.Kind.QUERY) {
+        TreePath obstacle = proof.obstacleTo(method, actor, types);
+        if (obstacle == null
+            || ValuesOnlyProof.holds(
+                trees, proof.membersOf(actor).toList(), values, method.name())) {
+          proved.add(method.name());
+        } else {
+          unproved.accept(method.name(), obstacle);
+        }
+      }
+    }
+    return proved;
   }
 
   private void addEnums(ValueType type) {
@@ -82,12 +105,19 @@ final class QueryProof {
     type.contents().forEach(this::addEnums);
   }
 
-  private boolean holds(String query) {
-    if (classes.stream().anyMatch(this::hidesCode)) {
-      return false;
+  private @Nullable TreePath obstacleTo(
+      ActorModel.Method query, TypeElement actor, Mutability types) {
+    Element opaque = classes.stream().filter(this::hidesCode).findFirst().orElse(null);
+    if (opaque != null
+        || query.parameters().stream().anyMatch(it -> types.runsAdapter(it.type()))) {
+      return Stream.concat(Stream.ofNullable(opaque), methodsNamed(query.name()))
+          .map(trees::getPath)
+          .filter(Objects::nonNull)
+          .findFirst()
+          .orElse(trees.getPath(actor));
     }
     Deque<String> called = new ArrayDeque<>(CALLBACKS);
-    called.add(query);
+    called.add(query.name());
     classes.stream().filter(it -> !isOfJdk(it)).flatMap(this::callbacksOf).forEach(called::add);
     // Encoding the result calls these.
     classes.forEach(
@@ -96,11 +126,14 @@ final class QueryProof {
     Set<String> seen = new HashSet<>();
     while (!called.isEmpty()) {
       String name = called.remove();
-      if (seen.add(name) && !methodsNamed(name).allMatch(it -> onlyReads(it, called))) {
-        return false;
+      for (ExecutableElement method :
+          seen.add(name) ? methodsNamed(name).toList() : List.<ExecutableElement>of()) {
+        if (obstacleIn(method, actor, called) instanceof TreePath obstacle) {
+          return obstacle;
+        }
       }
     }
-    return true;
+    return null;
   }
 
   /** A library's class has no source, and the bodies of an enum's constants are no members. */
@@ -125,14 +158,16 @@ final class QueryProof {
             .flatMap(it -> callbacksOf((TypeElement) ((DeclaredType) it).asElement())));
   }
 
-  private boolean onlyReads(ExecutableElement method, Deque<String> called) {
+  private @Nullable TreePath obstacleIn(
+      ExecutableElement method, TypeElement actor, Deque<String> called) {
     if (trees.getTree(method) instanceof MethodTree tree) {
-      return new ReadingBody(
-              this, new PureHelpers(trees, elements, method), method, tree, called::add)
-          .passes();
+      Tree obstacle =
+          new ReadingBody(this, new PureHelpers(trees, elements, method), method, tree, called::add)
+              .obstacle();
+      return obstacle == null ? null : TreePath.getPath(trees.getPath(method), obstacle);
     }
     // What the compiler gives a record or an enum.
-    return trees.getTree(method.getEnclosingElement()) != null;
+    return trees.getTree(method.getEnclosingElement()) != null ? null : trees.getPath(actor);
   }
 
   /** Whether the actor as a whole may be handed to the JDK, or to a codec. */

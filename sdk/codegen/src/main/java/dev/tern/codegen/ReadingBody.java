@@ -20,11 +20,11 @@ import com.sun.source.tree.UnaryTree;
 import com.sun.source.tree.VariableTree;
 import com.sun.source.util.TreeScanner;
 import dev.tern.api.EventLog;
+import dev.tern.api.Ranking;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedList;
@@ -58,7 +58,8 @@ final class ReadingBody extends TreeScanner<Void, Void> {
           formatted valueOf abs clamp floorMod equals hashCode toString compareTo compare name
           ordinal key now isBefore isAfter toEpochMilli clone after cardinality nextSetBit signum
           multiply subtract divide negate setScale longValue intValue doubleValue toPlainString
-          plus minus plusDays minusDays atZone toLocalDate toInstant""");
+          plus minus plusDays minusDays atZone toLocalDate toInstant scoreOf rankOf countAbove
+          range""");
 
   private static final Set<String> COLLECTIONS =
       words("ArrayList ArrayDeque LinkedHashMap LinkedHashSet TreeMap TreeSet");
@@ -83,6 +84,7 @@ final class ReadingBody extends TreeScanner<Void, Void> {
               TreeSet.class,
               Map.Entry.class,
               EventLog.class,
+              Ranking.class,
               BitSet.class,
               Arrays.class,
               String.class,
@@ -98,12 +100,15 @@ final class ReadingBody extends TreeScanner<Void, Void> {
   private final MethodTree method;
   private final Consumer<String> calls;
   private final Set<String> variables = new HashSet<>();
-  private final Set<String> filled = new HashSet<>();
+
+  /** The variables that are filled, and where. */
+  private final Map<String, Tree> filled = new LinkedHashMap<>();
 
   /** The variables that may hold something other than a collection or an array made here. */
   private final Set<String> borrowed = new HashSet<>();
 
-  private boolean failed;
+  private Tree current;
+  private @Nullable Tree obstacle;
 
   /** {@code calls} is told the name of each method that must pass too. */
   ReadingBody(
@@ -116,17 +121,22 @@ final class ReadingBody extends TreeScanner<Void, Void> {
     this.helpers = helpers;
     this.proof = proof;
     this.method = method;
+    this.current = method;
     this.calls = calls;
   }
 
-  boolean passes() {
+  /** The first place that may change the state, or null if the method passes. */
+  @Nullable Tree obstacle() {
     scan(method.getParameters(), null);
     scan(method.getBody(), null);
-    return !failed && Collections.disjoint(filled, borrowed);
+    filled.keySet().retainAll(borrowed);
+    return obstacle != null ? obstacle : filled.values().stream().findFirst().orElse(null);
   }
 
   @Override
   public Void scan(@Nullable Tree node, Void unused) {
+    Tree outer = current;
+    current = node == null ? outer : node;
     switch (node) {
       case null -> {}
       case VariableTree it -> declare(it);
@@ -143,9 +153,10 @@ final class ReadingBody extends TreeScanner<Void, Void> {
           Stream.of(it.getLeftOperand(), it.getRightOperand()).forEach(this::operand);
       case TypeCastTree it -> scan(it.getExpression(), null);
       case ConstantCaseLabelTree _ -> {}
-      case ClassTree _, TryTree _ -> failed = true;
+      case ClassTree _, TryTree _ -> require(false);
       default -> super.scan(node, null);
     }
+    current = outer;
     return null;
   }
 
@@ -227,7 +238,7 @@ final class ReadingBody extends TreeScanner<Void, Void> {
   private void invoke(MethodInvocationTree invocation) {
     if (copiedInto(invocation) instanceof Tree array) {
       require(isVariable(array));
-      filled.add(array.toString());
+      filled.put(array.toString(), array);
     } else if (invocation.getMethodSelect() instanceof MemberSelectTree it) {
       if (!seesNoState(invocation)) {
         call(it.getExpression(), it.getIdentifier().toString());
@@ -243,7 +254,7 @@ final class ReadingBody extends TreeScanner<Void, Void> {
   private void call(Tree receiver, String name) {
     calls.accept(name);
     if (FILLERS.contains(name) && isVariable(receiver)) {
-      filled.add(receiver.toString());
+      filled.put(receiver.toString(), receiver);
       return;
     }
     require(READERS.contains(name) || (proof.declaresMethod(name) && !JDK_METHODS.contains(name)));
@@ -268,7 +279,9 @@ final class ReadingBody extends TreeScanner<Void, Void> {
   }
 
   private void require(boolean holds) {
-    failed |= !holds;
+    if (!holds && obstacle == null) {
+      obstacle = current;
+    }
   }
 
   private static Set<String> words(String text) {

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.ServiceLoader;
+import java.util.stream.Collectors;
 import javax.tools.DiagnosticCollector;
 import javax.tools.JavaCompiler;
 import javax.tools.JavaFileObject;
@@ -30,9 +31,10 @@ import javax.tools.ToolProvider;
  * A run of the real compiler with the processor, over one source file.
  *
  * @param library the classes of the earlier run that it was compiled against, or else its own
- * @param complaints its errors and warnings
+ * @param complaints its errors and other warnings
+ * @param unproved its warnings of queries, each with its line
  */
-record Compilation(Path classes, Path library, List<String> complaints) {
+record Compilation(Path classes, Path library, List<String> complaints, List<String> unproved) {
   private static final String HEADER =
       """
       package game;
@@ -57,7 +59,7 @@ record Compilation(Path classes, Path library, List<String> complaints) {
     assertThat(complaints).isEmpty();
     Compilation next =
         of(declarations, classes + File.pathSeparator + System.getProperty("java.class.path"));
-    return new Compilation(next.classes, classes, next.complaints);
+    return new Compilation(next.classes, classes, next.complaints, next.unproved);
   }
 
   private static Compilation of(String declarations, String classPath) {
@@ -81,10 +83,15 @@ record Compilation(Path classes, Path library, List<String> complaints) {
         task.setProcessors(List.of(new ActorProcessor()));
         task.call();
       }
+      var byKind =
+          complaints.getDiagnostics().stream()
+              .collect(
+                  Collectors.partitioningBy(it -> it.getMessage(Locale.ROOT).contains("unproved")));
       return new Compilation(
           classes,
           classes,
-          complaints.getDiagnostics().stream().map(each -> each.getMessage(Locale.ROOT)).toList());
+          byKind.get(false).stream().map(each -> each.getMessage(Locale.ROOT)).toList(),
+          byKind.get(true).stream().map(Object::toString).toList());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

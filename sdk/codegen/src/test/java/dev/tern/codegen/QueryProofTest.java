@@ -194,6 +194,67 @@ class QueryProofTest {
     assertThat(type.onlyReads(type.methods().getFirst().id())).isEqualTo(proved);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          return Any.use(gold, name, this.pet, java.time.Instant.EPOCH); | true
+          try { return twice(); } finally { Any.use(); }                | true
+          return Any.use(names);                                        | false
+          return Any.use(this);                                         | false
+          return Any.use(Hero.this);                                    | false
+          return Any.use(cache);                                        | false
+          return Any.use(toString());                                   | false
+          return Any.use(spend());                                      | false
+          return Any.use((java.util.function.LongSupplier) this::spend); | false
+          return Any.use(new Inner());                                  | false
+          return Any.use((java.util.function.Supplier<Object>) Hero.Inner::new); | false
+          return Any.use(new Object() {});                              | false
+          """)
+  void aQueryThatTouchesOnlyValuesMayCallAnything(String body, boolean proved) {
+    Compilation compilation =
+        Compilation.of(
+            """
+            class Any { static long use(Object... all) { return 0; } }
+            @Actor(Instances.SINGLE) class Hero {
+              record Pet(int age) {}
+              class Inner {}
+              final List<String> names = new ArrayList<>();
+              long gold;
+              String name = "";
+              Pet pet = new Pet(1);
+              transient long cache;
+              long twice() { return Any.use(2 * gold); }
+              long spend() { return (this.gold)--; }
+              @Query long look() { %s }
+            }"""
+                .formatted(body));
+    ActorType<?> type = compilation.load().type();
+
+    assertThat(type.onlyReads(type.methods().getFirst().id())).isEqualTo(proved);
+    assertThat(compilation.unproved()).hasSize(proved ? 0 : 1);
+  }
+
+  @Test
+  void theWarningNamesTheLineThatStandsInTheWay() {
+    Compilation compilation =
+        Compilation.ofHero(
+            """
+            final List<String> names = new ArrayList<>();
+            @Query String first() { return sorted().getFirst(); }
+            @SuppressWarnings("unproved") @Query String last() { return sorted().getLast(); }
+            List<String> sorted() {
+              Collections.sort(names);
+              return names;
+            }""");
+
+    assertThat(compilation.unproved())
+        .singleElement()
+        .asString()
+        .contains("query first", "Collections.sort(names)");
+  }
+
   /** The bodies for which the proof comes out so. */
   private static List<String> proved(boolean outcome, String... bodies) {
     String queries =

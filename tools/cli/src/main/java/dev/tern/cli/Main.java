@@ -1,6 +1,4 @@
 package dev.tern.cli;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Mixin;
 
 import dev.tern.cli.bench.BenchCommand;
 import dev.tern.cli.bench.BenchSocketsCommand;
@@ -14,6 +12,8 @@ import dev.tern.recovery.RecoveryFailed;
 import dev.tern.server.config.BadConfig;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -62,15 +62,15 @@ import picocli.CommandLine.ScopeType;
     })
 public final class Main {
   static final class HelpOption {
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      scope = ScopeType.INHERIT,
-      description = "Show this help.")
-  boolean help;
-}
+    @Option(
+        names = {"-h", "--help"},
+        usageHelp = true,
+        scope = ScopeType.INHERIT,
+        description = "Show this help.")
+    boolean help;
+  }
 
-@Mixin HelpOption help = new HelpOption();
+  @Mixin HelpOption help = new HelpOption();
 
   private Main() {}
 
@@ -85,7 +85,10 @@ public final class Main {
 
   /** To describe all the other commands takes a third of a call's time. */
   private static CommandLine callAlone() {
-    CommandSpec tern = CommandSpec.create().name("tern").addMixin("help", CommandSpec.forAnnotatedObject(new HelpOption()));
+    CommandSpec tern =
+        CommandSpec.create()
+            .name("tern")
+            .addMixin("help", CommandSpec.forAnnotatedObject(new HelpOption()));
     return configured(new CommandLine(tern).addSubcommand(new CallCommand()));
   }
 
