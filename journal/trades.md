@@ -48,13 +48,12 @@ At first a coordinator forgot a trade once all had applied it. A restore then to
 | A log for each shard, which stays where it was written | Cheap to trim. But two players trade in one region, one moves away, and the region is lost with the only record. Not built. |
 | Undo the survivors' parts | They have been confirmed and built on, and no update has an inverse. |
 | Store each part's delta | It fits only the very state that it was made from, which is lost. |
-| A record of the whole trade among each actor's stored outcomes | Chosen. Moves, leaves, backups and expiry already handle those. |
+| A record of the whole trade among each actor's stored outcomes | Built first, since moves, leaves, backups and expiry already handle those. But 50 trades a second make 7 GB a week under one actor. Its move would take half an hour, and every failover and every ten minutes would read it all. |
+| The same in a range of keys of their own, and a ring of 65,536 for each actor | Chosen. They are swept twice a day. A restore names an actor whose ring is full. |
 
 A part is missing if its generation and version are later than those of the restored state. Versions alone repeat after a restore, and dates can be wrong.
 It is run again in the batch that installs the actor, so an interrupted restore cannot run it twice. A first draft ran it after `install`, which had already woken the waiting calls: an `Inquiry` among them would have dropped a committed hold.
 A restored coordinator takes the decision back, so a voter that never heard it follows one that did.
-
-The price is a row for each part, for a week, which the sweep of outcomes reads every ten minutes. If trades come to fill the store, give the rows a range of their own, in order of time.
 
 ## Measured
 

@@ -314,17 +314,18 @@ public final class Restore {
     }
     progress.accept("Looking for trades of the last week that the backups lack.");
     return ShardSweep.run(
-        envoy.loop(),
-        "find the trades of",
-        SHARDS_SEARCHED_AT_ONCE,
-        shard -> {
-          newestFirst.stream()
-              .flatMap(it -> it.folder().read(it.manifest(), shard).stream())
-              .flatMap(ShardBackup::tradeRecords)
-              .forEach(trades::add);
-          return trades.askSurvivors(envoy, frozen, shard);
-        },
-        _ -> {});
+            envoy.loop(),
+            "find the trades of",
+            SHARDS_SEARCHED_AT_ONCE,
+            shard -> {
+              newestFirst.stream()
+                  .flatMap(it -> it.folder().read(it.manifest(), shard).stream())
+                  .flatMap(ShardBackup::tradeRecords)
+                  .forEach(trades::add);
+              return trades.askSurvivors(envoy, frozen, shard);
+            },
+            _ -> {})
+        .thenRun(() -> trades.reportGaps(progress));
   }
 
   /** A survivor's backup counts too: it holds the actors that moved to a lost region later. */

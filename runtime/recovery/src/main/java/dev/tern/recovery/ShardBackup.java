@@ -132,6 +132,7 @@ final class ShardBackup {
                 Stream.of(
                     StoreKeys.image(StoreKeys.Role.HOME, actor),
                     StoreKeys.memories(actor),
+                    StoreKeys.trades(actor),
                     StoreKeys.outbox(StoreKeys.Role.HOME, actor)))
         .flatMap(this::under)
         .forEach(part::put);
@@ -166,7 +167,7 @@ final class ShardBackup {
   }
 
   Stream<Store.Entry> tradeRecords() {
-    return under(StoreKeys.memories()).filter(it -> StoreKeys.isTrade(it.key()));
+    return under(StoreKeys.trades());
   }
 
   Stream<Store.Entry> tradeRecords(ActorId actor) {

@@ -13,6 +13,11 @@ import dev.tern.core.effects.DeadLetter;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.effects.DeadLetterOrder.Action;
 import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.shard.TradeRows;
+import dev.tern.core.store.Store;
+import dev.tern.core.trade.TradeRecord;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.trades.Merchant;
 import dev.tern.testkit.trades.Merchant.Leg;
@@ -263,6 +268,40 @@ final class RestoredTradesTest {
     confirm(drill, deal(3, 50, WEST, SOUTH));
     assertThat(order(drill, Action.RETRY).letters()).isEmpty();
     assertThat(golds(drill)).containsExactly(50L, 250L, 0L);
+  }
+
+  @Test
+  void aRecordMovesWithItsActor(@TempDir Path folder) {
+    Drill drill = withOneInEachRegion();
+    int neighbour = 3;
+    create(drill, "south", neighbour);
+    BackupFolder backup = drill.backUp(folder.resolve("backup"));
+    confirm(drill, deal(1, 50, neighbour, SOUTH));
+    Request move = MerchantRef.Requests.holdings("m" + neighbour).withMoveHere();
+    drill.world.runForMs(10_000);
+    confirm(drill, move);
+
+    lose(drill, "south");
+    drill.restore("west", backup);
+
+    assertThat(List.of(gold(drill, "west", neighbour), gold(drill, "west", SOUTH)))
+        .containsExactly(50L, 150L);
+  }
+
+  @Test
+  void anActorWhoseRecordsHaveComeFullCircleIsNamed() {
+    TradeLedger ledger = new TradeLedger();
+    List<String> lines = new ArrayList<>();
+    for (long number : List.of(7, TradeRows.MOST_OF_AN_ACTOR + 5, TradeRows.MOST_OF_AN_ACTOR + 6)) {
+      assertThat(lines).isEmpty();
+      Answer kept = new Answer.Confirmed(number, new TradeRecord(number, List.of()).toBytes());
+      ledger.add(
+          new Store.Entry(
+              StoreKeys.trade(idOf(0), number), new StoredOutcome(0, 0, kept).toBytes()));
+      ledger.reportGaps(lines::add);
+    }
+
+    assertThat(lines).singleElement().asString().startsWith("'m0' has records of only");
   }
 
   private static Drill withOneInEachRegion() {

@@ -46,7 +46,9 @@ final class UpgradeCommand extends ClusterCommand implements Callable<Integer> {
     BuildCheck check = cluster.rollout().check();
     check.requireFit(jars).forEach(say);
     MigrateCommand.requireFinished(
-        check.migrationsEndedBy(jars), CallCommand.Where.of(cluster.dir(), null), new AuthorityOption());
+        check.migrationsEndedBy(jars),
+        CallCommand.Where.of(cluster.dir(), null),
+        new AuthorityOption());
     cluster.rollout().stage(jars);
     for (LocalNode node : chosen) {
       cluster.rollout().restart(node.name());

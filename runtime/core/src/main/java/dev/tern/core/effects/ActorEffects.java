@@ -13,7 +13,6 @@ import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.EffectTimeSlice;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
-import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.state.Effect;
 import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
@@ -65,9 +64,6 @@ public final class ActorEffects {
 
     /** Keeps the outcome of a named call. The header must be saved in the same turn. */
     void remember(CallMessage.Call call, Answer outcome);
-
-    /** The same for any memory that is to go where the actor goes. */
-    void remember(byte[] key, StoredOutcome memory);
   }
 
   /** From here on, callers' updates that would add more are refused. */
@@ -146,7 +142,7 @@ public final class ActorEffects {
 
   /** Whether the header has a part for trades. */
   public boolean storesTrades() {
-    return trades != null && trades.isStored();
+    return trades != null && trades.isInHeader();
   }
 
   /** While a trade holds the actor, nothing may read or change its state. */

@@ -71,6 +71,9 @@ final class ActorTrades implements TradingActor {
   private final TradeCoordinator coordinator = new TradeCoordinator(this, participant);
   private boolean unsaved;
 
+  /** How many trades the actor has had a part of. */
+  private long recorded;
+
   ActorTrades(
       EffectsContext post,
       ActorType<?> type,
@@ -93,8 +96,12 @@ final class ActorTrades implements TradingActor {
     return participant.refusal();
   }
 
-  /** Whether the header has anything of it, which the shard's next owner must take up. */
-  boolean isStored() {
+  boolean isInHeader() {
+    return recorded > 0 || isUnderWay();
+  }
+
+  /** Whether the header has a trade that the shard's next owner must take up. */
+  private boolean isUnderWay() {
     return participant.isHeld() || coordinator.hasUnapplied();
   }
 
@@ -104,17 +111,19 @@ final class ActorTrades implements TradingActor {
 
   /** A trade that has ended stays in the saved header until a later turn. */
   boolean mayBeInSavedHeader() {
-    return isStored() || unsaved;
+    return isUnderWay() || unsaved;
   }
 
   void read(Input in) {
     participant.read(in);
     coordinator.read(in);
+    recorded = in.readVarLong();
   }
 
   void write(Output out) {
     participant.write(out);
     coordinator.write(out);
+    out.writeVarLong(recorded);
   }
 
   /** Takes a call of {@link TradePart#METHOD} that has no stored outcome. */
@@ -288,10 +297,13 @@ final class ActorTrades implements TradingActor {
   }
 
   private void keep(TradeRecord trade) {
-    Answer kept = new Answer.Confirmed(0, trade.toBytes());
-    seat.remember(
-        StoreKeys.trade(id(), trade.round()),
-        new StoredOutcome(shard.clockS(), TradePart.METHOD, kept, 0, StoredOutcome.Term.LASTING));
+    Answer kept = new Answer.Confirmed(++recorded, trade.toBytes());
+    shard
+        .memories()
+        .keep(
+            StoreKeys.trade(id(), recorded),
+            new StoredOutcome(
+                shard.clockS(), TradePart.METHOD, kept, 0, StoredOutcome.Term.LASTING));
   }
 
   private void change(byte[] change, UnaryOperator<List<Effect>> filter) {

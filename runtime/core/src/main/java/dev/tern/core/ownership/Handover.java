@@ -2,6 +2,7 @@ package dev.tern.core.ownership;
 
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Location;
+import dev.tern.core.effects.ActorEffects;
 import dev.tern.core.link.Backoff;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.sequencer.Sequencer;
@@ -14,6 +15,7 @@ import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ final class Handover {
   /** Null until all earlier pages have been taken. */
   private @Nullable List<Store.Entry> lastMemories;
 
+  private List<Store.Entry> lastTrades = List.of();
   private boolean ended;
 
   Handover(
@@ -53,7 +56,9 @@ final class Handover {
 
   /** Call this once the actor's giving up is confirmed. */
   void start() {
-    if (resident.hasMemories()) {
+    if (resident.affairs() instanceof ActorEffects it && it.storesTrades()) {
+      sendMemories(StoreKeys.trades(id));
+    } else if (resident.hasMemories()) {
       sendMemories(StoreKeys.memories(id));
     } else {
       ready(List.of());
@@ -94,7 +99,7 @@ final class Handover {
     JoinedScan.run(
         shard,
         from,
-        StoreKeys.beyond(StoreKeys.memories(id)),
+        StoreKeys.beyond(StoreKeys.isTrade(from) ? StoreKeys.trades(id) : StoreKeys.memories(id)),
         MEMORY_PAGE_BYTES,
         page -> {
           if (page.more() && !ended) {
@@ -103,8 +108,11 @@ final class Handover {
                 toSend(page.entries()),
                 List.of(),
                 () -> sendMemories(StoreKeys.after(page.entries().getLast().key())));
+          } else if (StoreKeys.isTrade(from)) {
+            lastTrades = page.entries();
+            sendMemories(StoreKeys.memories(id));
           } else {
-            ready(page.entries());
+            ready(Stream.concat(lastTrades.stream(), page.entries().stream()).toList());
           }
         });
   }

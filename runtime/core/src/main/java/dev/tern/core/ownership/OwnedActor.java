@@ -25,6 +25,7 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.SlowCalls;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.shard.StoredOutcome.Term;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StateRestore;
 import dev.tern.core.state.StopCause;
@@ -351,14 +352,10 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
 
   @Override
   public void remember(CallMessage.Call call, Answer outcome) {
-    remember(outcomeKey(call.id()), StoredOutcome.of(call, outcome, shard.clockS()));
+    long nowS = shard.clockS();
+    shard.memories().keep(outcomeKey(call.id()), StoredOutcome.of(call, outcome, nowS));
+    hasMemoriesUntil(nowS + Term.of(call.id()).lengthS());
     clientele.addNamed(call.bornMs());
-  }
-
-  @Override
-  public void remember(byte[] key, StoredOutcome memory) {
-    shard.memories().keep(key, memory);
-    hasMemoriesUntil(memory.keptAtS() + memory.termS());
   }
 
   ActorEffects openAffairs() {

@@ -58,7 +58,7 @@ public record OwnershipHeader(Standing standing, Location location) {
     }
     long version = header.standing == Standing.POINTER ? 0 : in.readVarLong();
     // A trade that holds it may have been confirmed already.
-    if (header.standing != Standing.POINTER && (partsIn(in) & OwnedActor.HAS_TRADES) != 0) {
+    if (header.standing != Standing.POINTER && mayBeHeld(in)) {
       return ActorRow.unsettled(actor);
     }
     return ActorRow.of(actor, version, LiveState.isDeleted(image.state()), image.state());
@@ -83,6 +83,12 @@ public record OwnershipHeader(Standing standing, Location location) {
     return (parts & OwnedActor.HAS_TRADES) != 0 && (parts & OwnedActor.HAS_SEQUENCER) == 0
         ? StoredTrades.read(in)
         : StoredTrades.NONE;
+  }
+
+  private static boolean mayBeHeld(Input afterVersion) {
+    int parts = partsIn(afterVersion);
+    return (parts & OwnedActor.HAS_TRADES) != 0
+        && ((parts & OwnedActor.HAS_SEQUENCER) != 0 || StoredTrades.beginsWithHold(afterVersion));
   }
 
   /** Given what follows the version, the flags of the header's other parts. */

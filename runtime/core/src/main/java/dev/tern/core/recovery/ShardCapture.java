@@ -36,7 +36,11 @@ final class ShardCapture extends ShardReader implements Commit.Visitor {
   ShardCapture(Shard shard) {
     super(
         shard,
-        List.of(StoreKeys.images(StoreKeys.Role.HOME), StoreKeys.memories(), StoreKeys.outboxes()));
+        List.of(
+            StoreKeys.images(StoreKeys.Role.HOME),
+            StoreKeys.trades(),
+            StoreKeys.memories(),
+            StoreKeys.outboxes()));
   }
 
   void start(Consumer<RecoveryResponse> answer) {

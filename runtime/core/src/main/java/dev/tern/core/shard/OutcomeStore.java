@@ -35,6 +35,7 @@ public final class OutcomeStore {
   private static final long LONGEST_PAUSE_MS = 5000;
 
   private final Shard shard;
+  private final TradeRows trades;
   private final Map<Name, StoredOutcome> unconfirmed = new HashMap<>();
   private final Map<Name, Lookup> lookups = new HashMap<>();
   private final UnreleasedOutcomes unreleased = new UnreleasedOutcomes();
@@ -53,10 +54,12 @@ public final class OutcomeStore {
 
   OutcomeStore(Shard shard) {
     this.shard = shard;
+    this.trades = new TradeRows(shard);
   }
 
   void open(boolean anyStored) {
     if (anyStored) {
+      trades.keepSweeping();
       sweeping = true;
       new Sweep().start();
     } else {
@@ -132,6 +135,10 @@ public final class OutcomeStore {
 
   /** The same, for a memory whose term may have begun earlier, or that has an era. */
   public void keep(byte[] key, StoredOutcome memory) {
+    if (StoreKeys.isTrade(key)) {
+      trades.keep(key, memory);
+      return;
+    }
     Name name = new Name(key);
     unreleased.written(key, memory);
     shard.meta().markHasMemories();

@@ -40,7 +40,7 @@ public final class StoreKeys {
   private static final char ALARM = 'r';
   private static final char ARCHIVE = 'v';
   private static final char OUTBOX = 'x';
-  private static final int TRADES_ERA = Integer.MAX_VALUE;
+  private static final char TRADE = 'd';
 
   /** Sorts just before the outbox, so that opening a shard takes one scan. */
   static final byte[] META = {'w'};
@@ -66,6 +66,7 @@ public final class StoreKeys {
   public static boolean ofHome(byte[] key) {
     return key[0] == Role.HOME.letter
         || key[0] == MEMORY
+        || key[0] == TRADE
         || (key[0] == OUTBOX && roleOf(key) == Role.HOME);
   }
 
@@ -180,19 +181,24 @@ public final class StoreKeys {
     return startOutcome(actor, era).toBytes();
   }
 
-  /** The key of an actor's record of a trade. It is an outcome of an era that never comes. */
-  public static byte[] trade(ActorId actor, long round) {
-    return outcome(actor, TRADES_ERA, CallId.numbered(round, 0));
+  /** The key of an actor's record of this number. It passes for an {@link #outcome}. */
+  public static byte[] trade(ActorId actor, long number) {
+    return start(TRADE, actor)
+        .writeVarLong(0)
+        .writeInt((int) (number % TradeRows.MOST_OF_AN_ACTOR))
+        .toBytes();
   }
 
   public static byte[] trades(ActorId actor) {
-    return outcomes(actor, TRADES_ERA);
+    return start(TRADE, actor).toBytes();
   }
 
-  /** Whether a memory's key is that of a {@link #trade}. */
+  public static byte[] trades() {
+    return new byte[] {TRADE};
+  }
+
   public static boolean isTrade(byte[] key) {
-    Input in = afterActor(key);
-    return !isMemoryOfRegion(key) && in.readVarInt() == 0 && in.readVarInt() == TRADES_ERA;
+    return key[0] == TRADE;
   }
 
   /** The key of the outcome of a call whose id holds in one region alone. */

@@ -26,6 +26,10 @@ public final class StoredTrades {
         in.readBoolean() ? Hold.read(in) : null, in.readList(TradeRecord::read));
   }
 
+  public static boolean beginsWithHold(Input in) {
+    return in.readBoolean();
+  }
+
   public boolean holds(TradeRecord trade) {
     return hold != null && trade.hasTicket(hold.ticket());
   }

@@ -16,7 +16,7 @@ import java.util.List;
  */
 public record TradeRecord(long round, List<Share> shares) {
   /** The record of a part with more has none of them, and the part cannot be run again. */
-  private static final int MOST_ARGUMENT_BYTES = 4 << 10;
+  private static final int MOST_ARGUMENT_BYTES = 1 << 10;
 
   /**
    * One actor's part, and its place in that actor's history.

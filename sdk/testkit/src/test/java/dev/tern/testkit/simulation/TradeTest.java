@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.TradePart;
+import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.effects.LetterBatch;
 import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
@@ -17,6 +20,7 @@ import dev.tern.testkit.trades.Merchant;
 import dev.tern.testkit.trades.Merchant.Leg;
 import dev.tern.testkit.trades.MerchantRef;
 import dev.tern.testkit.trades.MerchantType;
+import dev.tern.testkit.world.SimStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -153,6 +157,31 @@ final class TradeTest {
             Request.of(TradePart.methodOf(MerchantType.INSTANCE), "ana", new byte[1]))) {
       assertThat(scenario.settled(scenario.inWest, request)).isEqualTo(AccessPolicy.INTERNAL);
     }
+  }
+
+  @Test
+  void aRecordIsDeletedOnceItIsAWeekOld() {
+    scenario.confirmed(scenario.inWest, pay("ana", "cy", 1));
+    scenario.settled(scenario.inWest, pay("ana", "cy", 1));
+    ActorId cy = ActorId.of(MerchantType.INSTANCE.id(), "cy");
+    SimStore store = scenario.west.store();
+    var old =
+        new StoredOutcome(
+            0,
+            0,
+            new Answer.Confirmed(1, null),
+            0,
+            StoredOutcome.LASTING_S,
+            StoredOutcome.Term.LASTING,
+            0,
+            false,
+            0);
+    store.poke(cy.shard(), StoreKeys.trade(cy, 1), old.toBytes());
+
+    scenario.world.runForMs(61 * 60_000);
+
+    assertThat(store.keys(cy.shard(), StoreKeys.trades(cy)))
+        .containsExactly(StoreKeys.trade(cy, 2));
   }
 
   private void beginAndRunUntil(HostStats.Event event) {
