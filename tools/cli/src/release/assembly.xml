@@ -22,11 +22,19 @@
         <include>LICENSE</include>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
+        <include>clients/csharp/Directory.Build.props</include>
+        <include>clients/csharp/src/**</include>
         <include>deploy/**</include>
         <include>docs/**</include>
       </includes>
     </fileSet>
   </fileSets>
+  <files>
+    <file>
+      <source>../../clients/java/target/tern-client-shaded.jar</source>
+      <outputDirectory>lib/sdk</outputDirectory>
+    </file>
+  </files>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
