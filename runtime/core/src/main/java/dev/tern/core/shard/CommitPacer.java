@@ -27,8 +27,11 @@ final class CommitPacer {
   private static final int QUIET_POINTS = 8;
   private static final int OVERLAP_POINTS = 4;
 
-  /** The long beat ends once this share of commits outlast it by a quarter, and resumes at half. */
-  private static final double MOST_OVERDUE_SHARE = 0.02;
+  /**
+   * The long beat ends once it makes this share of calls late, and resumes a little below. The gap
+   * is small, since one host on the short beat doubles the rounds of all.
+   */
+  private static final double MOST_LATE_SHARE = 0.005;
 
   /**
    * Callers who wait for their answers send nothing while a commit is in flight, and a long beat
@@ -47,7 +50,7 @@ final class CommitPacer {
   private final HostContext site;
   private final long intervalNanos;
   private final long longIntervalNanos;
-  private double overdueShare;
+  private double lateShare;
   private double meanEarlyOutputs;
   private double meanOutputs;
   private boolean erratic;
@@ -105,9 +108,19 @@ final class CommitPacer {
     committedAtNanos = site.loop().nanos();
     meanCommitNanos += (Math.min(tookNanos, 4 * intervalNanos) - meanCommitNanos) / 64;
     slow = meanCommitNanos > (slow ? intervalNanos * 5 / 4 : intervalNanos * 3 / 2);
-    overdueShare += ((tookNanos > longIntervalNanos * 5 / 4 ? 1 : 0) - overdueShare) / 256;
-    erratic = overdueShare > (erratic ? MOST_OVERDUE_SHARE / 2 : MOST_OVERDUE_SHARE);
+    lateShare = Math.min(lateShare + (madeLate(tookNanos) - lateShare) / 384, 2 * MOST_LATE_SHARE);
+    erratic = lateShare > (erratic ? MOST_LATE_SHARE * 0.8 : MOST_LATE_SHARE);
     judgeDistance();
+  }
+
+  /**
+   * The share of a commit's calls that the short beat would have kept on time, and the long one
+   * does not. A call has a little over two long beats. After a stall it is late on either.
+   */
+  private double madeLate(long tookNanos) {
+    double spareNanos = longIntervalNanos * 17 / 8.0 - tookNanos;
+    return Math.clamp(spareNanos / Math.max(1, intervalNanos), 0, 1)
+        - Math.clamp(spareNanos / Math.max(1, longIntervalNanos), 0, 1);
   }
 
   /** Notes how many outputs the open commit had when one that carried so many was confirmed. */
@@ -152,7 +165,8 @@ final class CommitPacer {
     }
   }
 
-  private boolean unhurried() {
+  /** Whether the beat is long. */
+  boolean unhurried() {
     // Few calls come during a very quick commit, however they are sent.
     double leastShare = Math.min(LEAST_EARLY_SHARE, meanCommitNanos / 4.0 / longIntervalNanos);
     // Only commits are measured, so what they showed says nothing of later callers who only read.
