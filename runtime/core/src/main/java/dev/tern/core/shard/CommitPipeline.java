@@ -217,7 +217,7 @@ public final class CommitPipeline {
       if (last || packed.size() > site.thresholds().commitBytes()) {
         Flight flight =
             new Flight(
-                new Commit(packed.toBytes()),
+                new Commit(packed.toBytes(), cadence.unhurried()),
                 writes,
                 shards.subList(first, i + 1),
                 last ? outputs : new OutputGate());

@@ -57,7 +57,8 @@ public final class RaftStore implements Store {
     fences.get(group).flush();
     recentWrites.add(commit, loop.millis());
     byte[] entry = RegionRequests.commit(commit);
-    groups.get(group).request(Action.PROPOSE, entry, Applied::read, result -> finish(result, done));
+    Action action = commit.unhurried() ? Action.PROPOSE_UNHURRIED : Action.PROPOSE;
+    groups.get(group).request(action, entry, Applied::read, result -> finish(result, done));
   }
 
   private void finish(Result<Applied> result, Consumer<Result<int[]>> done) {

@@ -99,16 +99,16 @@ final class AdmittedReplica {
     patience.start();
   }
 
-  void propose(byte[] entry, long term, Consumer<ReplicaResult> callback) {
+  void propose(byte[] entry, boolean unhurried, long term, Consumer<ReplicaResult> callback) {
     proposals.add(entry, term, callback);
     checkFitToLead();
     calls.pacer.grew(entry.length);
     if (entry.length < LARGE_ENTRY_BYTES) {
-      beat.request();
+      beat.request(unhurried);
     } else {
       patience.expect(entry.length);
       reassure(leadership.roster().everyone(), entry.length);
-      wire.loop().schedule(0, beat::request); // Once the warning has left.
+      wire.loop().schedule(0, () -> beat.request(false)); // Once the warning has left.
     }
   }
 
@@ -121,6 +121,7 @@ final class AdmittedReplica {
     recordingColdStart = true;
     propose(
         disk.machine.coldStart(wire.freshId()),
+ false,
         term,
         result -> {
           recordingColdStart = false;
@@ -157,11 +158,11 @@ final class AdmittedReplica {
   void barrier(long term, Consumer<ReplicaResult> callback) {
     barriers.add(term, callback);
     checkFitToLead();
-    beat.request();
+    beat.barrier();
   }
 
   /** The barriers' round begins first, so that the appends belong to it. */
-  private void flush() {
+  private void flush(boolean unhurried) {
     barriers.flush();
     proposals.flush();
   }

@@ -252,11 +252,11 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   }
 
   @Override
-  public void propose(byte[] entry, Consumer<ReplicaResult> callback) {
+  public void propose(byte[] entry, boolean unhurried, Consumer<ReplicaResult> callback) {
     if (entry.length > MAX_ENTRY_BYTES) {
       refuse("an entry of " + entry.length + " bytes is too large; split it", callback);
     } else {
-      asLeader(callback, (member, term) -> member.propose(entry, term, callback));
+      asLeader(callback, (member, term) -> member.propose(entry, unhurried, term, callback));
     }
   }
 

@@ -10,24 +10,37 @@ import org.jspecify.annotations.Nullable;
  * whose requests come one at a time, each after the last was answered.
  *
  * <p>Busy hosts commit on the same beat. So after the first request a leader waits a little for as
- * many as the last rounds had, and goes as soon as it has them.
+ * many as the last beats had, and goes as soon as it has them. Unhurried ones wait longer.
  */
 final class ProposalBatcher {
+  /** Begins a round. */
+  interface Round {
+    /** {@code unhurried} says that all its requests are. */
+    void begin(boolean unhurried);
+  }
+
   /** A leader that has had a round within this many gaps expects more than one host to ask. */
   private static final int BUSY_GAPS = 8;
 
   private final Loop loop;
   private final long gapNanos;
   private final BooleanSupplier underWay;
-  private final Runnable round;
+  private final Round round;
   private long nextNanos;
   private int requests;
-  private int requestsLastRound;
+  private boolean unhurried;
+  private boolean barriersOnly;
+
+  /** Whether the open round is for those who missed the last, and so belongs to the same beat. */
+  private boolean stragglers;
+
+  private int requestsThisBeat;
+  private int requestsLastBeat;
   private int expected;
   private Loop.@Nullable Timer gathering;
 
   /** {@code underWay} tells whether an earlier round still awaits its syncs. */
-  ProposalBatcher(Loop loop, long gapNanos, BooleanSupplier underWay, Runnable round) {
+  ProposalBatcher(Loop loop, long gapNanos, BooleanSupplier underWay, Round round) {
     this.loop = loop;
     this.gapNanos = gapNanos;
     this.underWay = underWay;
@@ -35,11 +48,28 @@ final class ProposalBatcher {
     nextNanos = loop.nanos();
   }
 
-  void request() {
-    requests++;
+  /** An unhurried host needs a barrier only now and then, so that is not taken for another host. */
+  void barrier() {
+    if (!unhurried) {
+      request(false);
+    } else if (requests == 0 && !barriersOnly) {
+      barriersOnly = true;
+      loop.execute(this::runBarriers);
+    }
+  }
+
+  void request(boolean mayWait) {
     long gapLeftNanos = nextNanos - loop.nanos();
+    if (++requests == 1) {
+      stragglers = mayWait && !stragglers && gapLeftNanos > -gapNanos / 2;
+      // Of two beats, so that a host with nothing for one does not lower the count for the next.
+      expected = stragglers ? 1 : Math.max(requestsThisBeat, requestsLastBeat);
+      unhurried = true;
+    }
+    unhurried &= mayWait;
     if (requests == 1 && expected > 1 && gapLeftNanos > -BUSY_GAPS * gapNanos) {
-      gathering = loop.schedule(Math.max(gapLeftNanos, gapNanos * 2 / 3), this::run);
+      long patienceNanos = mayWait ? gapNanos * 5 / 4 : gapNanos * 2 / 3;
+      gathering = loop.schedule(Math.max(gapLeftNanos, patienceNanos), this::run);
     } else if (requests == 1 || (gathering != null && requests == expected)) {
       if (gathering != null) {
         gathering.cancel();
@@ -53,13 +83,24 @@ final class ProposalBatcher {
     }
   }
 
+  /** They need no sync, so they hold up no later round. */
+  private void runBarriers() {
+    barriersOnly = false;
+    if (requests == 0) {
+      unhurried &= nextNanos - loop.nanos() > -BUSY_GAPS * gapNanos;
+      round.begin(unhurried);
+    }
+  }
+
   private void run() {
     gathering = null;
-    // Of two rounds, so that one late host does not lower the count for the next.
-    expected = Math.max(requests, requestsLastRound);
-    requestsLastRound = requests;
+    if (!stragglers) {
+      requestsLastBeat = requestsThisBeat;
+      requestsThisBeat = 0;
+    }
+    requestsThisBeat += requests;
     requests = 0;
     nextNanos = loop.nanos() + gapNanos;
-    round.run();
+    round.begin(unhurried);
   }
 }

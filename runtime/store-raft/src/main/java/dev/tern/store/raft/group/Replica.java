@@ -23,8 +23,13 @@ public interface Replica {
    * or in doubt does not hold back the later ones.
    *
    * @param entry not to be changed afterwards
+   * @param unhurried whether it may take a millisecond or two longer, if that saves work
    */
-  void propose(byte[] entry, Consumer<ReplicaResult> callback);
+  void propose(byte[] entry, boolean unhurried, Consumer<ReplicaResult> callback);
+
+  default void propose(byte[] entry, Consumer<ReplicaResult> callback) {
+    propose(entry, false, callback);
+  }
 
   /**
    * Reports {@code Done} once this machine contains every entry that any replica had applied before

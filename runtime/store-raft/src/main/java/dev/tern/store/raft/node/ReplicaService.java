@@ -11,6 +11,7 @@ import dev.tern.store.raft.machine.TableMachine;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.ReplicaReply;
 import dev.tern.store.raft.wire.ReplicaReply.Verdict;
+import dev.tern.store.raft.wire.StoreMessage.Action;
 import dev.tern.store.raft.wire.StoreMessage.Questions;
 import dev.tern.store.raft.wire.StoreMessage.Request;
 import dev.tern.store.raft.wire.StoreMessage.Response;
@@ -81,7 +82,7 @@ public final class ReplicaService {
       return;
     }
     switch (request.action()) {
-      case PROPOSE -> {
+      case PROPOSE, PROPOSE_UNHURRIED -> {
         try {
           group.rules().validate(new Input(request.body()));
         } catch (Malformed e) {
@@ -89,7 +90,8 @@ public final class ReplicaService {
           return;
         }
         Function<byte[], ReplicaReply> done = result -> new ReplicaReply(id, Verdict.DONE, result);
-        group.replica().propose(request.body(), replying(group, id, done, respond));
+        boolean unhurried = request.action() == Action.PROPOSE_UNHURRIED;
+        group.replica().propose(request.body(), unhurried, replying(group, id, done, respond));
       }
       // The machine is the one from before the barrier: one that was opened since may be behind it.
       case CHECK -> {

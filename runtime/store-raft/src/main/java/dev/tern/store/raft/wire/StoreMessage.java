@@ -94,7 +94,9 @@ public sealed interface StoreMessage extends Message {
   enum Action {
     PROPOSE,
     CHECK,
-    LIST_MEMBERS;
+    LIST_MEMBERS,
+    /** For a commit that is {@linkplain dev.tern.core.store.Commit#unhurried unhurried}. */
+    PROPOSE_UNHURRIED;
 
     private static final Action[] ALL = values();
   }
