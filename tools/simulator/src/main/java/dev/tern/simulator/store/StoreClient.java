@@ -208,7 +208,8 @@ final class StoreClient {
   private Commit batch(long number, Output changes) {
     Output commit = new Output();
     Commit.addBatch(commit, shard, epoch, number, changes);
-    return new Commit(commit.toBytes());
+    // In spells that all clients share, as hosts do the long beat.
+    return new Commit(commit.toBytes(), world.millis() / 3000 % 3 != 0);
   }
 
   private static boolean isCurrent(Result<int[]> result) {

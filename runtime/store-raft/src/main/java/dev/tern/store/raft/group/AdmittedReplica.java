@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import dev.tern.core.Check;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.RaftEnvelope.Kind;
+import dev.tern.store.raft.group.guard.GroupMembers;
 import dev.tern.store.raft.group.guard.RejoinDecision;
 import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.group.log.DurableFolders;
@@ -80,11 +81,11 @@ final class AdmittedReplica {
         new RaftRpcServer(wire, disk, engine.node, admission, elections, this::outdate, onDiverged);
     leadership = new LeaderOperations(wire, disk, engine);
     spareCheck = new SafeToStopCheck(wire, disk);
-    proposals = new Proposals(wire.loop(), engine.node, elections::leader);
     barriers =
         new ReadIndex(
             wire, engine::servingTerm, this::hasApplied, leadership::roster, this::announcedCommit);
     calls = new RaftRpcClient(wire, disk, patience, barriers, onFailure::accept);
+    proposals = new Proposals(wire.loop(), engine.node, elections::leader, calls.spare::settled);
     beat =
         new ProposalBatcher(
             wire.loop(), wire.settings().batchGapUs() * 1000L, proposals::underWay, this::flush);
@@ -164,7 +165,15 @@ final class AdmittedReplica {
   /** The barriers' round begins first, so that the appends belong to it. */
   private void flush(boolean unhurried) {
     barriers.flush();
+    if (proposals.hasUnsent()) {
+      calls.spare.roundBegins(unhurried && hasSpareFollower());
+    }
     proposals.flush();
+  }
+
+  private boolean hasSpareFollower() {
+    GroupMembers roster = leadership.roster();
+    return roster.members().size() == 3 && !roster.isChanging();
   }
 
   /**

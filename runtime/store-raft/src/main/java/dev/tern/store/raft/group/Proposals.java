@@ -24,11 +24,14 @@ final class Proposals {
   private final Loop loop;
   private final RaftNode node;
   private final Supplier<@Nullable Address> leader;
+  private final Runnable onSettled;
   private final Set<Proposal> pending = new LinkedHashSet<>();
   private final List<Task> unsent = new ArrayList<>();
   private long pendingBytes;
 
-  Proposals(Loop loop, RaftNode node, Supplier<@Nullable Address> leader) {
+  /** {@code onSettled} runs whenever an answer leaves none {@link #underWay}. */
+  Proposals(Loop loop, RaftNode node, Supplier<@Nullable Address> leader, Runnable onSettled) {
+ this.onSettled = onSettled;
     this.loop = loop;
     this.node = node;
     this.leader = leader;
@@ -51,6 +54,8 @@ final class Proposals {
   boolean underWay() {
     return pending.size() > unsent.size();
   }
+
+  boolean hasUnsent() { return !unsent.isEmpty(); }
 
   /** Appends what has been added, as one batch. */
   void flush() {
@@ -103,6 +108,7 @@ final class Proposals {
     private void finish(ReplicaResult outcome) {
       if (pending.remove(this)) {
         pendingBytes -= bytes;
+ if (!underWay()) { onSettled.run(); }
         callback.accept(outcome);
       }
     }

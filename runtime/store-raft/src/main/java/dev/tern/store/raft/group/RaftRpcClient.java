@@ -63,10 +63,14 @@ final class RaftRpcClient implements Courier {
       Parser<?> parser,
       InvokeCallback callback,
       long deadlineMs,
-      long round) {}
+      long round,
+ long throughIndex) {
+ Call through(long index) { return new Call(id, to, kind, parser, callback, deadlineMs, round, index); }
+}
 
   final FollowerProgress laggards;
   final CatchUpPacer pacer;
+  final SpareFollower spare;
   private final ReplicaContext wire;
   private final ReplicaStorage disk;
   private final AdaptiveTimeout patience;
@@ -99,6 +103,7 @@ final class RaftRpcClient implements Courier {
     nextId = wire.freshId();
     laggards = new FollowerProgress(wire.self());
     pacer = new CatchUpPacer(wire.loop());
+    spare = new SpareFollower(wire.loop(), this::paceAppend);
   }
 
   @Override
@@ -110,12 +115,15 @@ final class RaftRpcClient implements Courier {
   /** A call is opened only as it leaves, so its id, its round and its deadline date from then. */
   private void pace(Address to, Message request, InvokeCallback callback) {
     if (request instanceof AppendEntriesRequest asked) {
-      AppendEntriesRequest append = withKnownCommit(asked);
-      pacer.submit(
-          to, isFarBehind(append), append.getData().size(), () -> dispatch(to, append, callback));
+      spare.submit(to, withKnownCommit(asked), callback);
     } else {
       dispatch(to, request, callback);
     }
+  }
+
+  private void paceAppend(Address to, AppendEntriesRequest append, InvokeCallback callback) {
+    pacer.submit(
+        to, isFarBehind(append), append.getData().size(), () -> dispatch(to, append, callback));
   }
 
   /**
@@ -149,7 +157,7 @@ final class RaftRpcClient implements Courier {
             }
             int timeoutMs = append.getEntriesCount() == 0 ? wire.timeoutMs() : DISK_TIMEOUT_MS;
             InvokeCallback taker = withoutProbe(append, callback);
-            yield open(to, Kind.APPEND, AppendEntriesResponse.parser(), taker, timeoutMs);
+            yield open(to, Kind.APPEND, AppendEntriesResponse.parser(), taker, timeoutMs).through(append.getPrevLogIndex() + append.getEntriesCount());
           }
           case RequestVoteRequest _ ->
               open(to, Kind.VOTE, RequestVoteResponse.parser(), callback, VOTE_LIFETIME_MS);
@@ -270,7 +278,7 @@ final class RaftRpcClient implements Courier {
   private Call open(
       Address to, Kind kind, Parser<?> parser, InvokeCallback callback, int timeoutMs) {
     return new Call(
-        nextId++, to, kind, parser, callback, wire.nowMs() + timeoutMs, barriers.round());
+        nextId++, to, kind, parser, callback, wire.nowMs() + timeoutMs, barriers.round(), 0);
   }
 
   /** Those of the members, other than this one, to whom JRaft has sent nothing of late. */
@@ -340,6 +348,7 @@ final class RaftRpcClient implements Courier {
       }
       if (response instanceof AppendEntriesResponse append && append.getSuccess()) {
         barriers.confirm(call.to(), call.round(), append.getTerm());
+        spare.answered(call.to(), call.throughIndex());
       }
       if (response instanceof AppendEntriesResponse append && !append.getSuccess()) {
         answeredBelow(call.to(), call.id());
@@ -372,6 +381,7 @@ final class RaftRpcClient implements Courier {
   }
 
   void tick() {
+    spare.releaseIfOld();
     long dueMs = wire.nowMs() - patience.extraMs();
     for (Call late : matching(call -> dueMs >= call.deadlineMs())) {
       // A peer that misses a heartbeat has probably missed the appends around it.
@@ -392,6 +402,7 @@ final class RaftRpcClient implements Courier {
 
   void close() {
     closed = true;
+    spare.release();
     failAll(call -> true, "is no longer called");
   }
 
