@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,7 @@ public final class CommitMarkGossip {
   private final Map<Integer, Long> coldStarts = new HashMap<>();
 
   private final LatestCommitMarks remembered;
+  private final SettledRounds settled;
   private List<LocalWitness> neighbours = List.of();
   private Map<LocalWitness, String> nodes = Map.of();
   private long topologyVersion;
@@ -61,6 +64,9 @@ public final class CommitMarkGossip {
     this.cluster = cluster;
     this.ofDatabase = ofDatabase;
     this.remembered = new LatestCommitMarks(loop, cluster);
+    this.settled =
+        new SettledRounds(
+            loop, this::tellRegion, ifOpen(RollbackDetector::takeTurn), ifOpen(RollbackDetector::saveMarks));
     this.lastRun = loop.random().nextLong() | 1;
     cluster.onChange(this::clusterChanged);
   }
@@ -76,6 +82,8 @@ public final class CommitMarkGossip {
     for (CommitMarkMessage note : notes) {
       if (region == cluster.region() && note.question() != 0) {
         answers.add(witness(from, note));
+      } else if (region == cluster.region() && note.answers() == 0) {
+        remember(note.shard(), note.sender().committed());
       } else if (shards[note.shard()] instanceof RollbackDetector witnesses
           && witnesses.receive(region, note) instanceof CommitMarkMessage answer) {
         answers.add(answer);
@@ -181,9 +189,34 @@ public final class CommitMarkGossip {
         : "region " + region;
   }
 
+  SettledRounds settled() {
+    return settled;
+  }
+
+  private IntConsumer ifOpen(Consumer<RollbackDetector> step) {
+    return shard -> {
+      if (shards[shard] instanceof RollbackDetector witnesses) {
+        step.accept(witnesses);
+      }
+    };
+  }
+
+  /** Asks for no answer. A shard does that itself, once it is no longer written to. */
+  private void tellRegion(BitSet moved) {
+    List<CommitMarkMessage> notes =
+        moved.stream().mapToObj(it -> CommitMarkMessage.notice(it, remembered(it))).toList();
+    for (LocalWitness host : neighbours) {
+      send(new Destination(cluster.region(), network.peer(host.address())), notes);
+    }
+  }
+
+  boolean hasWitnesses() {
+    return others().length > 0 || !neighbours.isEmpty() || ofDatabase.getAsBoolean();
+  }
+
   /** Has the next round attend to a shard. */
   void watch(int shard) {
-    if (others().length == 0 && neighbours.isEmpty() && !ofDatabase.getAsBoolean()) {
+    if (!hasWitnesses()) {
       return;
     }
     unfinished.set(shard);
@@ -227,11 +260,7 @@ public final class CommitMarkGossip {
     roundScheduled = false;
     BitSet due = (BitSet) unfinished.clone();
     unfinished.clear();
-    for (int shard = due.nextSetBit(0); shard >= 0; shard = due.nextSetBit(shard + 1)) {
-      if (shards[shard] instanceof RollbackDetector witnesses && witnesses.attendInRound()) {
-        watch(shard);
-      }
-    }
+    due.stream().forEach(ifOpen(RollbackDetector::attendNow));
   }
 
   private void clusterChanged() {

@@ -44,6 +44,12 @@ public record CommitMarkMessage(
         shard, sender, receiver, question, 0, trusted, onDisk, round, OwedPushes.ANY_ACTOR);
   }
 
+  /** Tells a local witness a mark of Tern's own store, and wants no answer. */
+  static CommitMarkMessage notice(int shard, CommitMark mark) {
+    CommitStamp sender = new CommitStamp(mark.epoch(), mark);
+    return toLocalWitness(shard, sender, CommitMark.NONE, 0, 0, false, false);
+  }
+
   /**
    * Whether a local witness may give up its mark for the sender's. That of another run may be all
    * that shows a database to be old, so the sender must have seen it.

@@ -118,7 +118,11 @@ final class LocalWitnesses {
 
   /** Beside a database all are worth a short wait, since one may have an old disk. */
   boolean enoughAnswered() {
-    return mostAnswered() && (!ofDatabase || neighbours.stream().allMatch(it -> it.answered));
+    return mostAnswered() && (!ofDatabase || allAnswered());
+  }
+
+  boolean allAnswered() {
+    return current().stream().allMatch(it -> it.answered);
   }
 
   /** Whether those of its set that are members could not end a round. */

@@ -48,8 +48,8 @@ public final class RollbackDetector {
   /** Whether nothing waits for any witness, so that all there is to do is to pass on new marks. */
   private boolean settled;
 
-  /** While it is settled, no other region is due a note before this. */
-  private long nextNoteMs;
+  /** Whether its mark has moved since its last {@linkplain #takeTurn turn}. */
+  private boolean busy;
 
   /**
    * @param coldStart as in {@link Store.Fence}
@@ -172,6 +172,13 @@ public final class RollbackDetector {
     }
   }
 
+  /** Has a batch store the other regions' marks, if any is new. */
+  void saveMarks() {
+    if (unsaved && !shard.closed()) {
+      saveSoon();
+    }
+  }
+
   private void saveSoon() {
     if (!saveDue) {
       saveDue = true;
@@ -255,7 +262,11 @@ public final class RollbackDetector {
     }
     if (history.confirmed(sequence) || (local.ofDatabase() && trusted)) {
       exchange.remember(shard.number(), history.committed());
-      exchange.watch(shard.number());
+      if (!local.ofDatabase() && !contradicted && exchange.hasWitnesses()) {
+        busy = true;
+        exchange.settled().moved(shard.number());
+      }
+      attendLater();
     }
   }
 
@@ -296,9 +307,17 @@ public final class RollbackDetector {
     local.wakeLane();
   }
 
-  private void attendNow() {
+  void attendNow() {
     if (attend()) {
+      attendLater();
+    }
+  }
+
+  private void attendLater() {
+    if (!settled) {
       exchange.watch(shard.number());
+    } else if (exchange.hasWitnesses()) {
+      exchange.settled().awaitTurn(shard.number());
     }
   }
 
@@ -307,12 +326,16 @@ public final class RollbackDetector {
     settled = false;
   }
 
-  /** As {@link #attend}, which every shard that is written to would need in every round. */
-  boolean attendInRound() {
-    if (!settled || contradicted || shard.closed() || nowMs() >= nextNoteMs) {
-      return attend();
+  /** Passes on a settled shard's mark, once a second. */
+  void takeTurn() {
+    if (!settled || contradicted || shard.closed()) {
+      return;
     }
-    return local.attend() || exchange.others().length > 0;
+    boolean unfinished = tellOthers(true);
+    if (busy || local.attend() || unfinished) {
+      attendLater();
+    }
+    busy = false;
   }
 
   /** Sends what is due, and returns whether anything is left to do. */
@@ -334,20 +357,14 @@ public final class RollbackDetector {
       review();
     }
     unfinished |= remote.unfinished();
-    settled = trusted && opening == null && !local.ofDatabase() && !remote.unfinished();
-    nextNoteMs = Long.MAX_VALUE;
-    for (int region : exchange.others()) {
-      RemoteWitness witness = remote.in(region);
-      CommitMark toSave = remote.toSave(witness);
-      if (awaits(witness)
-          || history.committed().isAfter(witness.holds)
-          || !toSave.equals(CommitMark.NONE)) {
-        unfinished = true;
-        tell(witness, toSave);
-      }
-      settled &= witness.answered;
-      nextNoteMs = Math.min(nextNoteMs, witness.nextNoteMs);
-    }
+    settled =
+        trusted
+            && opening == null
+            && !local.ofDatabase()
+            && !remote.unfinished()
+            && remote.allAnswered()
+            && local.allAnswered();
+    unfinished |= tellOthers(false);
     if (opening instanceof Runnable open && heardEnough(askedAtMs)) {
       opening = null;
       // An epoch that begins trusted stays so, whatever becomes of the host's touch with others.
@@ -355,6 +372,23 @@ public final class RollbackDetector {
         trust();
       }
       shard.run(open);
+    }
+    return unfinished;
+  }
+
+  /** Tells the regions that are due a note, and returns whether any has yet to hold the mark. */
+  private boolean tellOthers(boolean allDue) {
+    boolean unfinished = false;
+    for (int region : exchange.others()) {
+      RemoteWitness witness = remote.in(region);
+      CommitMark toSave = remote.toSave(witness);
+      if (awaits(witness)
+          || history.committed().isAfter(witness.holds)
+          || !toSave.equals(CommitMark.NONE)) {
+        unfinished = true;
+        witness.nextNoteMs = allDue ? Long.MIN_VALUE : witness.nextNoteMs;
+        tell(witness, toSave);
+      }
     }
     return unfinished;
   }
@@ -410,11 +444,13 @@ public final class RollbackDetector {
       }
     }
     // If this epoch ends before the save, the next one asks, and is given the mark again.
-    if (unsaved) {
-      saveSoon();
+    if (unsaved && settled) {
+      exchange.settled().saveLater(shard.number());
+    } else {
+      saveMarks();
     }
     if (settled && note.question() == 0 && !note.onDisk()) {
-      exchange.watch(shard.number());
+      attendLater();
       return null;
     }
     if (note.onDisk() && note.answers() == 0 && !contradicted) {
