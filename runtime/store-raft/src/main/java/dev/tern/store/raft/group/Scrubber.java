@@ -1,5 +1,6 @@
 package dev.tern.store.raft.group;
 
+import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -34,7 +35,7 @@ final class Scrubber {
 
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
-  /** Soon, for a disk that has lain idle is the most suspect; but a start is busy enough. */
+  /** Soon, for files that have lain idle are the most suspect; but a start is busy enough. A replica that opens blank has none. */
   private static final long FIRST_PASS_MS = 60_000;
 
   private static final long LONGEST_REST_NANOS = 50_000_000;
@@ -58,7 +59,9 @@ final class Scrubber {
     this.wire = wire;
     this.disk = disk;
     settings = wire.settings().scrub();
-    nextPassMs = wire.nowMs() + Math.min(settings.intervalMs(), FIRST_PASS_MS);
+    boolean blank = disk.end().equals(LogPosition.NONE);
+    nextPassMs =
+        wire.nowMs() + Math.min(settings.intervalMs(), blank ? Long.MAX_VALUE : FIRST_PASS_MS);
   }
 
   /** The latest damage, until a whole pass has found none. */
