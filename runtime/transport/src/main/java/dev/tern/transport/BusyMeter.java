@@ -14,11 +14,17 @@ final class BusyMeter {
   private long readAtNanos = System.nanoTime();
   private long cpuNanos;
   private long queuedNanos;
+  private double lastShare;
 
   /** From 0 to 1, since the last call. Call it on that thread. */
   double takeShare() {
     long cpu = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    return takeShare(System.nanoTime(), cpu, readQueuedNanos());
+    lastShare = takeShare(System.nanoTime(), cpu, readQueuedNanos());
+    return lastShare;
+  }
+
+  double lastShare() {
+    return lastShare;
   }
 
   /** A thread whose CPU time is not known, and so is negative, counts as busy. */

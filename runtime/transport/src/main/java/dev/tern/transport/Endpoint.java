@@ -157,6 +157,11 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   }
 
   @Override
+  public double busyShare() {
+    return busy.lastShare();
+  }
+
+  @Override
   public long wallMs() {
     return System.currentTimeMillis();
   }

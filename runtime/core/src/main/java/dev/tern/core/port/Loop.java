@@ -23,9 +23,14 @@ public interface Loop {
 
   /**
    * The share of its time that this loop has been at work since it was last asked. Call it on the
-   * loop, and seldom. It decides only where shards go.
+   * loop, and seldom. It decides where shards go, and the beat.
    */
   default double takeBusyShare() {
+    return 0;
+  }
+
+  /** What {@link #takeBusyShare} last gave. */
+  default double busyShare() {
     return 0;
   }
 

@@ -33,6 +33,9 @@ final class CommitPacer {
    */
   private static final double MOST_LATE_SHARE = 0.005;
 
+  /** The time that a call may spend at its host. */
+  private static final double LONG_BEATS_A_CALL = 2.3;
+
   /**
    * Callers who wait for their answers send nothing while a commit is in flight, and a long beat
    * would only slow them. It needs this share of a commit's outputs to come during the one before.
@@ -115,10 +118,10 @@ final class CommitPacer {
 
   /**
    * The share of a commit's calls that the short beat would have kept on time, and the long one
-   * does not. A call has a little over two long beats. After a stall it is late on either.
+   * does not. A call also waits for the loop to run and answer the others of its beat. After a stall it is late on either.
    */
   private double madeLate(long tookNanos) {
-    double spareNanos = longIntervalNanos * 17 / 8.0 - tookNanos;
+    double spareNanos = longIntervalNanos * (LONG_BEATS_A_CALL - site.loop().busyShare()) - tookNanos;
     return Math.clamp(spareNanos / Math.max(1, intervalNanos), 0, 1)
         - Math.clamp(spareNanos / Math.max(1, longIntervalNanos), 0, 1);
   }
