@@ -118,10 +118,12 @@ final class CommitPacer {
 
   /**
    * The share of a commit's calls that the short beat would have kept on time, and the long one
-   * does not. A call also waits for the loop to run and answer the others of its beat. After a stall it is late on either.
+   * does not. A call also waits for the loop to run and answer the others of its beat. After a
+   * stall it is late on either.
    */
   private double madeLate(long tookNanos) {
-    double spareNanos = longIntervalNanos * (LONG_BEATS_A_CALL - site.loop().busyShare()) - tookNanos;
+    double spareNanos =
+        longIntervalNanos * (LONG_BEATS_A_CALL - site.loop().busyShare()) - tookNanos;
     return Math.clamp(spareNanos / Math.max(1, intervalNanos), 0, 1)
         - Math.clamp(spareNanos / Math.max(1, longIntervalNanos), 0, 1);
   }

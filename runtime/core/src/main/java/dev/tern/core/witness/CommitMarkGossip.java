@@ -66,7 +66,10 @@ public final class CommitMarkGossip {
     this.remembered = new LatestCommitMarks(loop, cluster);
     this.settled =
         new SettledRounds(
-            loop, this::tellRegion, ifOpen(RollbackDetector::takeTurn), ifOpen(RollbackDetector::saveMarks));
+            loop,
+            this::tellRegion,
+            ifOpen(RollbackDetector::takeTurn),
+            ifOpen(RollbackDetector::saveMarks));
     this.lastRun = loop.random().nextLong() | 1;
     cluster.onChange(this::clusterChanged);
   }

@@ -122,7 +122,7 @@ final class AdmittedReplica {
     recordingColdStart = true;
     propose(
         disk.machine.coldStart(wire.freshId()),
- false,
+        false,
         term,
         result -> {
           recordingColdStart = false;

@@ -31,7 +31,7 @@ final class Proposals {
 
   /** {@code onSettled} runs whenever an answer leaves none {@link #underWay}. */
   Proposals(Loop loop, RaftNode node, Supplier<@Nullable Address> leader, Runnable onSettled) {
- this.onSettled = onSettled;
+    this.onSettled = onSettled;
     this.loop = loop;
     this.node = node;
     this.leader = leader;
@@ -55,7 +55,9 @@ final class Proposals {
     return pending.size() > unsent.size();
   }
 
-  boolean hasUnsent() { return !unsent.isEmpty(); }
+  boolean hasUnsent() {
+    return !unsent.isEmpty();
+  }
 
   /** Appends what has been added, as one batch. */
   void flush() {
@@ -108,7 +110,9 @@ final class Proposals {
     private void finish(ReplicaResult outcome) {
       if (pending.remove(this)) {
         pendingBytes -= bytes;
- if (!underWay()) { onSettled.run(); }
+        if (!underWay()) {
+          onSettled.run();
+        }
         callback.accept(outcome);
       }
     }

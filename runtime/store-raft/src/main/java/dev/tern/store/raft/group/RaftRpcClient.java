@@ -64,9 +64,11 @@ final class RaftRpcClient implements Courier {
       InvokeCallback callback,
       long deadlineMs,
       long round,
- long throughIndex) {
- Call through(long index) { return new Call(id, to, kind, parser, callback, deadlineMs, round, index); }
-}
+      long throughIndex) {
+    Call through(long index) {
+      return new Call(id, to, kind, parser, callback, deadlineMs, round, index);
+    }
+  }
 
   final FollowerProgress laggards;
   final CatchUpPacer pacer;
@@ -157,7 +159,8 @@ final class RaftRpcClient implements Courier {
             }
             int timeoutMs = append.getEntriesCount() == 0 ? wire.timeoutMs() : DISK_TIMEOUT_MS;
             InvokeCallback taker = withoutProbe(append, callback);
-            yield open(to, Kind.APPEND, AppendEntriesResponse.parser(), taker, timeoutMs).through(append.getPrevLogIndex() + append.getEntriesCount());
+            yield open(to, Kind.APPEND, AppendEntriesResponse.parser(), taker, timeoutMs)
+                .through(append.getPrevLogIndex() + append.getEntriesCount());
           }
           case RequestVoteRequest _ ->
               open(to, Kind.VOTE, RequestVoteResponse.parser(), callback, VOTE_LIFETIME_MS);

@@ -35,7 +35,10 @@ final class Scrubber {
 
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
-  /** Soon, for files that have lain idle are the most suspect; but a start is busy enough. A replica that opens blank has none. */
+  /**
+   * Soon, for files that have lain idle are the most suspect; but a start is busy enough. A replica
+   * that opens blank has none.
+   */
   private static final long FIRST_PASS_MS = 60_000;
 
   private static final long LONGEST_REST_NANOS = 50_000_000;

@@ -27,8 +27,8 @@ final class SpareFollower {
   /** The spare's own node reads from it, and allows for about this much. */
   static final long LONGEST_HOLD_NANOS = 28_000_000;
 
-  /** If more rounds than this are late, holding saves little and delays many. */
-  private static final double MOST_LATE_SHARE = 0.4;
+  /** If more rounds than this are late, holding would make some calls miss their time. */
+  private static final double MOST_LATE_SHARE = 0.15;
 
   private static final long PAUSE_NANOS = 2_000_000_000;
 
@@ -59,7 +59,7 @@ final class SpareFollower {
     if (!holding) {
       release();
     } else if (late == null) {
-      lateShare -= lateShare / 32;
+      lateShare -= lateShare / 64;
       late = loop.schedule(LATE_NANOS, this::roundIsLate);
     }
   }
@@ -75,7 +75,7 @@ final class SpareFollower {
   private void roundIsLate() {
     late = null;
     holding = false;
-    lateShare += 1.0 / 32;
+    lateShare += 1.0 / 64;
     if (lateShare > MOST_LATE_SHARE) {
       lateShare = MOST_LATE_SHARE * 3 / 4;
       pausedUntilNanos = loop.nanos() + PAUSE_NANOS;
