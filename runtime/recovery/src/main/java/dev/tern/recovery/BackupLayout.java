@@ -3,6 +3,7 @@ package dev.tern.recovery;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.core.directory.RestoreAttempt;
+import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.schema.SchemaHistory;
@@ -60,6 +61,7 @@ public enum BackupLayout {
         in.readLong(),
         this == FIRST
             ? RestoreAttempt.NONE
-            : new RestoreAttempt(in.readVarInt(), in.readLong(), in.readList(Input::readLong), 0));
+            : new RestoreAttempt(in.readVarInt(), in.readLong(), in.readList(Input::readLong), 0),
+        Standby.NEVER);
   }
 }

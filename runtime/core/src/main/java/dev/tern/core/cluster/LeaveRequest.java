@@ -75,11 +75,7 @@ record LeaveRequest(
     } else if (attemptsLeft == 0) {
       fail("The topology kept changing. Ask again.");
     } else {
-      propose(
-          latest.with(
-              new Region(
-                  own.id(), own.name(), Standing.LEAVING, heir.id(), own.seeds(), own.token())),
-          attemptsLeft - 1);
+      propose(latest.with(own.with(Standing.LEAVING, heir.id())), attemptsLeft - 1);
     }
   }
 

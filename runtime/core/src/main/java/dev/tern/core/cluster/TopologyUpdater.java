@@ -212,12 +212,12 @@ final class TopologyUpdater {
     } else if (problem.equals(AWAITS_RESTORE)) {
       problem = "";
     } else if (own.standing() == Standing.LEAVING && emptiedShards() == Limits.SHARDS) {
-      return new Region(own.id(), own.name(), Standing.LEFT, own.heir(), own.seeds(), own.token());
+      return own.with(Standing.LEFT, own.heir());
     }
     if (!own.standing().gone() && roll.steadyMs() >= RESEED_AFTER_MS) {
       long live = own.seeds().stream().filter(roll::answered).count();
       if (live < Math.min(LIVE_SEEDS, liveSeeds().count())) {
-        return new Region(own.id(), own.name(), own.standing(), own.heir(), seeds(), own.token());
+        return own.withSeeds(seeds());
       }
     }
     return null;

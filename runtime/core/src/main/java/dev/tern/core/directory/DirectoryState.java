@@ -68,8 +68,9 @@ public record DirectoryState(Rows rows) {
   }
 
   /**
-   * While the topology is in doubt only a loss is installed, since that may end the doubt. A
-   * command that is about to declare one may also make sure that it has the version that stands.
+   * While the topology is in doubt only a loss or a change of standby is installed, since that may
+   * end the doubt. A command that is about to declare one may also make sure that it has the
+   * version that stands.
    */
   public Proposal propose(Topology next) {
     Topology standing = rows.topology();
@@ -85,8 +86,13 @@ public record DirectoryState(Rows rows) {
     List<Topology.Region> changed =
         next.regions().stream().filter(it -> !it.equals(standing.region(it.id()))).toList();
     return !changed.isEmpty()
-        && changed.stream().allMatch(it -> it.standing().lost())
+        && changed.stream().allMatch(it -> it.standing().lost() || changesStandby(standing, it))
         && next.era() == standing.era();
+  }
+
+  private static boolean changesStandby(Topology standing, Topology.Region next) {
+    return standing.is(next.id(), next.standing())
+        && next.standby().follows(standing.standby(next.id()));
   }
 
   /** Returns where the log then is, which shows whether the answer was to the current round. */
@@ -139,6 +145,9 @@ public record DirectoryState(Rows rows) {
         return standing; // One id was given to two regions, and nothing can join those.
       } else if (region.standing().gone() && !base.gone(region.id())) {
         regions.set(region.id() - 1, region);
+      } else if (region.standby().follows(base.standby(region.id()))) {
+        Topology.Region kept = regions.get(region.id() - 1);
+        regions.set(region.id() - 1, kept.with(region.standby()).withSeeds(region.seeds()));
       }
     }
     if (regions.equals(base.regions())

@@ -1,6 +1,7 @@
 package dev.tern.core.directory;
 
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
 import dev.tern.core.schema.SchemaHistory;
@@ -19,6 +20,9 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
   public static final int FIRST_REGION = 1;
 
   private static final int ERAS_A_LOSS = 1 << 10;
+
+  /** Added to a stored standing that a standby follows. Disk format 5 had none. */
+  private static final int HAS_STANDBY = 64;
 
   /** A region's standing. It only moves forward, but for the last. Ordinals are stored. */
   public enum Standing {
@@ -60,6 +64,7 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
    * @param token drawn at random and saved in the region's own store before it asks to join, so
    *     that it can tell its own entry from that of another incarnation of its name
    * @param restore once it is lost, the latest attempt to restore it
+   * @param standby where its logs are shipped, and where it runs
    */
   public record Region(
       int id,
@@ -68,10 +73,11 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
       int heir,
       List<Address> seeds,
       long token,
-      RestoreAttempt restore) {
+      RestoreAttempt restore,
+      Standby standby) {
     public Region(
         int id, String name, Standing standing, int heir, List<Address> seeds, long token) {
-      this(id, name, standing, heir, seeds, token, RestoreAttempt.NONE);
+      this(id, name, standing, heir, seeds, token, RestoreAttempt.NONE, Standby.NEVER);
     }
 
     public Region(int id, String name, Standing standing, int heir, List<Address> seeds) {
@@ -79,11 +85,19 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
     }
 
     public Region with(Standing next, int nextHeir) {
-      return new Region(id, name, next, nextHeir, seeds, token, restore);
+      return new Region(id, name, next, nextHeir, seeds, token, restore, standby);
+    }
+
+    public Region with(Standby next) {
+      return new Region(id, name, standing, heir, seeds, token, restore, next);
+    }
+
+    public Region withSeeds(List<Address> next) {
+      return new Region(id, name, standing, heir, next, token, restore, standby);
     }
 
     public Region restoredBy(RestoreAttempt attempt, int nextHeir) {
-      return new Region(id, name, Standing.RECOVERING, nextHeir, seeds, token, attempt);
+      return new Region(id, name, Standing.RECOVERING, nextHeir, seeds, token, attempt, standby);
     }
 
     /**
@@ -246,6 +260,31 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
     return new Topology(version + 1, List.copyOf(next), schemas);
   }
 
+  public Standby standby(int id) {
+    return region(id) instanceof Region it ? it.standby() : Standby.NEVER;
+  }
+
+  /** How many promotions there have been, of any region. It never falls. */
+  public int promotions() {
+    return regions.stream().mapToInt(it -> it.standby().siteTerm()).sum();
+  }
+
+  /**
+   * The next version, in which every region wants a standby or none does; or this, if that is so.
+   */
+  public Topology withStandbys(boolean wanted) {
+    List<Region> next = new ArrayList<>();
+    for (Region region : regions) {
+      Standby standby = region.standby();
+      boolean stays = region.standing().gone() || wanted == (standby.phase() != Standby.Phase.OFF);
+      next.add(
+          stays || standby.phase() == Standby.Phase.PROMOTING
+              ? region
+              : region.with(wanted ? standby.renewed(0, 0) : standby.off()));
+    }
+    return next.equals(regions) ? this : new Topology(version + 1, List.copyOf(next), schemas);
+  }
+
   /** The next version, with this history. */
   public Topology withSchemas(SchemaHistory next) {
     return new Topology(version + 1, regions, next);
@@ -272,14 +311,22 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
   }
 
   private static Region readRegion(Input in) {
+    int id = in.readVarInt();
+    String name = in.readString();
+    int tag = in.readByte();
+    int standing = tag & ~HAS_STANDBY;
+    if (standing < 0 || standing >= Standing.values().length) {
+      throw new Malformed("unknown standing of a region");
+    }
     return new Region(
-        in.readVarInt(),
-        in.readString(),
-        in.readEnum(Standing.values()),
+        id,
+        name,
+        Standing.values()[standing],
         in.readVarInt(),
         in.readList(Address::read),
         in.readLong(),
-        RestoreAttempt.read(in));
+        RestoreAttempt.read(in),
+        tag == standing ? Standby.NEVER : Standby.read(in));
   }
 
   public void write(Output out) {
@@ -288,10 +335,15 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
   }
 
   private static void writeRegion(Region region, Output out) {
-    out.writeVarLong(region.id()).writeString(region.name()).writeByte(region.standing().ordinal());
+    boolean hasStandby = !region.standby().equals(Standby.NEVER);
+    out.writeVarLong(region.id()).writeString(region.name());
+    out.writeByte(region.standing().ordinal() + (hasStandby ? HAS_STANDBY : 0));
     out.writeVarLong(region.heir())
         .writeList(region.seeds(), Address::write)
         .writeLong(region.token());
     region.restore().write(out);
+    if (hasStandby) {
+      region.standby().write(out);
+    }
   }
 }

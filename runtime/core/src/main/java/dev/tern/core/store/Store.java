@@ -7,6 +7,7 @@ import dev.tern.core.port.Result;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A region's store, as one loop sees it: for each shard an epoch and a sorted map of bytes.
@@ -85,6 +86,11 @@ public interface Store {
    */
   default boolean mayFailOverToALateCopy() {
     return false;
+  }
+
+  /** Null if it has no logs to ship, so that its region can have no standby. */
+  default @Nullable Shipping shipping() {
+    return null;
   }
 
   /** Each group holds one run of consecutive shards. */

@@ -1,0 +1,143 @@
+package dev.tern.core.standby;
+
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Result;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's pipeline of entries to the standby or to the spare, under one term. */
+final class HolderFeed {
+  private static final int SPAN_BYTES = 1 << 20;
+
+  /** Enough for 100 MB/s over a round trip of 300 ms. */
+  private static final int WINDOW_BYTES = 32 << 20;
+
+  private static final int WINDOW_REQUESTS = 64;
+  private static final int RETRY_MS = 100;
+
+  private final Loop loop;
+  private final ShippedLog log;
+  private final BiConsumer<LogSpan, Consumer<Result<StandbyReply>>> sender;
+  private final Predicate<StandbyHeader> counts;
+  private final Runnable advanced;
+  private final LagGauge lag;
+
+  /** What the holder has said that it holds, or null before it has. */
+  private @Nullable LogPoint held;
+
+  private long sent;
+  private long bytesInFlight;
+  private int requestsInFlight;
+
+  /** Counts the times that sending has gone back to what is held. */
+  private int round;
+
+  /** While it is set, one empty request at a time asks where to go on. */
+  private boolean probing = true;
+
+  private boolean outOfLog;
+  private long sentAtMs;
+  private long heardAtMs;
+
+  /** {@code counts} says whether an answer is of a holder that is fit to be fed. */
+  HolderFeed(
+      Loop loop,
+      ShippedLog log,
+      BiConsumer<LogSpan, Consumer<Result<StandbyReply>>> sender,
+      Predicate<StandbyHeader> counts,
+      Runnable advanced) {
+    this.loop = loop;
+    this.log = log;
+    this.sender = sender;
+    this.counts = counts;
+    this.advanced = advanced;
+    this.lag = new LagGauge(loop);
+    this.sentAtMs = loop.millis() - Shipper.BEAT_MS;
+    this.heardAtMs = loop.millis();
+  }
+
+  boolean known() {
+    return held != null;
+  }
+
+  LogPoint held() {
+    return held == null ? LogPoint.START : held;
+  }
+
+  /** Whether the holder needs entries that the log no longer has. */
+  boolean outOfLog() {
+    return outOfLog;
+  }
+
+  long lagMs() {
+    long silentMs = loop.millis() - heardAtMs - 2 * Shipper.BEAT_MS;
+    return Math.max(silentMs, lag.read(log.end(), held().position()));
+  }
+
+  /** Sends what the holder lacks, as far as the window allows. */
+  void feed() {
+    while (!probing
+        && sent < log.end()
+        && bytesInFlight < WINDOW_BYTES
+        && requestsInFlight < WINDOW_REQUESTS) {
+      LogSpan span = log.read(sent, SPAN_BYTES);
+      outOfLog = span == null;
+      if (span == null) {
+        return;
+      }
+      sent = span.through().position();
+      send(span);
+    }
+  }
+
+  /** Sends a request with no entries, unless any has left within so long. */
+  void beat(long everyMs) {
+    long quietMs = loop.millis() - sentAtMs;
+    if (probing
+        ? requestsInFlight == 0 && quietMs >= RETRY_MS
+        : requestsInFlight < WINDOW_REQUESTS && quietMs >= everyMs) {
+      send(LogSpan.emptyAt(held()));
+    }
+  }
+
+  private void send(LogSpan span) {
+    int sentInRound = round;
+    long bytes = span.sizeBytes();
+    long through = span.through().position();
+    bytesInFlight += bytes;
+    requestsInFlight++;
+    sentAtMs = loop.millis();
+    sender.accept(
+        span,
+        result -> {
+          bytesInFlight -= bytes;
+          requestsInFlight -= sentInRound == round ? 1 : 0;
+          boolean taken = heard(result) && held().position() >= through;
+          if (sentInRound == round) {
+            probing = !taken;
+            if (!taken) {
+              round++;
+              requestsInFlight = 0;
+              sent = held().position();
+            }
+          }
+          advanced.run();
+        });
+  }
+
+  private boolean heard(Result<StandbyReply> result) {
+    if (!(result instanceof Result.Ok<StandbyReply>(StandbyReply reply))
+        || !counts.test(reply.header())) {
+      return false;
+    }
+    LogPoint through = reply.header().through();
+    if (through.position() >= held().position()) {
+      held = through;
+      sent = Math.max(sent, through.position());
+    }
+    heardAtMs = loop.millis();
+    return true;
+  }
+}

@@ -1,0 +1,31 @@
+package dev.tern.core.standby;
+
+import org.jspecify.annotations.Nullable;
+
+/** One group's committed log, as its leader shows it to the {@link Shipper}. */
+public interface ShippedLog {
+  /** The last position that is applied here. It is beyond all that earlier leaders committed. */
+  long end();
+
+  /** The term of the group's vector, as of {@link #end}. */
+  long vectorTerm();
+
+  /** False if the log certainly never had this point: it ends before it, or has another stamp. */
+  boolean mayHold(LogPoint point);
+
+  /**
+   * What follows a position before {@link #end}. It stops before the entry that would take it past
+   * {@code maxBytes}, unless that is the first.
+   *
+   * @return null if those entries are no longer kept
+   */
+  @Nullable LogSpan read(long after, int maxBytes);
+
+  /**
+   * Takes a snapshot now, or an earlier one that the log follows on from, and copies it to a region
+   * between {@link StandbyGroup#beginFill} and {@link StandbyGroup#endFill}.
+   *
+   * @param ended runs once, in a later turn, whether or not that worked
+   */
+  void fill(int holder, long term, Runnable ended);
+}

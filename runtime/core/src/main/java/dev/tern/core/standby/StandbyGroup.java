@@ -1,0 +1,208 @@
+package dev.tern.core.standby;
+
+import dev.tern.core.standby.StandbyHeader.Role;
+import dev.tern.core.store.LogVector;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What each request does to the copy that a standby or a spare keeps of one store group, over the
+ * rows of a replica or of the simulator. Logs are replayed through it, so a change of its rules
+ * needs a new kind of request.
+ *
+ * <p>An entry is applied only once all that it needs is held too, in whichever group. Needs are
+ * whole cuts, so what is applied is part of the cut that any promotion will find.
+ */
+public record StandbyGroup(Rows rows) {
+  /**
+   * A promotion raises every epoch by this, so that a client's receipts, cursors and routes from
+   * the lost tail are older than any of the new site.
+   */
+  public static final int EPOCHS_SKIPPED = 1 << 14;
+
+  private static final int PAGE_BYTES = 4 << 20;
+
+  /** One request applies no more of what was held, so that it takes bounded time and memory. */
+  private static final int MAX_APPLIED_BYTES = 16 << 20;
+
+  /**
+   * One group's durable state, which a request changes atomically. Within a request the header is
+   * read once, and no entry is read that was held or released in it.
+   */
+  public interface Rows {
+    StandbyHeader header();
+
+    void put(StandbyHeader header);
+
+    void hold(ShippedEntry entry);
+
+    /** The first entry held beyond a position. */
+    @Nullable ShippedEntry heldAfter(long position);
+
+    /** Drops the entries held beyond one position, and through another. */
+    void release(long after, long through);
+
+    /** Does to the shards what the entry did in the region's own store. */
+    void apply(ShippedEntry entry);
+
+    /** Drops every held entry, and all of every shard. */
+    void clear();
+
+    /**
+     * Ends the epoch of each of the group's shards, fenced or not, raises it by {@link
+     * #EPOCHS_SKIPPED}, forgets its assignment, and takes a new cold start's id.
+     */
+    void takeOver();
+  }
+
+  public StandbyReply apply(StandbyRequest request) {
+    StandbyHeader was = rows.header();
+    boolean promoting = was.sealed() && was.role() == Role.STANDBY;
+    StandbyHeader next =
+        switch (request) {
+          case StandbyRequest.Ask _, StandbyRequest.ReadTail _ -> was;
+          case StandbyRequest.Ship it -> ship(was, it);
+          case StandbyRequest.Keep it -> keep(was, it);
+          case StandbyRequest.Seal _ -> was.as(was.role(), true, was.term());
+          case StandbyRequest.AddTail it -> promoting ? append(was, it.span(), null) : was;
+          case StandbyRequest.TakeOver it -> promoting ? takeOver(was, it.ends()) : was;
+        };
+    if (!next.equals(was)) {
+      rows.put(next);
+    }
+    return new StandbyReply(
+        next,
+        request instanceof StandbyRequest.ReadTail(long after)
+            ? tail(next, Math.max(after, next.settled()))
+            : LogSpan.emptyAt(next.through()));
+  }
+
+  /**
+   * Empties the group for a snapshot, unless it returns false. A standby is never emptied in a term
+   * in which it has served, since a promotion may rest on it.
+   */
+  public boolean beginFill(long term) {
+    StandbyHeader was = rows.header();
+    if (was.sealed() || term < was.term() || (term == was.term() && was.role() != Role.EMPTY)) {
+      return false;
+    }
+    rows.clear();
+    rows.put(StandbyHeader.EMPTY.as(Role.EMPTY, false, term));
+    return true;
+  }
+
+  /** Whether a fill has begun under this term and not ended. The store tells two such apart. */
+  public boolean filling(long term) {
+    StandbyHeader header = rows.header();
+    return !header.sealed() && header.role() == Role.EMPTY && header.term() == term;
+  }
+
+  /** Says that the shards now are as the region's were at a point of its log. */
+  public void endFill(long term, LogPoint point) {
+    if (filling(term)) {
+      rows.put(new StandbyHeader(Role.STANDBY, false, term, point, point.position()));
+    }
+  }
+
+  private StandbyHeader ship(StandbyHeader was, StandbyRequest.Ship ship) {
+    long term = ship.stored().term();
+    if (was.sealed() || was.role() != Role.STANDBY || term < was.term()) {
+      return was;
+    }
+    StandbyHeader next = applyHeld(was.as(Role.STANDBY, false, term), ship.stored());
+    return append(next, ship.span(), ship.stored());
+  }
+
+  private StandbyHeader keep(StandbyHeader was, StandbyRequest.Keep keep) {
+    if (was.sealed() || keep.term() < was.term()) {
+      return was;
+    }
+    StandbyHeader next = was;
+    if (keep.term() > was.term()) {
+      // What it holds may follow on from another standby.
+      rows.clear();
+      next = StandbyHeader.EMPTY.as(Role.SPARE, false, keep.term());
+    }
+    long base = keep.base().position();
+    long end = next.through().position();
+    if (base > next.settled()) {
+      release(next.settled(), Math.min(base, end));
+      next = next.at(base > end ? keep.base() : next.through(), base);
+    }
+    return append(next, keep.span(), null);
+  }
+
+  /** Takes a span that leaves no gap. What is {@code stored} with all its needs is never held. */
+  private StandbyHeader append(StandbyHeader was, LogSpan span, @Nullable LogVector stored) {
+    long end = was.through().position();
+    if (span.after() > end || span.through().position() <= end) {
+      return was;
+    }
+    long settled = was.settled();
+    boolean holding = stored == null || settled < end;
+    for (ShippedEntry entry : span.entries()) {
+      if (entry.position() <= end) {
+        continue;
+      }
+      holding |= stored != null && !stored.covers(entry.needs());
+      if (holding) {
+        rows.hold(entry);
+      } else {
+        rows.apply(entry);
+        settled = entry.position();
+      }
+    }
+    return was.at(span.through(), holding ? settled : span.through().position());
+  }
+
+  private StandbyHeader applyHeld(StandbyHeader was, LogVector stored) {
+    long settled = was.settled();
+    long bytes = 0;
+    while (settled < was.through().position() && bytes < MAX_APPLIED_BYTES) {
+      ShippedEntry entry = rows.heldAfter(settled);
+      if (entry == null) {
+        settled = was.through().position();
+      } else if (stored.covers(entry.needs())) {
+        rows.apply(entry);
+        settled = entry.position();
+        bytes += entry.bytes().length;
+      } else {
+        break;
+      }
+    }
+    release(was.settled(), settled);
+    return was.at(was.through(), settled);
+  }
+
+  private StandbyHeader takeOver(StandbyHeader was, LogVector ends) {
+    StandbyHeader next = applyHeld(was, ends);
+    if (rows.heldAfter(next.settled()) instanceof ShippedEntry it && ends.covers(it.needs())) {
+      return next;
+    }
+    release(next.settled(), next.through().position());
+    rows.takeOver();
+    return next.as(Role.PROMOTED, true, next.term());
+  }
+
+  private void release(long after, long through) {
+    if (through > after) {
+      rows.release(after, through);
+    }
+  }
+
+  private LogSpan tail(StandbyHeader header, long after) {
+    List<ShippedEntry> entries = new ArrayList<>();
+    long last = after;
+    long bytes = 0;
+    while (rows.heldAfter(last) instanceof ShippedEntry entry) {
+      bytes += entry.bytes().length;
+      if (bytes > PAGE_BYTES && !entries.isEmpty()) {
+        return new LogSpan(after, new LogPoint(last, 0), entries);
+      }
+      entries.add(entry);
+      last = entry.position();
+    }
+    return new LogSpan(after, header.through(), entries);
+  }
+}

@@ -1,0 +1,152 @@
+package dev.tern.core.standby;
+
+import dev.tern.core.directory.Standby;
+import dev.tern.core.port.Result;
+import dev.tern.core.standby.StandbyHeader.Role;
+import dev.tern.core.store.LogVector;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * One attempt to make a standby's groups the region's store, at the furthest consistent cut. It may
+ * be cut short anywhere and made again, even beside another, and always finds the same cut.
+ */
+public final class StandbyTakeover {
+  private final Standby plan;
+  private final int groups;
+  private final StandbyLink link;
+  private final Consumer<Result<LogVector>> done;
+  private LogVector ends;
+  private boolean failed;
+
+  /** {@code done} is told once how much was held of each group, or why this attempt failed. */
+  public StandbyTakeover(
+      Standby plan, int groups, StandbyLink link, Consumer<Result<LogVector>> done) {
+    this.plan = plan;
+    this.groups = groups;
+    this.link = link;
+    this.done = done;
+    this.ends = LogVector.startOf(plan.term());
+  }
+
+  /** Finds out whether every group of the standby and the spare answers, and changes nothing. */
+  public void rehearse() {
+    inEachGroup(
+        (group, next) -> askBoth(group, new StandbyRequest.Ask(), (_, _) -> next.run()),
+        this::succeed);
+  }
+
+  /** The directory must say {@link Standby.Phase#PROMOTING} by now, since no seal is undone. */
+  public void run() {
+    inEachGroup(this::seal, () -> inEachGroup(this::takeOver, this::succeed));
+  }
+
+  private void seal(int group, Runnable next) {
+    askBoth(
+        group,
+        new StandbyRequest.Seal(),
+        (standby, spareEnd) -> addTail(group, standby, spareEnd, next));
+  }
+
+  private void askBoth(int group, StandbyRequest request, BiConsumer<StandbyHeader, Long> then) {
+    ask(
+        plan.region(),
+        group,
+        request,
+        reply -> {
+          StandbyHeader standby = reply.header();
+          if (standby.term() != plan.term()
+              || (standby.role() != Role.STANDBY && standby.role() != Role.PROMOTED)) {
+            fail("the standby has no current copy of store group " + group, true);
+          } else if (plan.spare() == 0 || standby.role() == Role.PROMOTED) {
+            then.accept(standby, 0L);
+          } else {
+            ask(plan.spare(), group, request, spare -> then.accept(standby, end(spare.header())));
+          }
+        });
+  }
+
+  private long end(StandbyHeader spare) {
+    return spare.role() == Role.SPARE && spare.term() == plan.term()
+        ? spare.through().position()
+        : 0;
+  }
+
+  private void addTail(int group, StandbyHeader standby, long spareEnd, Runnable next) {
+    long end = standby.through().position();
+    if (end >= spareEnd) {
+      ends = ends.raised(group, end);
+      next.run();
+      return;
+    }
+    Consumer<StandbyReply> added =
+        reply -> {
+          if (reply.header().through().position() > end) {
+            addTail(group, reply.header(), spareEnd, next);
+          } else {
+            fail("the standby has lost part of its copy of store group " + group, true);
+          }
+        };
+    ask(
+        plan.spare(),
+        group,
+        new StandbyRequest.ReadTail(end),
+        page -> ask(plan.region(), group, new StandbyRequest.AddTail(page.tail()), added));
+  }
+
+  private void takeOver(int group, Runnable next) {
+    ask(
+        plan.region(),
+        group,
+        new StandbyRequest.TakeOver(ends),
+        reply -> {
+          StandbyHeader header = reply.header();
+          if (header.role() == Role.PROMOTED) {
+            next.run();
+          } else if (header.role() == Role.STANDBY && header.sealed()) {
+            takeOver(group, next);
+          } else {
+            fail("the standby has lost its copy of store group " + group, true);
+          }
+        });
+  }
+
+  private void inEachGroup(BiConsumer<Integer, Runnable> step, Runnable then) {
+    int[] left = {groups};
+    for (int group = 0; group < groups; group++) {
+      step.accept(
+          group,
+          () -> {
+            if (--left[0] == 0) {
+              then.run();
+            }
+          });
+    }
+  }
+
+  private void ask(int holder, int group, StandbyRequest request, Consumer<StandbyReply> then) {
+    link.request(
+        holder,
+        group,
+        request,
+        result -> {
+          if (result instanceof Result.Failed<StandbyReply>(String reason, boolean forGood)) {
+            String who = holder == plan.region() ? "standby" : "spare";
+            fail("the " + who + " does not answer: " + reason, forGood);
+          } else if (!failed && result instanceof Result.Ok<StandbyReply>(StandbyReply reply)) {
+            then.accept(reply);
+          }
+        });
+  }
+
+  private void succeed() {
+    done.accept(new Result.Ok<>(ends));
+  }
+
+  private void fail(String reason, boolean forGood) {
+    if (!failed) {
+      failed = true;
+      done.accept(new Result.Failed<>(reason, forGood));
+    }
+  }
+}
