@@ -4,6 +4,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.directory.CheckAnswer;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.DirectoryCheck;
+import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Region;
 import dev.tern.core.directory.Topology.Standing;
@@ -185,7 +186,8 @@ final class TopologyUpdater {
     if (topology.regions().stream()
         .noneMatch(region -> region.name().equals(name) && !region.standing().gone())) {
       problem = "";
-      return new Region(topology.regions().size() + 1, name, Standing.ACTIVE, 0, seeds(), token);
+      return new Region(topology.regions().size() + 1, name, Standing.ACTIVE, 0, seeds(), token)
+          .with(wantsStandby(topology) ? Standby.NEVER.wanted() : Standby.NEVER);
     }
     report(
         "A region named "
@@ -193,6 +195,13 @@ final class TopologyUpdater {
             + " is already a member, and these disks are not the ones it joined with."
             + " Put its data folders back, declare it lost, or start these nodes as a region of another name.");
     return null;
+  }
+
+  private boolean wantsStandby(Topology topology) {
+    List<Region> members = topology.regions().stream().filter(it -> !it.standing().gone()).toList();
+    return members.isEmpty()
+        ? settings.standby()
+        : members.stream().anyMatch(it -> it.standby().phase() != Standby.Phase.OFF);
   }
 
   private void report(String found) {

@@ -4,17 +4,30 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 
 /**
- * Where a region's logs are shipped, and on whose machines the region runs.
+ * Where a region's logs are shipped, and on whose machines the region runs. Each of those regions
+ * keeps a guest store for it, which is told from an earlier one by the term since which it is kept.
  *
  * @param term rises whenever the holders change, or are excused from what they lack. Nothing need
  *     wait for an earlier term, since no promotion can rest on one.
+ * @param groups of the region's store, or 0 before it has had a standby
  * @param region the standby, which keeps a whole copy, or 0
  * @param spare the region that keeps what the standby is late to take, or 0
  * @param siteTerm how often the region has been promoted
  * @param site the region on whose machines it has run since, or 0 if it is at home
  */
-public record Standby(Phase phase, long term, int region, int spare, int siteTerm, int site) {
-  public static final Standby NEVER = new Standby(Phase.OFF, 0, 0, 0, 0, 0);
+public record Standby(
+    Phase phase,
+    long term,
+    int groups,
+    int region,
+    long regionSince,
+    int spare,
+    long spareSince,
+    int siteTerm,
+    int site,
+    long siteSince,
+    Lease lease) {
+  public static final Standby NEVER = new Standby(Phase.OFF, 0, 0, 0, 0, 0, 0, 0, 0, 0, Lease.NONE);
 
   /** Within a term it only moves forward. Ordinals are stored. */
   public enum Phase {
@@ -27,22 +40,77 @@ public record Standby(Phase phase, long term, int region, int spare, int siteTer
     PROMOTING
   }
 
-  /** The next term, with these holders. */
-  public Standby renewed(int nextRegion, int nextSpare) {
-    return new Standby(Phase.FILLING, term + 1, nextRegion, nextSpare, siteTerm, site);
+  /**
+   * For how long the region goes on confirming once it reaches neither standby nor spare.
+   *
+   * @param seconds 0 for ever
+   * @param bound whether every shard of the region is known to heed it, so that it is a fence
+   */
+  public record Lease(int seconds, boolean bound) {
+    public static final Lease NONE = new Lease(0, false);
+  }
+
+  /** The next term, with these holders. A standby that becomes the spare drops its copy. */
+  public Standby renewed(int nextRegion, int nextSpare, int storeGroups) {
+    long next = term + 1;
+    return new Standby(
+        Phase.FILLING,
+        next,
+        storeGroups,
+        nextRegion,
+        nextRegion == 0 || since(nextRegion) != 0 ? since(nextRegion) : next,
+        nextSpare,
+        nextSpare == 0 || nextSpare == spare ? since(nextSpare) : next,
+        siteTerm,
+        site,
+        siteSince,
+        lease);
+  }
+
+  /** The next term, in which the region is to choose its holders. */
+  public Standby wanted() {
+    return renewed(0, 0, groups);
   }
 
   public Standby off() {
-    return new Standby(Phase.OFF, term + 1, 0, 0, siteTerm, site);
+    return wanted().with(Phase.OFF, Lease.NONE);
   }
 
   public Standby in(Phase next) {
-    return new Standby(next, term, region, spare, siteTerm, site);
+    return with(next, lease);
+  }
+
+  public Standby with(Lease next) {
+    return with(phase, next);
+  }
+
+  private Standby with(Phase nextPhase, Lease nextLease) {
+    return new Standby(
+        nextPhase,
+        term,
+        groups,
+        region,
+        regionSince,
+        spare,
+        spareSince,
+        siteTerm,
+        site,
+        siteSince,
+        nextLease);
   }
 
   /** The region runs where its standby was, and will choose another. */
   public Standby promoted() {
-    return new Standby(Phase.FILLING, term + 1, 0, 0, siteTerm + 1, region);
+    return new Standby(
+        Phase.FILLING, term + 1, groups, 0, 0, 0, 0, siteTerm + 1, region, regionSince, lease);
+  }
+
+  /** Since which term a region has been the standby or the spare, or 0 if it is neither. */
+  public long since(int holder) {
+    if (holder == region) {
+      return regionSince;
+    }
+    return holder == spare ? spareSince : 0;
   }
 
   /** Whether disks that have so many promotions behind them must serve no more. */
@@ -60,12 +128,19 @@ public record Standby(Phase phase, long term, int region, int spare, int siteTer
         in.readVarLong(),
         in.readVarInt(),
         in.readVarInt(),
+        in.readVarLong(),
         in.readVarInt(),
-        in.readVarInt());
+        in.readVarLong(),
+        in.readVarInt(),
+        in.readVarInt(),
+        in.readVarLong(),
+        new Lease(in.readVarInt(), in.readBoolean()));
   }
 
   void write(Output out) {
-    out.writeByte(phase.ordinal()).writeVarLong(term).writeVarLong(region).writeVarLong(spare);
-    out.writeVarLong(siteTerm).writeVarLong(site);
+    out.writeByte(phase.ordinal()).writeVarLong(term).writeVarLong(groups);
+    out.writeVarLong(region).writeVarLong(regionSince).writeVarLong(spare).writeVarLong(spareSince);
+    out.writeVarLong(siteTerm).writeVarLong(site).writeVarLong(siteSince);
+    out.writeVarLong(lease.seconds()).writeBoolean(lease.bound());
   }
 }

@@ -96,6 +96,11 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
       return new Region(id, name, standing, heir, next, token, restore, standby);
     }
 
+    /** Whether it takes part, and on its own machines, so that it can keep another's store. */
+    public boolean runsAtHome() {
+      return !standing.gone() && !standby.retires(0);
+    }
+
     public Region restoredBy(RestoreAttempt attempt, int nextHeir) {
       return new Region(id, name, Standing.RECOVERING, nextHeir, seeds, token, attempt, standby);
     }
@@ -280,7 +285,7 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
       next.add(
           stays || standby.phase() == Standby.Phase.PROMOTING
               ? region
-              : region.with(wanted ? standby.renewed(0, 0) : standby.off()));
+              : region.with(wanted ? standby.wanted() : standby.off()));
     }
     return next.equals(regions) ? this : new Topology(version + 1, List.copyOf(next), schemas);
   }

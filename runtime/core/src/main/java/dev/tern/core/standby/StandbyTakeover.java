@@ -13,17 +13,14 @@ import java.util.function.Consumer;
  */
 public final class StandbyTakeover {
   private final Standby plan;
-  private final int groups;
   private final StandbyLink link;
   private final Consumer<Result<LogVector>> done;
   private LogVector ends;
   private boolean failed;
 
   /** {@code done} is told once how much was held of each group, or why this attempt failed. */
-  public StandbyTakeover(
-      Standby plan, int groups, StandbyLink link, Consumer<Result<LogVector>> done) {
+  public StandbyTakeover(Standby plan, StandbyLink link, Consumer<Result<LogVector>> done) {
     this.plan = plan;
-    this.groups = groups;
     this.link = link;
     this.done = done;
     this.ends = LogVector.startOf(plan.term());
@@ -112,8 +109,8 @@ public final class StandbyTakeover {
   }
 
   private void inEachGroup(BiConsumer<Integer, Runnable> step, Runnable then) {
-    int[] left = {groups};
-    for (int group = 0; group < groups; group++) {
+    int[] left = {plan.groups()};
+    for (int group = 0; group < plan.groups(); group++) {
       step.accept(
           group,
           () -> {

@@ -1,0 +1,17 @@
+package dev.tern.recovery;
+
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.core.standby.StandbyLink;
+import java.util.List;
+
+/** Where other regions keep their copies of a region's store. */
+public interface StandbySites {
+  /**
+   * The way to the region's standby and spare. It calls back on the {@link RecoveryClient}'s loop.
+   */
+  StandbyLink link(Topology topology, Topology.Region region);
+
+  /** Where the region's hosts will listen once it runs on its standby's machines. */
+  List<Address> seeds(Topology topology, Topology.Region region);
+}

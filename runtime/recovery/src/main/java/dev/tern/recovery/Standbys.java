@@ -1,0 +1,84 @@
+package dev.tern.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.core.directory.Standby;
+import dev.tern.core.directory.Standby.Lease;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.recovery.RecoveryRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** The changes of topology by which an operator turns standbys and leases on and off. */
+public final class Standbys {
+  /** Longer than the gate stalls when a standby goes away, or that would stop local calls. */
+  public static final int LEAST_LEASE_S = 10;
+
+  public static final int LONGEST_LEASE_S = 3600;
+
+  private static final int SHARDS_AT_ONCE = 256;
+
+  private Standbys() {}
+
+  /** Has every region choose a standby, or drop it and its lease. It does not wait for that. */
+  public static CompletableFuture<Topology> turn(RecoveryClient envoy, boolean on) {
+    return envoy.amend(topology -> topology.withStandbys(on).regions());
+  }
+
+  /**
+   * Gives each region that has standbys turned on a lease, or with 0 takes it away. A promotion
+   * rests on the lease only once every shard heeds it, so repeat this if it is interrupted.
+   */
+  public static CompletableFuture<Topology> lease(RecoveryClient envoy, int seconds) {
+    if (seconds != 0 && (seconds < LEAST_LEASE_S || seconds > LONGEST_LEASE_S)) {
+      return CompletableFuture.failedFuture(
+          new RecoveryFailed(
+              "Give a lease of %d to %d seconds, or 0 for none."
+                  .formatted(LEAST_LEASE_S, LONGEST_LEASE_S)));
+    }
+    return envoy
+        .amend(topology -> withLease(topology, _ -> true, new Lease(seconds, false)))
+        .thenCompose(
+            told -> seconds == 0 ? completedFuture(told) : bindLease(envoy, told, seconds));
+  }
+
+  private static CompletableFuture<Topology> bindLease(
+      RecoveryClient envoy, Topology told, int seconds) {
+    List<Topology.Region> regions = told.regions().stream().filter(Standbys::takesLease).toList();
+    if (regions.isEmpty()) {
+      throw new RecoveryFailed("A lease is granted by a standby. Turn standbys on first.");
+    }
+    Predicate<Topology.Region> unchanged =
+        it ->
+            it.standby().lease().seconds() == seconds
+                && told.standby(it.id()).lease().seconds() == seconds;
+    return ShardSweep.together(regions, it -> bindShards(envoy, told, it).thenApply(_ -> it))
+        .thenCompose(_ -> envoy.amend(it -> withLease(it, unchanged, new Lease(seconds, true))));
+  }
+
+  /** Completes once each shard has saved that it opens only on a host that knows the topology. */
+  static CompletableFuture<Void> bindShards(
+      RecoveryClient envoy, Topology topology, Topology.Region region) {
+    RecoveryRequest bind = new RecoveryRequest.Bind(topology.version());
+    return ShardSweep.run(
+        envoy.loop(),
+        "reach",
+        SHARDS_AT_ONCE,
+        shard -> envoy.ask(region, shard, bind).thenAccept(_ -> {}),
+        _ -> {});
+  }
+
+  private static List<Topology.Region> withLease(
+      Topology topology, Predicate<Topology.Region> chosen, Lease lease) {
+    return topology.regions().stream()
+        .map(it -> takesLease(it) && chosen.test(it) ? it.with(it.standby().with(lease)) : it)
+        .toList();
+  }
+
+  private static boolean takesLease(Topology.Region region) {
+    Standby.Phase phase = region.standby().phase();
+    return !region.standing().gone()
+        && (phase == Standby.Phase.FILLING || phase == Standby.Phase.READY);
+  }
+}
