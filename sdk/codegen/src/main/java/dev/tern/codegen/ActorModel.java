@@ -35,6 +35,7 @@ record ActorModel(
       boolean takesContext,
       boolean hasEffects,
       boolean isInternal,
+      boolean survivesRegion,
       @Nullable Presence presence,
       List<Parameter> parameters,
       ValueType result,

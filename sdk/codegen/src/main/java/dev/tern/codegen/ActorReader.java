@@ -10,6 +10,7 @@ import dev.tern.api.OnDelete;
 import dev.tern.api.OnLoad;
 import dev.tern.api.Presence;
 import dev.tern.api.Query;
+import dev.tern.api.Survives;
 import dev.tern.api.Task;
 import dev.tern.api.TaskContext;
 import dev.tern.api.Update;
@@ -116,6 +117,7 @@ final class ActorReader {
         methods.forEach(earlier -> checkDistinct(earlier, method, element));
         methods.add(method);
       } else if (element.getAnnotation(Internal.class) != null
+          || element.getAnnotation(Survives.class) != null
           || element.getAnnotation(Presence.class) != null) {
         mistakes.report(
             element,
@@ -233,10 +235,23 @@ final class ActorReader {
         takesContext,
         hasEffects,
         method.getAnnotation(Internal.class) != null,
+        survivesRegion(method, kind),
         method.getAnnotation(Presence.class),
         parameters,
         result(method, kind),
         javadoc == null ? "" : javadoc);
+  }
+
+  private boolean survivesRegion(ExecutableElement method, Kind kind) {
+    boolean marked = method.getAnnotation(Survives.class) != null;
+    if (marked
+        && (kind == Kind.QUERY || actor.getAnnotation(Actor.class).value() == Instances.MULTI)) {
+      mistakes.report(
+          method,
+          "Only an update or a task of a single-instance actor can be marked @Survives by itself",
+          "Mark the class instead");
+    }
+    return marked || actor.getAnnotation(Survives.class) != null;
   }
 
   private ValueType result(ExecutableElement method, Kind kind) {

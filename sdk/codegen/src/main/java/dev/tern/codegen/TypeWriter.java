@@ -77,6 +77,7 @@ final class TypeWriter {
             .addMethod(trueOf("onlyReads", it -> model.onlyReading().contains(it.name())))
             .addMethod(trueOf("hasEffects", this::mayHaveEffects))
             .addMethod(trueOf("isInternal", Method::isInternal))
+            .addMethod(trueOf("survivesRegion", Method::survivesRegion))
             .addMethod(presenceOf())
             .addMethod(invoke())
             .addMethod(checkArguments())

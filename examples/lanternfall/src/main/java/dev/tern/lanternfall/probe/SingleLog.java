@@ -1,5 +1,7 @@
 package dev.tern.lanternfall.probe;
 
+import dev.tern.static dev.tern.api.Survives.Loss.REGION;
+import dev.tern.api.Survives;
 import dev.tern.api.Actor;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
@@ -17,6 +19,13 @@ public class SingleLog {
   public int append(String entry) {
     entries.add(entry);
     return entries.size();
+  }
+
+  /** As {@link #append}, confirmed only once it would survive the destruction of its region. */
+  @Update
+  @Survives(REGION)
+  public int appendSurviving(String entry) {
+    return append(entry);
   }
 
   @Query

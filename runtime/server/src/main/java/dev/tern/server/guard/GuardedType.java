@@ -271,6 +271,11 @@ public final class GuardedType<A> implements ActorType<A> {
   }
 
   @Override
+  public boolean survivesRegion(int methodId) {
+    return type.survivesRegion(methodId);
+  }
+
+  @Override
   public @Nullable PresenceHooks presenceOf(int queryId) {
     return type.presenceOf(queryId);
   }

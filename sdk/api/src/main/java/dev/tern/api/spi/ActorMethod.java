@@ -47,6 +47,11 @@ public interface ActorMethod {
     return Shape.Primitive.VOID;
   }
 
+  /** Whether it is answered only once another region holds what the answer rests on. */
+  default boolean survivesRegion() {
+    return type().survivesRegion(id());
+  }
+
   /** Whether no client may call it. */
   default boolean isInternal() {
     return id() == TradePart.METHOD || type().isInternal(id());

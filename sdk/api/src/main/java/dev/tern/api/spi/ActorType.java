@@ -157,6 +157,11 @@ public interface ActorType<A> {
     return false;
   }
 
+  /** Whether the method, or the class, is marked {@link dev.tern.api.Survives}. */
+  default boolean survivesRegion(int methodId) {
+    return false;
+  }
+
   /** The updates that a query's {@link dev.tern.api.Presence} names. */
   record PresenceHooks(int joinedId, int leftId) {}
 
