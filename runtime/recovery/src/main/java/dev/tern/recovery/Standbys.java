@@ -60,7 +60,7 @@ public final class Standbys {
   /** Completes once each shard has saved that it opens only on a host that knows the topology. */
   static CompletableFuture<Void> bindShards(
       RecoveryClient envoy, Topology topology, Topology.Region region) {
-    RecoveryRequest bind = new RecoveryRequest.Bind(topology.version());
+    RecoveryRequest bind = new RecoveryRequest.Bind(topology.version(), true);
     return ShardSweep.run(
         envoy.loop(),
         "reach",

@@ -26,6 +26,14 @@ public sealed interface CallMessage extends Message {
    */
   long REPLY_WITHIN_MS = 1450;
 
+  /**
+   * Whether a ticket is of a letter, a task or a trade. Those are odd. What such a call or its
+   * answer rests on is saved by the other side, so it must not be lost while that is not.
+   */
+  static boolean isOfActor(long ticket) {
+    return (ticket & 1) != 0;
+  }
+
   /** All that a client may send. Each passes the same checks, and is charged by its weight. */
   sealed interface Ask extends CallMessage {
     ActorId actor();

@@ -14,7 +14,7 @@ import java.util.Base64;
  * @param region where the value was evaluated
  * @param epoch of the actor's shard in that region
  * @param serial of the evaluation in that epoch. It orders the tentative views of one version.
- * @param restores how many lost regions had been recovered by then
+ * @param restores how many regions had been recovered or promoted by then
  * @param digest of what a watcher would see, or 0 if any value would be news
  */
 public record WatchCursor(
@@ -26,7 +26,7 @@ public record WatchCursor(
   public static final Answer UNDONE =
       new Answer.Invalid(
           Answer.Flaw.NOT_FOUND,
-          "the actor is older than it was, after a restore or an accepted loss; start a new watch");
+          "the actor is older than it was, after a restore or a promotion; start a new watch");
 
   /** Whether a value with this mark is news to a watcher that has seen the other. */
   public boolean follows(WatchCursor seen) {

@@ -53,10 +53,20 @@ public final class Caller implements Tern {
   private boolean closed;
 
   public Caller(Loop loop, Network network, Routes routes, CallerSettings settings) {
+    this(loop, network, routes, settings, false);
+  }
+
+  /** A host's caller for letters, tasks and trades; see {@link CallMessage#isOfActor}. */
+  public static Caller forActors(Loop loop, Network network, Routes routes) {
+    return new Caller(loop, network, routes, CallerSettings.withinHost(), true);
+  }
+
+  private Caller(
+      Loop loop, Network network, Routes routes, CallerSettings settings, boolean forActors) {
     this.loop = loop;
     this.routes = routes;
     this.settings = settings;
-    this.courier = new RequestTracker(loop, network, routes, settings);
+    this.courier = new RequestTracker(loop, network, routes, settings, forActors);
     this.watched = new WatchedUpdates(loop, routes, courier, settings.deadlineMs());
     this.numbered = new NumberedUpdates(loop, routes, courier, watched, settings.maxTentative());
     this.ownStream = new UpdateStream(loop, numbered.client(), false);

@@ -64,6 +64,7 @@ final class RequestTracker {
   private final Network network;
   private final Routes routes;
   private final CallerSettings settings;
+  private final boolean forActors;
   private final Map<Address, Link> links = new LinkedHashMap<>();
   private final @Nullable Link[] linkOfShard = new Link[Limits.SHARDS];
 
@@ -84,7 +85,9 @@ final class RequestTracker {
   private boolean sliceScheduled;
   private boolean abandoned;
 
-  RequestTracker(Loop loop, Network network, Routes routes, CallerSettings settings) {
+  RequestTracker(
+      Loop loop, Network network, Routes routes, CallerSettings settings, boolean forActors) {
+    this.forActors = forActors;
     this.loop = loop;
     this.network = network;
     this.routes = routes;
@@ -496,8 +499,9 @@ final class RequestTracker {
     return link;
   }
 
-  private static long ticket(PendingRequest exchange) {
-    return exchange.serial << ATTEMPT_BITS | (exchange.attempts & ((1 << ATTEMPT_BITS) - 1));
+  private long ticket(PendingRequest exchange) {
+    int attempt = 2 * exchange.attempts + (forActors ? 1 : 0);
+    return exchange.serial << ATTEMPT_BITS | (attempt & ((1 << ATTEMPT_BITS) - 1));
   }
 
   private static long toMs(long nanos) {

@@ -51,8 +51,7 @@ final class SeenVersions {
 
   Seen of(Request request, Topology now) {
     if (now.version() != topology.version()) {
-      // A restore takes actors back in time.
-      if (now.era() != topology.era() || now.recovered() != topology.recovered()) {
+      if (now.era() != topology.era() || now.rewinds() != topology.rewinds()) {
         byActor.clear();
       }
       topology = now;

@@ -1,5 +1,6 @@
 package dev.tern.core.cluster;
 
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Peer;
 import java.util.List;
@@ -53,6 +54,12 @@ public interface Cluster extends Routes {
 
   /** The hosts of this region, by the latest assignment. */
   List<MembershipStatus.Host> hosts();
+
+  /** How far the other regions that take part are, and when each was last heard. */
+  List<MembershipStatus.Link> links();
+
+  /** Takes a topology that the directory has installed, and passes it on. */
+  void learn(Topology installed);
 
   RollbackState storeTrust();
 

@@ -52,6 +52,9 @@ final class Coordinator {
   /** Another host may have better luck with the store. */
   private static final long GIVE_UP_MS = 4000;
 
+  /** A new site's assignments come after any that an old one can have made. */
+  private static final long ASSIGNMENTS_A_SITE = 1 << 30;
+
   private final Loop loop;
   private final PauseAwareClock clock;
   private final MembershipSettings settings;
@@ -65,6 +68,7 @@ final class Coordinator {
   private final DrainPacer drainPacer = new DrainPacer();
   private final long startedAtMs;
   private final long epochHeardOf;
+  private final int siteTerm;
 
   /** The charter last announced; null until the last coordinator's is read. */
   private @Nullable CoordinatorRecord charter;
@@ -91,6 +95,7 @@ final class Coordinator {
     this.registrar = new TopologyUpdater(clock, parts, roll, gate);
     this.startedAtMs = clock.nowMs();
     this.epochHeardOf = epochHeardOf;
+    this.siteTerm = parts.siteTerm();
   }
 
   /** Begins the reign. {@code missing} is the last coordinator, if it fell silent. */
@@ -103,7 +108,7 @@ final class Coordinator {
       roll.presume(
           member, lost ? LAST_CHANCE_MS : MembershipTimeouts.SUSPECT_MS, leaseMs, silentMs);
     }
-    systemShard.open(saved -> opened(saved, known));
+    systemShard.open(saved -> opened(saved.atSite(siteTerm), known));
   }
 
   private void opened(CoordinatorRecord saved, Assignment known) {
@@ -112,7 +117,7 @@ final class Coordinator {
     succeededOthers = namesOthers(saved.assignment());
     // After an accepted loss, hosts may know of assignments that the store has forgotten.
     long sinceLoss = systemShard.epoch() - systemShard.epoch() % Store.EPOCHS_BETWEEN_LOSSES;
-    lastNumber = Math.max(saved.assignment().number(), sinceLoss);
+    lastNumber = Math.max(saved.assignment().number(), sinceLoss + siteTerm * ASSIGNMENTS_A_SITE);
     openedAtMs = clock.nowMs();
     for (Member member : saved.assignment().membersNotIn(known)) {
       roll.presume(
@@ -272,6 +277,9 @@ final class Coordinator {
       return;
     }
     Topology.Region region = TopologyUpdater.entryOf(chart.topology(), charter.token());
+    if (region != null && region.standby().siteTerm() != siteTerm) {
+      return; // This site has been replaced, or has yet to hear that it has replaced another.
+    }
     if (region != null && settled()) {
       plan(charter, region.id());
     }

@@ -29,6 +29,14 @@ record CoordinatorRecord(
   private static final int FORMAT_WITH_ONE_GROUP = 2;
   private static final int FORMAT_WITHOUT_VOTERS = 1;
 
+  /** As it is, unless an earlier site saved it. None of the hosts that it names will come back. */
+  CoordinatorRecord atSite(int siteTerm) {
+    return TopologyUpdater.entryOf(topology, token) instanceof Topology.Region own
+            && own.standby().siteTerm() < siteTerm
+        ? BLANK.withToken(token).withTopology(topology)
+        : this;
+  }
+
   CoordinatorRecord withToken(long drawn) {
     return new CoordinatorRecord(drawn, topology, assignment, homeHosts, homes, voters);
   }

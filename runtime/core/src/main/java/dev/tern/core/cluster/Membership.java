@@ -137,7 +137,12 @@ public final class Membership extends ViewRoutes implements Cluster {
         && !running.attendance().draining()
         && !outOfTouch()
         && !storeTrust.stopped()
-        && !topology().lost(region());
+        && !givenUp();
+  }
+
+  /** Whether the region is lost, or is to go on without this site. */
+  private boolean givenUp() {
+    return topology().lost(region()) || topology().standby(region()).retires(parts.siteTerm());
   }
 
   public MembershipStatus status() {
@@ -149,7 +154,7 @@ public final class Membership extends ViewRoutes implements Cluster {
         chart.assignment().number(),
         office == null ? null : office.holder(),
         hosts(),
-        abroad.others().map(this::link).toList(),
+        links(),
         ready(),
         running != null && running.attendance().draining(),
         outOfTouch(),
@@ -191,6 +196,16 @@ public final class Membership extends ViewRoutes implements Cluster {
               member.address(), member.node(), member.zone(), shards[hosts.size()]));
     }
     return List.copyOf(hosts);
+  }
+
+  @Override
+  public List<MembershipStatus.Link> links() {
+    return abroad.others().map(this::link).toList();
+  }
+
+  @Override
+  public void learn(Topology installed) {
+    chart.learn(installed);
   }
 
   private MembershipStatus.Link link(RemoteRegion far) {
@@ -399,7 +414,7 @@ public final class Membership extends ViewRoutes implements Cluster {
       watchers.tell(report);
       abroad.chartChanged();
       boolean wasAdmitted = gate.admitted();
-      boolean lost = topology().lost(region());
+      boolean lost = givenUp();
       if (!lost) {
         gate.judge();
       }

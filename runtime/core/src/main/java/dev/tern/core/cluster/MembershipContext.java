@@ -3,6 +3,7 @@ package dev.tern.core.cluster;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
+import dev.tern.core.store.Shipping;
 import dev.tern.core.store.Store;
 
 /** The ports and parts that {@link Membership} shares with its {@link MembershipAgent}. */
@@ -17,4 +18,9 @@ record MembershipContext(
     LeaseBarrier clearance,
     RemoteRegions abroad,
     RegionClock regionClock,
-    DirectoryCheckPoll directoryCheck) {}
+    DirectoryCheckPoll directoryCheck) {
+  /** How many promotions lie behind this host's store. */
+  int siteTerm() {
+    return store.shipping() instanceof Shipping it ? it.siteTerm() : 0;
+  }
+}

@@ -3,6 +3,7 @@ package dev.tern.core.cluster;
 import dev.tern.api.spi.Input;
 import dev.tern.core.cluster.ClusterMessage.Ask;
 import dev.tern.core.cluster.ClusterMessage.Report;
+import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
@@ -34,6 +35,8 @@ public final class RemoteRoutes extends ViewRoutes {
   /** Five seconds of them, which is longer than any failover. */
   private static final int DOUBTS_BEFORE_STARTING_OVER = 50;
 
+  private static final int DOUBTS_BEFORE_ASKING_ELSEWHERE = 5;
+
   /**
    * A wall clock that leaps so far ahead may show a suspend, which the monotonic one has missed.
    */
@@ -50,6 +53,7 @@ public final class RemoteRoutes extends ViewRoutes {
 
   private int refreshes;
   private int doubts;
+  private int sitesAsked;
   private int doubtsInARow;
   private int refreshesUnheard;
   private long doubtedAtMs = MembershipTimeouts.NEVER;
@@ -144,6 +148,30 @@ public final class RemoteRoutes extends ViewRoutes {
     startingOver |= ++doubtsInARow % DOUBTS_BEFORE_STARTING_OVER == 0;
     Address node = node(doubts++);
     ask(suspect != null && Member.sameProcess(node, suspect) ? node(doubts++) : node);
+    if (doubtsInARow % DOUBTS_BEFORE_ASKING_ELSEWHERE == 0) {
+      askNextSite();
+    }
+  }
+
+  /**
+   * Asks where the region would be if it had been promoted. Its hosts then share the ports of
+   * another region's nodes, which is most likely the standby last heard of.
+   */
+  private void askNextSite() {
+    Standby plan = topology().standby(region());
+    if (plan.phase() == Standby.Phase.OFF) {
+      return;
+    }
+    int[] others = topology().othersThan(region());
+    int turn = sitesAsked++;
+    int site =
+        turn % 2 == 0 || others.length == 0 ? plan.region() : others[turn / 2 % others.length];
+    if (topology().region(site) instanceof Topology.Region there
+        && topology().region(region()) instanceof Topology.Region own
+        && !there.seeds().isEmpty()) {
+      Address seed = there.seeds().get(loop.random().nextInt(there.seeds().size()));
+      ask(new Address(own.name(), seed.host(), seed.port(), seed.endpoint()));
+    }
   }
 
   private void refresh() {
@@ -158,6 +186,9 @@ public final class RemoteRoutes extends ViewRoutes {
       refreshes = (refreshes + 1) % WATCHED;
       unanswered = node(refreshes);
       ask(unanswered);
+    }
+    if (refreshesUnheard > 1) {
+      askNextSite();
     }
     loop.scheduleMs(region() == 0 ? SEARCH_MS : REFRESH_MS, this::refresh);
   }

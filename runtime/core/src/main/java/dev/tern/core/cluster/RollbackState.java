@@ -28,7 +28,7 @@ public final class RollbackState {
   private static final int FOUNDER_ASKS_MS = 1000;
 
   public static final String UNVOUCHED =
-      "Most of this region's store has restarted, and too few other regions have yet said that it is not an old copy, so it confirms nothing. Mend the links to them or, if you know that no disk or database was put back, run 'tern vouch'.";
+      "Most of this region's store has restarted, and too few other regions have yet said that it is not an old copy, so it confirms nothing. Mend the links to them or, if you know that no disk or database was put back and that the region has not been promoted, run 'tern vouch'.";
 
   private final Loop loop;
   private final Network network;

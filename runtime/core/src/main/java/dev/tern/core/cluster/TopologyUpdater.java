@@ -47,6 +47,7 @@ final class TopologyUpdater {
   private final ClusterView chart;
   private final FailureDetector roll;
   private final BuildGate gate;
+  private final int siteTerm;
   private final BitSet emptied = new BitSet();
   private boolean busy;
   private boolean answering;
@@ -58,6 +59,7 @@ final class TopologyUpdater {
   TopologyUpdater(
       PauseAwareClock clock, MembershipContext parts, FailureDetector roll, BuildGate gate) {
     this.gate = gate;
+    this.siteTerm = parts.siteTerm();
     this.clock = clock;
     this.directory = parts.directory();
     this.checks = parts.directoryCheck();
@@ -99,13 +101,18 @@ final class TopologyUpdater {
   void tick(long token) {
     Topology topology = chart.topology();
     Region own = entryOf(topology, token);
-    if (own != null && checks.latest().awaits(own.id(), DirectoryCheck.TOPOLOGY)) {
+    boolean bystander = own != null && !isSiteOf(own);
+    if (own != null && !bystander && checks.latest().awaits(own.id(), DirectoryCheck.TOPOLOGY)) {
       answerCheck(own.id());
     }
     if (busy || clock.nowMs() < nextAtMs) {
       return;
     }
     busy = true;
+    if (bystander) {
+      directory.topology(result -> answered(result, POLL_MS));
+      return;
+    }
     if (topology.version() == 0 && settings.formerRegions() > 0) {
       directory.propose(
           Topology.afterFormer(settings.formerRegions()), result -> answered(result, RETRY_MS));
@@ -125,6 +132,16 @@ final class TopologyUpdater {
       directory.propose(
           next, result -> answered(result, result instanceof Result.Ok ? 0 : RETRY_MS));
     }
+  }
+
+  /** An old site has its successor's token, and must change nothing in its name. */
+  private boolean isSiteOf(Region own) {
+    if (own.standby().retires(siteTerm)) {
+      report(
+          "This region has been promoted, and runs on other machines. These nodes will never serve it again, so stop them. What they confirmed last may be on their disks alone, which 'tern backup --stopped' reads.");
+      return false;
+    }
+    return own.standby().siteTerm() == siteTerm;
   }
 
   /** The next topology, if this one is wrong about whether the region runs the last build. */

@@ -231,6 +231,11 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
     return (int) regions.stream().filter(it -> it.standing() == Standing.RECOVERED).count();
   }
 
+  /** How often actors may have gone back in time, by a restore or a promotion. */
+  public int rewinds() {
+    return recovered() + promotions();
+  }
+
   public boolean recovering() {
     return regions.stream().anyMatch(it -> it.standing() == Standing.RECOVERING);
   }

@@ -43,6 +43,10 @@ import dev.tern.core.shard.UnjournaledKeys;
 import dev.tern.core.shard.WallClocks;
 import dev.tern.core.sight.ActorInspection;
 import dev.tern.core.sight.CallMeters;
+import dev.tern.core.standby.GatedDirectory;
+import dev.tern.core.standby.HostStandby;
+import dev.tern.core.standby.NeedsNetwork;
+import dev.tern.core.standby.StandbyGate;
 import dev.tern.core.state.ActorFailures;
 import dev.tern.core.store.Store;
 import dev.tern.core.task.StuckTask;
@@ -73,7 +77,7 @@ public final class Host implements ShardHost {
 
   private final HostContext site;
   private final Catalog catalog;
-  private final Caller caller;
+  private final HostCallers callers;
   private final CallMeters meters;
   private final HostedShards slots;
   private final HostDispatcher door;
@@ -95,17 +99,21 @@ public final class Host implements ShardHost {
     long working = Math.max(memory / 8, LEAST_WORKING_BYTES);
     ByteBudget work = new ByteBudget(Math.max(memory / 4, LEAST_WORKING_BYTES));
     HostStats stats = new HostStats();
-    RegionLinks links = new RegionLinks(loop, cluster, this::receiveOwn);
+    HostStandby standby = new HostStandby(loop, store, directory, cluster, catalog);
+    NeedsNetwork withNeeds = new NeedsNetwork(network, store, standby.gate());
+    RegionLinks links = new RegionLinks(loop, cluster, standby.gate(), this::receiveOwn);
     PendingWork chores =
         new PendingWork(loop, () -> links.sent() + stats.count(HostStats.Event.ACTOR_LOADED));
     site =
         new HostContext(
             loop,
             store,
-            directory,
+            new GatedDirectory(loop, directory, standby.gate()),
             cluster,
+            standby,
             links,
-            new CommitMarkGossip(loop, network, cluster, store::mayFailOverToALateCopy),
+            new CommitMarkGossip(
+                loop, network, cluster, standby.gate(), store::mayFailOverToALateCopy),
             chores,
             new PendingReads(loop),
             new CircuitBreaker(loop),
@@ -121,7 +129,7 @@ public final class Host implements ShardHost {
             new Quarantine(loop, network, cluster, catalog, stats),
             new UnjournaledKeys(loop, network, cluster),
             new JournalMirror(
-                loop, network, cluster, Math.max(memory / 32, LEAST_WORKING_BYTES / 2)),
+                loop, withNeeds, cluster, Math.max(memory / 32, LEAST_WORKING_BYTES / 2)),
             new IdleActorArena(memory * 3 / 4),
             // A quarter for the filters in use, and as much for those that sweeps are building.
             new ByteBudget(memory / 2),
@@ -139,15 +147,23 @@ public final class Host implements ShardHost {
             settings.thresholds());
     meters = new CallMeters(loop);
     strain = new HeadroomGauge(loop, stats);
-    caller = new Caller(loop, network, cluster, CallerSettings.withinHost());
+    callers =
+        new HostCallers(
+            new Caller(loop, network, cluster, CallerSettings.withinHost()),
+            Caller.forActors(loop, withNeeds, cluster),
+            withNeeds);
     slots = new HostedShards(site, settings, new Landlord());
     site.reads().afterEach(slots::makeRoom);
     ByteBudget unanswered = work.part(LEAST_WORKING_BYTES);
     ByteBudget watched = work.part(Math.max(memory / 16, LEAST_WORKING_BYTES));
-    door = new HostDispatcher(site, catalog, slots, caller, meters, unanswered, watched);
+    door = new HostDispatcher(site, catalog, slots, callers, meters, unanswered, watched);
     CallPrefetch calls = new CallPrefetch(loop, slots, site.resting(), door::receive);
-    network.listen(
-        Protocol.CALL, (from, message) -> calls.receive(from, CallMessage.read(message)));
+    withNeeds.listenPlainly(
+        Protocol.CALL,
+        (from, in) -> {
+          CallMessage message = CallMessage.read(in);
+          calls.receive(callers.answerTo(from, message), message);
+        });
     network.listen(
         Protocol.SHARD, (from, message) -> door.receive(from, ShardEnvelope.read(message)));
     RecoveryHandler desk =
@@ -174,7 +190,11 @@ public final class Host implements ShardHost {
 
   /** Makes calls from this loop, to any actor. */
   public Caller caller() {
-    return caller;
+    return callers.ofClients();
+  }
+
+  public StandbyGate standbyGate() {
+    return site.standby().gate();
   }
 
   public HostStats stats() {
@@ -372,7 +392,7 @@ public final class Host implements ShardHost {
   private final class Landlord implements ShardLifecycle.Landlord {
     @Override
     public OpenShard open(Shard shard, List<Outbox.Sender> senders) {
-      OpenShard tenancy = new OpenShard(shard, catalog, caller, senders);
+      OpenShard tenancy = new OpenShard(shard, catalog, callers.ofActors(), senders);
       site.reads().shardOpened();
       site.quarantine().shardOpened(shard);
       tenancy.departIfLeaving(exodus);

@@ -14,7 +14,6 @@ import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.access.AuthorizedConnection;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
-import dev.tern.core.caller.Caller;
 import dev.tern.core.data.StateQuery;
 import dev.tern.core.effects.LetterBatch;
 import dev.tern.core.link.ShardEnvelope;
@@ -69,7 +68,7 @@ final class HostDispatcher {
   private final HostContext site;
   private final Catalog catalog;
   private final HostedShards slots;
-  private final Caller caller;
+  private final HostCallers caller;
   private final CallMeters meters;
   private final AdmissionQueue intake;
   private final ArrivalOrder arrivals;
@@ -83,7 +82,7 @@ final class HostDispatcher {
       HostContext site,
       Catalog catalog,
       HostedShards slots,
-      Caller caller,
+      HostCallers caller,
       CallMeters meters,
       ByteBudget unanswered,
       ByteBudget watched) {
@@ -369,6 +368,9 @@ final class HostDispatcher {
             || call.id().sequence() == Long.MAX_VALUE)) {
       return new Answer.Invalid(
           Answer.Flaw.MALFORMED, "a call's floor must lie between 0 and its own number");
+    }
+    if (site.standby().objectionTo(method) instanceof Answer refusal) {
+      return refusal;
     }
     if (site.cluster().storeTrust().stopped()) {
       site.stats().refused(Answer.Cause.STORE_UNAVAILABLE);

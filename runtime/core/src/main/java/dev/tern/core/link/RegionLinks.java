@@ -4,6 +4,7 @@ import dev.tern.core.cluster.Cluster;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
+import dev.tern.core.standby.StandbyGate;
 import dev.tern.core.witness.CommitStamp;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,20 +13,32 @@ import java.util.function.Consumer;
 public final class RegionLinks {
   private final Loop loop;
   private final Cluster cluster;
+  private final StandbyGate gate;
   private final Consumer<ShardEnvelope> local;
   private long sent;
 
   /** Messages for this region go to {@code local} in a later turn, without being encoded. */
-  public RegionLinks(Loop loop, Cluster cluster, Consumer<ShardEnvelope> local) {
+  public RegionLinks(Loop loop, Cluster cluster, StandbyGate gate, Consumer<ShardEnvelope> local) {
+    this.gate = gate;
     this.loop = loop;
     this.cluster = cluster;
     this.local = local;
   }
 
-  /** Returns false if the message certainly did not leave. */
+  /**
+   * A message for another region first waits for the standby. Returns false if it certainly will
+   * not leave.
+   */
   public boolean send(int region, int shard, CommitStamp postmark, ShardMessage body) {
+    return region == cluster.region()
+        ? sendAtOnce(region, shard, postmark, body)
+        : sendToOwner(region, shard, postmark, body, true);
+  }
+
+  /** As {@link #send}, for a message and a mark that no promotion can make untrue. */
+  public boolean sendAtOnce(int region, int shard, CommitStamp postmark, ShardMessage body) {
     if (region != cluster.region()) {
-      return sendToOwner(region, shard, postmark, body);
+      return sendToOwner(region, shard, postmark, body, false);
     }
     sent++;
     ShardEnvelope envelope = new ShardEnvelope(region, region, shard, body);
@@ -35,14 +48,17 @@ public final class RegionLinks {
 
   /** As {@link #send}, for a shard that in this region may be another host's. It bears no mark. */
   public boolean sendToOwner(int region, int shard, ShardMessage body) {
-    return sendToOwner(region, shard, CommitStamp.NONE, body);
+    return sendToOwner(region, shard, CommitStamp.NONE, body, true);
   }
 
-  private boolean sendToOwner(int region, int shard, CommitStamp postmark, ShardMessage body) {
+  private boolean sendToOwner(
+      int region, int shard, CommitStamp postmark, ShardMessage body, boolean gated) {
     sent++;
     ShardEnvelope envelope = new ShardEnvelope(cluster.region(), region, shard, postmark, body);
     Peer owner = cluster.owner(region, shard);
-    return owner != null && !cluster.topology().lost(region) && owner.send(envelope);
+    return owner != null
+        && !cluster.topology().lost(region)
+        && (gated ? gate.send(owner, envelope) : owner.send(envelope));
   }
 
   public boolean reachable(int region, int shard) {

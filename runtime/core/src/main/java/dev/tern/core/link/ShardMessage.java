@@ -14,6 +14,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The body of an {@link ShardEnvelope}. */
 public sealed interface ShardMessage {
+  /**
+   * Whether it only asks, or promises nothing, so that it need not wait for the sender's standby.
+   * Every other kind does.
+   */
+  default boolean restsOnNothing() {
+    return this instanceof Pull
+        || this instanceof Glance
+        || this instanceof Locate
+        || this instanceof Received
+        || this instanceof Results;
+  }
+
   /** A message about one actor. */
   sealed interface AboutActor extends ShardMessage {
     ActorId actor();

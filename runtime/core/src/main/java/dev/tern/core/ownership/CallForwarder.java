@@ -1,6 +1,7 @@
 package dev.tern.core.ownership;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.call.CallMessage;
 import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Peer;
@@ -35,7 +36,8 @@ final class CallForwarder {
       home.search().await(attempt);
     } else if (attempt.forwarded()) {
       if (mayAwaitStore(attempt)) {
-        shard.afterCommit(() -> attempt.redirect(known));
+        boolean moving = home.standing() == OwnershipHeader.Standing.MOVING;
+        shard.afterCommit(() -> attempt.redirect(known, moving));
       }
     } else if (!shard.reaches(region)) {
       home.search().lookElsewhere(attempt);
@@ -45,10 +47,10 @@ final class CallForwarder {
     } else if (home.standing() == OwnershipHeader.Standing.MOVING) {
       // The hint that goes with the call must be durable, and the actor should get there first.
       if (mayAwaitStore(attempt)) {
-        shard.afterCommit(() -> forward(attempt, region, known));
+        shard.afterCommit(() -> forward(attempt, region, known, true));
       }
     } else {
-      forward(attempt, region, known);
+      forward(attempt, region, known, false);
     }
   }
 
@@ -108,7 +110,8 @@ final class CallForwarder {
         });
   }
 
-  private void forward(CallAttempt attempt, int region, Location believed) {
+  /** The hint of an actor that is {@code moving} rests on this shard's word alone. */
+  private void forward(CallAttempt attempt, int region, Location believed, boolean moving) {
     while (!forwarded.isEmpty() && forwarded.get(forwarded.firstLongKey()).attempt().answered()) {
       forwarded.removeFirst();
     }
@@ -116,11 +119,14 @@ final class CallForwarder {
       return;
     }
 
+    boolean ofActor = CallMessage.isOfActor(attempt.call().ticket());
     long ticket = shard.nextTicket();
+    ticket = CallMessage.isOfActor(ticket) == ofActor ? ticket : shard.nextTicket();
     if (shard.send(
         region,
         new ShardMessage.Forward(
-            attempt.call().withTicket(ticket).withCaller(attempt.caller()), believed))) {
+            attempt.call().withTicket(ticket).withCaller(attempt.caller()), believed),
+        !ofActor && !moving)) {
       shard.site().stats().add(HostStats.Event.CALL_FORWARDED);
       attempt.expose();
       forwarded.put(ticket, new Forwarded(attempt, region, hostIn(region), believed));

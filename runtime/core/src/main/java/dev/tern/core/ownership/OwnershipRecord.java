@@ -72,8 +72,11 @@ public final class OwnershipRecord extends Activation {
       return;
     }
     if (standing != Standing.RESIDENT) {
+      attempt.mustSurvive(false);
       learn(attempt.believed());
       ownership.forwarding().route(this, attempt);
+    } else if (attempt.method().survivesRegion() && !shard.exit().admits(attempt)) {
+      return;
     } else if (attempt.method().kind() == ActorMethod.Kind.TASK) {
       ownership.startTask(attempt, this, resident());
     } else if (hasRoomFor(attempt)) {

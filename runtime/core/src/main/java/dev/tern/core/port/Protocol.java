@@ -25,5 +25,7 @@ public enum Protocol {
   /** Between hosts, about keys that were answered before they were journaled. */
   KEYS,
   /** Between the hosts of a region, which hold the tails of each other's journals. */
-  MIRROR
+  MIRROR,
+  /** Between the hosts of a region that has a standby: another message, with what it rests on. */
+  NEEDS
 }

@@ -47,7 +47,7 @@ public final class RecoveryHandler {
       throw new Malformed("a host asks for no findings");
     }
     Consumer<RecoveryResponse> answer =
-        finding -> from.send(new RecoveryMessage.Reply(request.ticket(), finding));
+        finding -> reply(from, new RecoveryMessage.Reply(request.ticket(), finding));
     if (request.region() != RecoveryMessage.ANY_REGION
         && request.region() != site.cluster().region()) {
       answer.accept(new RecoveryResponse.Trouble("the host is not in that region", false));
@@ -74,6 +74,17 @@ public final class RecoveryHandler {
           rejoin(request.shard(), it.session(), answer, part -> part.redo(it, answer));
       case RecoveryRequest.Order it ->
           rejoin(request.shard(), it.session(), answer, part -> part.order(it, answer));
+    }
+  }
+
+  /** A command goes on to other regions once it is told that a step is done here. */
+  private void reply(Peer to, RecoveryMessage.Reply reply) {
+    if (reply.finding() instanceof RecoveryResponse.Done
+        || reply.finding() instanceof RecoveryResponse.Verdicts
+        || reply.finding() instanceof RecoveryResponse.Sightings) {
+      site.standby().gate().send(to, reply);
+    } else {
+      to.send(reply);
     }
   }
 
@@ -129,6 +140,10 @@ public final class RecoveryHandler {
     Topology known = site.cluster().topology();
     if (known.version() < bind.topologyVersion()) {
       answer.accept(new RecoveryResponse.Trouble("the host has not yet heard of the loss", false));
+      return;
+    }
+    if (bind.serving() && !shard.witnesses().trusted()) {
+      answer.accept(new RecoveryResponse.Trouble("the shard awaits the other regions", false));
       return;
     }
     shard.meta().bindTo(known);

@@ -49,7 +49,8 @@ public sealed interface RecoveryMessage extends Message {
           out.writeVarLong(it.region())
               .writeList(it.batches(), (batch, to) -> to.writeBytes(batch.bytes()));
         }
-        case RecoveryRequest.Bind it -> out.writeByte(8).writeVarLong(it.topologyVersion());
+        case RecoveryRequest.Bind it ->
+            out.writeByte(8).writeVarLong(it.topologyVersion()).writeBoolean(it.serving());
         case RecoveryRequest.ListTrades _ -> out.writeByte(9);
         case RecoveryRequest.Redo it -> {
           it.actor().write(out.writeByte(10).writeVarLong(it.session()));
@@ -83,7 +84,7 @@ public sealed interface RecoveryMessage extends Message {
                 new RecoveryRequest.Hold(
                     in.readLong(), in.readEnum(RecoveryRequest.Hold.Step.values()));
             case 7 -> orderFor(shard, in);
-            case 8 -> new RecoveryRequest.Bind(in.readVarLong());
+            case 8 -> new RecoveryRequest.Bind(in.readVarLong(), in.readBoolean());
             case 9 -> new RecoveryRequest.ListTrades();
             case 10 -> redoFor(shard, in);
             default -> throw new Malformed("unknown kind of errand");

@@ -28,8 +28,16 @@ public sealed interface RecoveryRequest {
     }
   }
 
-  /** Has a shard durably refuse to serve on any host that has not heard of a topology. */
-  record Bind(long topologyVersion) implements RecoveryRequest {}
+  /**
+   * Has a shard durably refuse to serve on any host that has not heard of a topology.
+   *
+   * @param serving whether it is done only once the shard confirms calls
+   */
+  record Bind(long topologyVersion, boolean serving) implements RecoveryRequest {
+    public Bind(long topologyVersion) {
+      this(topologyVersion, false);
+    }
+  }
 
   /** Begins to read a shard's actors as of one instant. */
   record Capture() implements RecoveryRequest {}

@@ -51,6 +51,7 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
   private CallMeters.@Nullable Probe probe;
   private int place = NO_PLACE;
   private boolean behindGate;
+  private boolean mustSurvive;
   private boolean stripped;
   private boolean exposed;
   private boolean exposedForGood;
@@ -217,6 +218,11 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
     exposed = exposedForGood;
   }
 
+  /** Says whether its outcome waits until that would survive the destruction of this region. */
+  public void mustSurvive(boolean waits) {
+    mustSurvive = waits;
+  }
+
   public void refuse(Answer.Cause cause, String reason) {
     answer(new Answer.Refused(cause, reason));
   }
@@ -235,8 +241,10 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
 
   /** As {@link #answer(Answer)}, for a tentative update, whose receipt bears the time of issue. */
   public void answer(Answer answer, long issuedAtS) {
-    if (close(answer)) {
-      answerTo.send(reply(call.ticket(), answer, issuedAtS, forwardedIn));
+    if (mustSurvive && (answer instanceof Answer.Confirmed || answer instanceof Answer.Rejected)) {
+      answerOnceSurviving(answer);
+    } else if (close(answer)) {
+      send(reply(call.ticket(), answer, issuedAtS, forwardedIn), answer);
     }
     for (CallAttempt next = leaveRun(); next != null; ) {
       Check.that(
@@ -245,6 +253,27 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
       CallAttempt rest = next.leaveRun();
       next.answer(answer, issuedAtS);
       next = rest;
+    }
+  }
+
+  private void answerOnceSurviving(Answer answer) {
+    mustSurvive = false;
+    expose();
+    Objects.requireNonNull(shard).exit().whenSurvives(this, () -> answer(answer, 0));
+  }
+
+  /**
+   * A client abroad is told of a single-instance actor as soon as one here would be. An actor
+   * abroad would save the answer, and a confirmed order is never taken back from another region.
+   */
+  private void send(Message reply, Answer answer) {
+    if (forwardedIn != null
+        && shard != null
+        && !(answer instanceof Answer.Refused || answer instanceof Answer.InDoubt)
+        && (CallMessage.isOfActor(call.ticket()) || method.type().instances() == Instances.MULTI)) {
+      shard.site().standby().gate().send(answerTo, reply);
+    } else {
+      answerTo.send(reply);
     }
   }
 
@@ -313,17 +342,29 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
     list.hold(weightBytes() - bytesBefore);
   }
 
-  /** Tells the region that forwarded the call to try elsewhere. */
-  public void redirect(Location location) {
+  /**
+   * Tells the region that forwarded the call to try elsewhere.
+   *
+   * @param moving whether the actor is on its way there from here, which a promotion could undo
+   */
+  public void redirect(Location location, boolean moving) {
     ShardEnvelope in = Objects.requireNonNull(forwardedIn);
-    if (close(null)) {
-      from.send(
-          new ShardEnvelope(
-              in.to(),
-              in.from(),
-              in.shard(),
-              Objects.requireNonNull(shard).witnesses().postmark(),
-              new ShardMessage.Redirect(call.ticket(), location)));
+    Shard owner = Objects.requireNonNull(shard);
+    if (!close(null)) {
+      return;
+    }
+    boolean waits = moving || !owner.exit().fenceIsSafe();
+    ShardEnvelope redirect =
+        new ShardEnvelope(
+            in.to(),
+            in.from(),
+            in.shard(),
+            waits ? owner.witnesses().postmark() : owner.exit().stampAtOnce(),
+            new ShardMessage.Redirect(call.ticket(), location));
+    if (waits) {
+      owner.site().standby().gate().send(from, redirect);
+    } else {
+      from.send(redirect);
     }
   }
 

@@ -237,10 +237,18 @@ public final class CommitPipeline {
     if (flight.writes) {
       site.stats().add(HostStats.Event.COMMIT);
       site.stats().add(HostStats.Event.COMMIT_BYTES, flight.commit.bytes().length);
-      site.store().commit(group, flight.commit, result -> answered(flight, result));
+      site.store()
+          .commit(
+              group,
+              flight.commit,
+              result -> answered(flight, site.standby().lease().admit(result)));
     } else {
       site.stats().add(HostStats.Event.FENCE_CHECK);
-      site.store().check(group, flight.commit, result -> answered(flight, result));
+      site.store()
+          .check(
+              group,
+              flight.commit,
+              result -> answered(flight, site.standby().lease().admit(result)));
     }
   }
 

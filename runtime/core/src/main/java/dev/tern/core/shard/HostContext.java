@@ -12,6 +12,7 @@ import dev.tern.core.mirror.JournalMirror;
 import dev.tern.core.port.Loop;
 import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.schema.SchemaHistory;
+import dev.tern.core.standby.HostStandby;
 import dev.tern.core.state.ActorFailures;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.store.Store;
@@ -42,6 +43,7 @@ public record HostContext(
     Store store,
     Directory directory,
     Cluster cluster,
+    HostStandby standby,
     RegionLinks links,
     CommitMarkGossip marks,
     PendingWork chores,

@@ -163,7 +163,10 @@ final class ReadGate {
     startNext();
     site.stats().add(HostStats.Event.READ_CHECK);
     site.store()
-        .check(group, new Commit(packed.toBytes()), result -> checked(held, checked, result));
+        .check(
+            group,
+            new Commit(packed.toBytes()),
+            result -> checked(held, checked, site.standby().lease().admit(result)));
   }
 
   private void checked(OutputGate held, List<Shard> checked, Result<int[]> result) {

@@ -42,6 +42,7 @@ public final class Shard {
   private final ShardMeta meta;
   private final RollbackDetector witnesses;
   private final MissedPushes lapses;
+  private final ShardExit exit;
   private final BudgetShare tracking;
   private final OutcomeStore memories = new OutcomeStore(this);
   private final ForgottenCalls forgotten = new ForgottenCalls(this);
@@ -81,6 +82,7 @@ public final class Shard {
     this.clock = new ShardClock(site.loop());
     this.meta = new ShardMeta(this, clock);
     this.witnesses = new RollbackDetector(this, fence.coldStart());
+    this.exit = new ShardExit(this);
     this.lapses = new MissedPushes(this);
     this.tracking = new BudgetShare(site.tracking());
   }
@@ -109,6 +111,9 @@ public final class Shard {
 
   /** Says that a query of the actor may now give another result. */
   public void changed(ActorId actor) {
+    if (site.standby().viewsMustSurvive(actor)) {
+      exit.changed(actor);
+    }
     if (changeListener != null) {
       changeListener.accept(actor);
     }
@@ -145,6 +150,10 @@ public final class Shard {
 
   public EpochLease tenure() {
     return tenure;
+  }
+
+  public ShardExit exit() {
+    return exit;
   }
 
   public ShardMeta meta() {
@@ -290,10 +299,14 @@ public final class Shard {
     return joins;
   }
 
-  /** Sends a message to this shard's owner in a region, at once. */
+  /** Sends a message to this shard's owner in a region. It waits for no commit. */
   public boolean send(int region, ShardMessage message) {
-    return witnesses.cleared(region)
-        && site.links().send(region, number, witnesses.postmark(), message);
+    return send(region, message, message.restsOnNothing());
+  }
+
+  /** The same, where the sender knows better than {@link ShardMessage#restsOnNothing}. */
+  public boolean send(int region, ShardMessage message, boolean restsOnNothing) {
+    return witnesses.cleared(region) && exit.send(region, message, restsOnNothing);
   }
 
   /** Sets the one listener for {@link #offer}. */
@@ -303,7 +316,7 @@ public final class Shard {
 
   /** Returns whether this very shard took a message in this turn. It may rest on the open batch. */
   public boolean offer(ShardMessage.AboutActor message) {
-    return offerListener.test(message);
+    return !site.standby().orderMustSurvive(message.actor()) && offerListener.test(message);
   }
 
   public boolean reaches(int region) {

@@ -29,6 +29,11 @@ public record Commit(byte[] bytes, boolean unhurried) {
     PUT_STAGED
   }
 
+  /** One with no batch. It changes no shard, but takes a place in its group's log. */
+  public static Commit empty() {
+    return new Commit(new byte[0]);
+  }
+
   /** Where a shard gathers the end of a large value, over several batches. */
   public static byte[] stagingKey() {
     return new byte[] {'s'};

@@ -208,10 +208,11 @@ final class TaskCalls implements TaskContext {
     return id.named() ? 0 : log.floor();
   }
 
-  /** Null for a call that needs the host's door, to be traced or found too large. */
+  /** Null for a call that needs the host's door, to be traced, marked or found too large. */
   private TaskCall.@Nullable OwnUpdate ownUpdate(Request it, CallId id) {
     if (it.method().kind() != ActorMethod.Kind.UPDATE
         || it.trace() != null
+        || it.method().survivesRegion()
         || it.arguments().length > Limits.ARGUMENT_BYTES) {
       return null;
     }

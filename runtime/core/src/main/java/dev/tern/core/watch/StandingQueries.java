@@ -150,7 +150,7 @@ public final class StandingQueries {
         cluster.region(),
         shard.epoch(),
         ++lastSerial,
-        cluster.topology().recovered(),
+        cluster.topology().rewinds(),
         digest);
   }
 

@@ -10,6 +10,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.standby.StandbyGate;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +37,7 @@ public final class CommitMarkGossip {
   private final Loop loop;
   private final Network network;
   private final Cluster cluster;
+  private final StandbyGate gate;
   private final BooleanSupplier ofDatabase;
   private final @Nullable RollbackDetector[] shards = new RollbackDetector[Limits.SHARDS];
   private final BitSet unfinished = new BitSet(Limits.SHARDS);
@@ -58,7 +60,9 @@ public final class CommitMarkGossip {
   private long lastRun;
   private boolean roundScheduled;
 
-  public CommitMarkGossip(Loop loop, Network network, Cluster cluster, BooleanSupplier ofDatabase) {
+  public CommitMarkGossip(
+      Loop loop, Network network, Cluster cluster, StandbyGate gate, BooleanSupplier ofDatabase) {
+    this.gate = gate;
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
@@ -254,9 +258,18 @@ public final class CommitMarkGossip {
     outgoing.clear();
   }
 
+  /**
+   * No other region holds a mark that a promoted standby would lack. And a site that starts again
+   * after its standby was sealed gets no question out, so it is never trusted.
+   */
   private void send(Destination to, List<CommitMarkMessage> notes) {
-    to.host()
-        .send(new ShardEnvelope(cluster.region(), to.region(), 0, new ShardMessage.Marks(notes)));
+    ShardEnvelope marks =
+        new ShardEnvelope(cluster.region(), to.region(), 0, new ShardMessage.Marks(notes));
+    if (to.region() == cluster.region()) {
+      to.host().send(marks);
+    } else {
+      gate.send(to.host(), marks);
+    }
   }
 
   private void round() {

@@ -1,0 +1,132 @@
+package dev.tern.core.shard;
+
+import dev.tern.api.Instances;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.directory.Standby;
+import dev.tern.core.link.ShardEnvelope;
+import dev.tern.core.link.ShardMessage;
+import dev.tern.core.standby.HostStandby;
+import dev.tern.core.standby.StandbyGate;
+import dev.tern.core.store.LogVector;
+import dev.tern.core.witness.CommitMark;
+import dev.tern.core.witness.CommitStamp;
+import java.util.Arrays;
+
+/**
+ * Decides which of a shard's messages and answers wait at the {@link StandbyGate}, and for what.
+ */
+public final class ShardExit {
+  private static final int WRITE_SLOTS = 64;
+
+  private final Shard shard;
+  private final HostStandby standby;
+  private final StandbyGate gate;
+
+  /** Covers the fence, and so the epoch and all that it found in the store. */
+  private final LogVector fenced;
+
+  /** For a message that does not wait. Its receiver would miss a later mark after a promotion. */
+  private CommitStamp safeStamp;
+
+  private boolean stampOnItsWay;
+
+  /** By a hash of their ids, the last writes of the actors whose views must survive. */
+  private LogVector[] lastWrites = {};
+
+  ShardExit(Shard shard) {
+    this.shard = shard;
+    this.standby = shard.site().standby();
+    this.gate = standby.gate();
+    this.fenced = gate.seen();
+    this.safeStamp = new CommitStamp(shard.epoch(), CommitMark.NONE);
+  }
+
+  /**
+   * Lets a marked call at its actor's home go on, and has its answer wait. Returns false if it has
+   * been refused.
+   */
+  public boolean admits(CallAttempt attempt) {
+    boolean plainRead =
+        attempt.isQuery() && attempt.method().type().instances() == Instances.SINGLE;
+    if (!plainRead && standby.trouble() instanceof Answer refusal) {
+      attempt.answer(refusal);
+      return false;
+    }
+    attempt.mustSurvive(!plainRead || gate.plan().phase() == Standby.Phase.READY);
+    return true;
+  }
+
+  /** The mark for a message that rests on no commit of this epoch, and so need not wait. */
+  CommitStamp stampAtOnce() {
+    CommitStamp latest = shard.witnesses().postmark();
+    if (gate.isSafe(gate.seen())) {
+      return latest;
+    }
+    if (!stampOnItsWay) {
+      stampOnItsWay = true;
+      gate.whenSafe(() -> stampIsSafe(latest), () -> stampIsSafe(safeStamp));
+    }
+    return safeStamp;
+  }
+
+  private void stampIsSafe(CommitStamp stamp) {
+    safeStamp = stamp;
+    stampOnItsWay = false;
+  }
+
+  /** Whether a message that rests on no commit of this epoch may leave now. */
+  boolean fenceIsSafe() {
+    return gate.isSafe(fenced);
+  }
+
+  /**
+   * @param restsOnNothing whether the receiver could act on it just as well if every commit of this
+   *     epoch were taken back
+   */
+  boolean send(int region, ShardMessage message, boolean restsOnNothing) {
+    if (tellsOrder(message) && !gate.survives(gate.seen())) {
+      Output size = new Output();
+      new ShardEnvelope(0, 0, 0, message).write(size);
+      CommitStamp stamp = shard.witnesses().postmark();
+      gate.whenSurvives(gate.seen(), size.size(), () -> sendAtOnce(region, stamp, message));
+      return true;
+    }
+    return restsOnNothing && fenceIsSafe()
+        ? sendAtOnce(region, stampAtOnce(), message)
+        : shard.site().links().send(region, shard.number(), shard.witnesses().postmark(), message);
+  }
+
+  private boolean sendAtOnce(int region, CommitStamp stamp, ShardMessage message) {
+    return shard.site().links().sendAtOnce(region, shard.number(), stamp, message);
+  }
+
+  private boolean tellsOrder(ShardMessage message) {
+    return message instanceof ShardMessage.AboutActor about
+        && standby.orderMustSurvive(about.actor())
+        && (message instanceof ShardMessage.ToCopy || message instanceof ShardMessage.Glimpse);
+  }
+
+  /** Says that the open batch changes an actor whose views must survive. */
+  void changed(ActorId actor) {
+    if (lastWrites.length == 0) {
+      lastWrites = new LogVector[WRITE_SLOTS];
+      Arrays.fill(lastWrites, fenced);
+    }
+    shard.afterCommit(() -> lastWrites[slotOf(actor)] = gate.seen());
+  }
+
+  /** Runs the answer to a marked call, which has passed the first gate, once it would survive. */
+  void whenSurvives(CallAttempt attempt, Runnable answer) {
+    LogVector needs = gate.seen();
+    if (attempt.isQuery()) {
+      needs = lastWrites.length == 0 ? fenced : lastWrites[slotOf(attempt.call().actor())];
+    }
+    gate.whenSurvives(needs, 0, answer);
+  }
+
+  private static int slotOf(ActorId actor) {
+    return Math.floorMod(Arrays.hashCode(actor.bytes()), WRITE_SLOTS);
+  }
+}

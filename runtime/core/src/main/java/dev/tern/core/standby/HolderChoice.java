@@ -1,0 +1,55 @@
+package dev.tern.core.standby;
+
+import dev.tern.core.cluster.MembershipStatus;
+import dev.tern.core.directory.Standby;
+import dev.tern.core.directory.Topology;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Which regions a region would have as its standby and its spare: those that it has, while they
+ * will do, and otherwise the nearest.
+ */
+record HolderChoice(Topology topology, Standby plan, List<MembershipStatus.Link> links) {
+  /** A standby that is replaced must be filled anew, so a short cut should not cost that. */
+  private static final long KEPT_THROUGH_MS = 10_000;
+
+  private static final long ANSWERING_MS = 1500;
+
+  /** Whether a region may go on as a holder, however long it has been silent. */
+  boolean eligible(int id) {
+    return id != plan.site()
+        && topology.region(id) instanceof Topology.Region it
+        && it.runsAtHome()
+        && it.standing() == Topology.Standing.ACTIVE;
+  }
+
+  /**
+   * @param shunned a standby that is to be replaced if another answers, or 0
+   */
+  int standby(int shunned) {
+    int present = eligible(plan.region()) ? plan.region() : 0;
+    boolean stays = present != shunned && heardWithin(present, KEPT_THROUGH_MS);
+    return stays || nearestBut(present) == 0 ? present : nearestBut(present);
+  }
+
+  int spareBeside(int standby) {
+    int present = eligible(plan.spare()) && plan.spare() != standby ? plan.spare() : 0;
+    return heardWithin(present, ANSWERING_MS) || nearestBut(standby) == 0
+        ? present
+        : nearestBut(standby);
+  }
+
+  private boolean heardWithin(int id, long ms) {
+    return links.stream().anyMatch(it -> it.region() == id && it.silenceMs() < ms);
+  }
+
+  private int nearestBut(int other) {
+    return links.stream()
+        .filter(it -> it.region() != other && eligible(it.region()))
+        .filter(it -> it.roundTripMs() >= 0 && it.silenceMs() < ANSWERING_MS)
+        .min(Comparator.comparingLong(MembershipStatus.Link::roundTripMs))
+        .map(MembershipStatus.Link::region)
+        .orElse(0);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.tern.core.standby;
+
+import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.Catalog;
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.Standby;
+import dev.tern.core.port.Loop;
+import dev.tern.core.store.Store;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import org.jspecify.annotations.Nullable;
+
+/** One host's dealings with its region's standby, and which of its actors must survive there. */
+public final class HostStandby {
+  private static final Answer NO_STANDBY =
+      new Answer.Refused(
+          Answer.Cause.REGION_UNREACHABLE,
+          "this call is marked @Survives(REGION), and its region has no standby; see 'tern status'");
+
+  private static final Answer STANDBY_AWAY =
+      new Answer.Refused(
+          Answer.Cause.REGION_UNREACHABLE,
+          "this call is marked @Survives(REGION), and its region's standby is out of reach or not yet filled; try again");
+
+  private final StandbyGate gate;
+  private final RegionLease lease;
+  private final IntSet markedShared = new IntArraySet();
+  private final IntSet markedWhole = new IntArraySet();
+
+  public HostStandby(
+      Loop loop, Store store, Directory directory, Cluster cluster, Catalog catalog) {
+    this.gate = new StandbyGate(loop, store, cluster);
+    this.lease = new RegionLease(loop, store, gate);
+    cluster.onChange(lease::wake);
+    cluster.onChange(new StandbyKeeper(loop, store, directory, cluster, gate)::wake);
+    for (ActorType<?> type : catalog.types()) {
+      for (ActorMethod method : type.methods()) {
+        if (method.survivesRegion() && type.instances() == Instances.MULTI) {
+          markedShared.add(type.id());
+        }
+        if (method.survivesRegion() && method.kind() == ActorMethod.Kind.QUERY) {
+          markedWhole.add(type.id());
+        }
+      }
+    }
+  }
+
+  public StandbyGate gate() {
+    return gate;
+  }
+
+  public RegionLease lease() {
+    return lease;
+  }
+
+  /** Whether it is a multi-instance actor whose order no copy may be told before it survives. */
+  public boolean orderMustSurvive(ActorId actor) {
+    return !markedShared.isEmpty() && markedShared.contains(actor.type());
+  }
+
+  /** Whether its queries show only what survives. */
+  public boolean viewsMustSurvive(ActorId actor) {
+    return !markedWhole.isEmpty() && markedWhole.contains(actor.type());
+  }
+
+  /** Null unless a marked call could never be confirmed, wherever its actor is. */
+  public @Nullable Answer objectionTo(ActorMethod method) {
+    return gate.plan().phase() == Standby.Phase.OFF
+            && !markedShared.isEmpty()
+            && markedShared.contains(method.type().id())
+            && method.survivesRegion()
+        ? NO_STANDBY
+        : null;
+  }
+
+  /** Null if what is committed here now is likely to survive in time. */
+  public @Nullable Answer trouble() {
+    if (gate.plan().region() == 0) {
+      return NO_STANDBY;
+    }
+    return gate.plan().phase() != Standby.Phase.READY || gate.stalled() ? STANDBY_AWAY : null;
+  }
+}

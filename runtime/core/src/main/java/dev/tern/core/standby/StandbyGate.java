@@ -1,0 +1,246 @@
+package dev.tern.core.standby;
+
+import dev.tern.api.spi.Output;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.directory.Standby;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Message;
+import dev.tern.core.port.Peer;
+import dev.tern.core.port.Protocol;
+import dev.tern.core.port.Result;
+import dev.tern.core.store.LogVector;
+import dev.tern.core.store.Shipping;
+import dev.tern.core.store.ShippingProgress;
+import dev.tern.core.store.Store;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.function.Predicate;
+
+/**
+ * A host's second output gate. What would have an effect in another region waits here until the
+ * standby or the spare holds all that the host has seen committed, so that no promotion takes back
+ * its cause. In a region with no standby nothing ever waits.
+ *
+ * <p>What waits for too long, or finds no room, is dropped, as it would be in a cut.
+ */
+public final class StandbyGate {
+  /** Longer than it takes to turn to the spare, or else to have the directory excuse both. */
+  private static final int LONGEST_WAIT_MS = 6000;
+
+  /** By then the spare should have stepped in. */
+  private static final int STALLED_AFTER_MS = 1400;
+
+  private static final int MOST_BYTES = 64 << 20;
+  private static final int OVERHEAD_BYTES = 128;
+  private static final int POLL_AGAIN_MS = 20;
+  private static final int SWEEP_MS = 500;
+
+  private record Held(
+      LogVector needs, long sinceMs, int bytes, Runnable output, Runnable dropped) {}
+
+  /**
+   * A message as it was when it came to the gate, since it may refer to buffers that are reused.
+   */
+  private record Encoded(Protocol protocol, boolean patient, Output bytes) implements Message {
+    @Override
+    public void write(Output out) {
+      out.writeRaw(bytes.array(), 0, bytes.size());
+    }
+  }
+
+  private final Loop loop;
+  private final Store store;
+  private final Routes routes;
+  private final ArrayDeque<Held> leaving = new ArrayDeque<>();
+  private final ArrayDeque<Held> surviving = new ArrayDeque<>();
+  private final BitSet polling = new BitSet();
+  private Standby plan = Standby.NEVER;
+
+  /** It moves to a later term only by the topology, which an old site must not take for a word. */
+  private LogVector stored = LogVector.NONE;
+
+  private LogVector wanted = LogVector.NONE;
+  private long heldBytes;
+  private long dropped;
+  private boolean sweeping;
+
+  public StandbyGate(Loop loop, Store store, Routes routes) {
+    this.loop = loop;
+    this.store = store;
+    this.routes = routes;
+    routes.onChange(this::topologyChanged);
+  }
+
+  /** What the topology says of this site, for as long as it is the region's. */
+  public Standby plan() {
+    return plan;
+  }
+
+  /** All that this host may have acted on by now. */
+  public LogVector seen() {
+    return store.shipping() instanceof Shipping it ? it.seen() : LogVector.NONE;
+  }
+
+  /** Whether any of that was committed under a term on which a promotion may come to rest. */
+  public boolean active() {
+    long term = seen().term();
+    return term != 0 && term >= plan.term();
+  }
+
+  /** Whether no promotion can take this back. */
+  public boolean isSafe(LogVector needs) {
+    return stored.covers(needs);
+  }
+
+  /** Whether, besides, there is a standby to promote. */
+  public boolean survives(LogVector needs) {
+    return plan.phase() == Standby.Phase.READY && needs.term() <= plan.term() && isSafe(needs);
+  }
+
+  /** Whether neither the standby nor the spare seems to take what this host waits for. */
+  public boolean stalled() {
+    return !leaving.isEmpty() && loop.millis() - leaving.element().sinceMs() > STALLED_AFTER_MS;
+  }
+
+  /** The bytes that wait. Other threads may read it loosely, as they may the next. */
+  public long heldBytes() {
+    return heldBytes;
+  }
+
+  /** A running count of the outputs that were dropped. */
+  public long dropped() {
+    return dropped;
+  }
+
+  /** Runs one of the two, perhaps in this turn: the first once all that is seen by now is safe. */
+  public void whenSafe(Runnable output, Runnable ifDropped) {
+    if (isSafe(seen())) {
+      output.run();
+    } else if (!hold(leaving, seen(), 0, output, ifDropped)) {
+      ifDropped.run();
+    }
+  }
+
+  /** Runs an output once its needs {@link #survives survive}, unless it is dropped. */
+  public void whenSurvives(LogVector needs, int bytes, Runnable output) {
+    if (survives(needs)) {
+      output.run();
+    } else {
+      hold(surviving, needs, bytes, output, () -> {});
+    }
+  }
+
+  /** As {@link Peer#send}, once all that is seen by now is safe. */
+  public boolean send(Peer to, Message message) {
+    if (isSafe(seen())) {
+      return to.send(message);
+    }
+    Output bytes = new Output(OVERHEAD_BYTES);
+    message.write(bytes);
+    Message encoded = new Encoded(message.protocol(), message.patient(), bytes);
+    return hold(leaving, seen(), bytes.array().length, () -> to.send(encoded), () -> {});
+  }
+
+  private boolean hold(
+      ArrayDeque<Held> queue, LogVector needs, int bytes, Runnable output, Runnable ifDropped) {
+    // What waits for a standby that there may not be must leave room for the rest.
+    if (heldBytes > (queue == leaving ? MOST_BYTES : MOST_BYTES / 2)) {
+      dropped++;
+      return false;
+    }
+    queue.add(new Held(needs, loop.millis(), bytes + OVERHEAD_BYTES, output, ifDropped));
+    heldBytes += bytes + OVERHEAD_BYTES;
+    if (!wanted.covers(needs) || polling.isEmpty()) {
+      wanted = wanted.merge(needs);
+      poll();
+    }
+    if (queue.size() == 1 && !sweeping) {
+      sweepLater();
+    }
+    return true;
+  }
+
+  private void topologyChanged() {
+    Standby latest = routes.topology().standby(routes.region());
+    if (!latest.equals(plan)
+        && store.shipping() instanceof Shipping shipping
+        && latest.siteTerm() == shipping.siteTerm()) {
+      plan = latest;
+      stored = stored.merge(LogVector.startOf(latest.term()));
+      loop.execute(this::release);
+    }
+  }
+
+  private void poll() {
+    if (heldBytes == 0 || isSafe(wanted) || !(store.shipping() instanceof Shipping shipping)) {
+      return;
+    }
+    // The store has met this term, so the directory has excused the earlier ones.
+    stored = stored.merge(LogVector.startOf(wanted.term()));
+    for (int group = 0; group < store.groups(); group++) {
+      if (!polling.get(group) && stored.position(group) < wanted.position(group)) {
+        int asked = group;
+        LogVector known = stored;
+        polling.set(group);
+        shipping.progress(group, known, result -> heard(asked, known, result));
+      }
+    }
+  }
+
+  private void heard(int group, LogVector known, Result<ShippingProgress> result) {
+    if (result instanceof Result.Ok<ShippingProgress>(ShippingProgress it)
+        && it.stored().term() == stored.term()) {
+      stored = stored.merge(it.stored());
+    }
+    release();
+    Runnable again =
+        () -> {
+          polling.clear(group);
+          poll();
+        };
+    if (stored.position(group) == known.position(group)) {
+      loop.scheduleMs(POLL_AGAIN_MS, again);
+    } else {
+      again.run();
+    }
+  }
+
+  private void release() {
+    release(leaving, this::isSafe);
+    release(surviving, this::survives);
+  }
+
+  private void release(ArrayDeque<Held> queue, Predicate<LogVector> met) {
+    dropOld(queue);
+    while (!queue.isEmpty() && met.test(queue.element().needs())) {
+      take(queue).output().run();
+    }
+  }
+
+  private void sweepLater() {
+    sweeping = true;
+    loop.scheduleMs(SWEEP_MS, this::sweep);
+  }
+
+  private void sweep() {
+    sweeping = false;
+    release();
+    if (heldBytes > 0 && !sweeping) {
+      sweepLater();
+    }
+  }
+
+  private void dropOld(ArrayDeque<Held> queue) {
+    long nowMs = loop.millis();
+    while (!queue.isEmpty() && nowMs - queue.element().sinceMs() > LONGEST_WAIT_MS) {
+      dropped++;
+      take(queue).dropped().run();
+    }
+  }
+
+  private Held take(ArrayDeque<Held> queue) {
+    Held first = queue.remove();
+    heldBytes -= first.bytes();
+    return first;
+  }
+}

@@ -1,0 +1,215 @@
+package dev.tern.core.standby;
+
+import dev.tern.core.cluster.Cluster;
+import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.Standby;
+import dev.tern.core.directory.Standby.Phase;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Result;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.LogVector;
+import dev.tern.core.store.Shipping;
+import dev.tern.core.store.ShippingProgress;
+import dev.tern.core.store.ShippingProgress.State;
+import dev.tern.core.store.Store;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a region's entry in the topology true: it chooses the holders, says when they are ready,
+ * and has them excused when both are late. The host of shard 0 does that. Each step is worked out
+ * afresh and installed by the directory, so two that act at once do no harm.
+ *
+ * <p>A term is begun by an empty commit in every group, after which hosts wait at the gate. What
+ * left before that is covered by a second round of them. Once that is stored, the term is ready.
+ */
+public final class StandbyKeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(StandbyKeeper.class);
+  private static final int TICK_MS = 100;
+
+  /** This leaves the directory 2 s of the 5 for which effects abroad may stall. */
+  private static final long EXCUSED_AFTER_MS = 3000;
+
+  /** The spare holds all that the standby lacks, and a promotion has to carry that over. */
+  private static final long REPLACED_AFTER_MS = 10 * 60_000;
+
+  /** So that the nearest region has answered by then. */
+  private static final long CHOOSE_AFTER_MS = 1000;
+
+  private final Loop loop;
+  private final Store store;
+  private final Directory directory;
+  private final Cluster cluster;
+  private final StandbyGate gate;
+  private final BitSet polling = new BitSet();
+
+  /** The last word of each group's leader, if it answers and is in the present term. */
+  private final Map<Integer, ShippingProgress> heard = new HashMap<>();
+
+  private LogVector stored = LogVector.NONE;
+
+  /** Covers all that left the region before its term's gate was closed. */
+  private LogVector floor = LogVector.NONE;
+
+  private long startedAtMs;
+  private boolean ticking;
+  private boolean beginning;
+  private boolean proposing;
+
+  public StandbyKeeper(
+      Loop loop, Store store, Directory directory, Cluster cluster, StandbyGate gate) {
+    this.loop = loop;
+    this.store = store;
+    this.directory = directory;
+    this.cluster = cluster;
+    this.gate = gate;
+  }
+
+  /** Says that the owners or the topology have changed. */
+  public void wake() {
+    if (!ticking && inCharge() && store.shipping() instanceof Shipping shipping) {
+      ticking = true;
+      startedAtMs = loop.millis();
+      heard.clear();
+      loop.execute(() -> tick(shipping));
+    }
+  }
+
+  private boolean inCharge() {
+    Standby plan = gate.plan();
+    return (plan.phase() == Phase.FILLING || plan.phase() == Phase.READY)
+        && plan.equals(cluster.topology().standby(cluster.region()))
+        && cluster.address().equals(cluster.owner(0))
+        && !cluster.topology().gone(cluster.region())
+        && !cluster.storeTrust().stopped();
+  }
+
+  private void tick(Shipping shipping) {
+    ticking = inCharge();
+    if (!ticking) {
+      return;
+    }
+    loop.scheduleMs(TICK_MS, () -> tick(shipping));
+    Standby plan = gate.plan();
+    if (stored.term() != plan.term()) {
+      stored = LogVector.startOf(plan.term());
+      heard.clear();
+    }
+    for (int group = 0; plan.region() != 0 && group < store.groups(); group++) {
+      poll(shipping, group);
+    }
+    if (any(it -> it.state() == State.DIVERGED)) {
+      cluster.storeTrust().wentBack("the region's standby holds a commit");
+    } else if (!proposing && loop.millis() - startedAtMs >= CHOOSE_AFTER_MS) {
+      decide(shipping, plan);
+    }
+  }
+
+  /** This also tells each leader what is stored of the other groups, for its standby to apply. */
+  private void poll(Shipping shipping, int group) {
+    if (polling.get(group)) {
+      return;
+    }
+    polling.set(group);
+    shipping.progress(
+        group,
+        stored,
+        result -> {
+          polling.clear(group);
+          heard.remove(group);
+          if (result instanceof Result.Ok<ShippingProgress>(ShippingProgress it)
+              && it.stored().term() == stored.term()) {
+            heard.put(group, it);
+            stored = stored.merge(it.stored());
+          }
+        });
+  }
+
+  /**
+   * A leader that is silent is no reason for a new term. The region may be going down, and must not
+   * give up its standby on the way.
+   */
+  private void decide(Shipping shipping, Standby plan) {
+    HolderChoice choice = new HolderChoice(cluster.topology(), plan, cluster.links());
+    boolean ready = plan.phase() == Phase.READY;
+    boolean overdue = ready && any(it -> it.standbyLagMs() > REPLACED_AFTER_MS);
+    int standby = choice.standby(overdue ? plan.region() : 0);
+    int spare = choice.spareBeside(standby);
+    boolean stalls =
+        any(
+            it ->
+                it.state() == State.BROKEN
+                    || (it.state() != State.FILLING && it.lagMs() > EXCUSED_AFTER_MS));
+    boolean otherStandby =
+        standby != plan.region() && (!ready || overdue || !choice.eligible(plan.region()));
+    boolean otherSpare = spare != plan.spare() && !choice.eligible(plan.spare());
+    if (stalls || otherStandby || otherSpare) {
+      propose(plan.renewed(standby, spare, store.groups()));
+    } else if (!ready && floor.term() == plan.term()) {
+      if (stored.covers(floor)) {
+        propose(plan.in(Phase.READY));
+      }
+    } else if (!ready && !beginning && caughtUp()) {
+      begin(shipping, plan.term());
+    }
+  }
+
+  private boolean caughtUp() {
+    return heard.size() == store.groups() && !any(it -> it.state() == State.FILLING);
+  }
+
+  private boolean any(Predicate<ShippingProgress> test) {
+    return heard.values().stream().anyMatch(test);
+  }
+
+  private void begin(Shipping shipping, long term) {
+    shipping.see(LogVector.startOf(term));
+    commitInEachGroup(0, () -> commitInEachGroup(0, () -> begun(shipping.seen(), term)));
+  }
+
+  private void begun(LogVector seen, long term) {
+    floor = seen.term() == term ? seen : floor;
+  }
+
+  /** If one fails, the next tick starts again. */
+  private void commitInEachGroup(int group, Runnable then) {
+    beginning = group < store.groups();
+    if (!beginning) {
+      then.run();
+      return;
+    }
+    store.commit(
+        group,
+        Commit.empty(),
+        result -> {
+          beginning = false;
+          if (result instanceof Result.Ok) {
+            commitInEachGroup(group + 1, then);
+          }
+        });
+  }
+
+  private void propose(Standby next) {
+    Topology topology = cluster.topology();
+    if (!(topology.region(cluster.region()) instanceof Topology.Region own)) {
+      return;
+    }
+    proposing = true;
+    directory.propose(
+        topology.with(own.with(next)),
+        result -> {
+          proposing = false;
+          if (result instanceof Result.Ok<Topology>(Topology standing)) {
+            if (standing.standby(own.id()).equals(next)) {
+              LOG.info("the standby of {} is now {}", own.name(), next);
+            }
+            cluster.learn(standing);
+          }
+        });
+  }
+}
