@@ -11,6 +11,7 @@ import dev.tern.testkit.world.SimNetwork;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Every region of a simulated world, and what they share. */
 public final class SimCluster {
@@ -33,6 +34,8 @@ public final class SimCluster {
   List<AccessRule> rules = List.of();
   VerifiedToken pass = VerifiedToken.OPEN;
   int formerRegions;
+  boolean foundsWithStandbys;
+  private @Nullable SimStandbys standbys;
   HostThresholds thresholds = HostThresholds.DEFAULTS;
 
   public SimCluster(World world, Catalog catalog, Wiring wiring) {
@@ -96,6 +99,17 @@ public final class SimCluster {
     formerRegions = regions;
   }
 
+  /**
+   * Has the stores of regions that start from now on obey what the topology says of standbys.
+   *
+   * @param wanted whether the cluster is founded with them turned on
+   */
+  public SimStandbys allowStandbys(boolean wanted) {
+    foundsWithStandbys = wanted;
+    standbys = new SimStandbys(this);
+    return standbys;
+  }
+
   /** Gives these thresholds to every node that starts from now on. */
   public void useThresholds(HostThresholds sizes) {
     thresholds = sizes;
@@ -108,8 +122,14 @@ public final class SimCluster {
 
   /** The same on another port, so that its addresses differ from those of a namesake. */
   public SimRegion start(RegionShape shape, int port) {
-    SimRegion region = new SimRegion(this, shape, port);
+    return start(new SimRegion(this, shape, port));
+  }
+
+  SimRegion start(SimRegion region) {
     regions.add(region);
+    if (standbys != null) {
+      standbys.watch(region);
+    }
     region.nodes().forEach(SimNode::start);
     return region;
   }

@@ -131,7 +131,8 @@ public final class SimNode {
       network.guard(loop, new AccessPolicy(cluster.catalog, cluster.rules));
       Store store = region.store().connect(process);
       Directory directory =
-          cluster.wiring.directory(cluster.directory.connect(process, region.store()), loop);
+          cluster.wiring.directory(
+              cluster.directory.connect(process, region.machines().store()), loop);
       Membership membership =
           new Membership(
               loop,
@@ -139,7 +140,12 @@ public final class SimNode {
               store,
               directory,
               new MembershipSettings(
-                  address(i), name, zone, region.seeds(), cluster.formerRegions));
+                  address(i),
+                  name,
+                  zone,
+                  region.seeds(),
+                  cluster.formerRegions,
+                  cluster.foundsWithStandbys));
       Host host =
           new Host(
               loop,
@@ -297,7 +303,7 @@ public final class SimNode {
   }
 
   private SimProcess newProcess() {
-    return new SimProcess(cluster.world, region.name(), name, SimProcess.Role.NODE);
+    return new SimProcess(cluster.world, region.machines().name(), name, SimProcess.Role.NODE);
   }
 
   private final class MarkFile implements CommitMarkStorage {

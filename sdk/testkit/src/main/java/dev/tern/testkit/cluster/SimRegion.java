@@ -2,8 +2,10 @@ package dev.tern.testkit.cluster;
 
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
+import dev.tern.testkit.world.SimGuestStore;
 import dev.tern.testkit.world.SimStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +19,7 @@ public final class SimRegion {
   final RegionShape shape;
   final int port;
   private final SimStore store;
+  private final SimRegion machines;
   private final List<SimNode> nodes = new ArrayList<>();
   private final List<SimClient> clients = new ArrayList<>();
 
@@ -24,10 +27,30 @@ public final class SimRegion {
     this.port = port;
     this.cluster = cluster;
     this.shape = shape;
+    this.machines = this;
     this.store = new SimStore(cluster.world, cluster.links, shape.name(), shape.groups());
     for (int i = 1; i <= shape.nodes(); i++) {
       nodes.add(new SimNode(this, shape.name() + "-" + i, "zone-" + i % 3));
     }
+  }
+
+  /** A region that has been promoted. Its nodes share the ports of those that stood by for it. */
+  SimRegion(SimRegion site, String name, SimGuestStore disks, Standby plan) {
+    this.port = site.port;
+    this.cluster = site.cluster;
+    this.shape =
+        new RegionShape(
+            name, site.shape.nodes(), site.shape.loops(), plan.groups(), site.shape.memoryBytes());
+    this.machines = site;
+    this.store = SimStore.promoted(disks, name, plan.siteTerm());
+    for (int i = 1; i <= shape.nodes(); i++) {
+      nodes.add(new SimNode(this, site.name() + "-" + i, "zone-" + i % 3));
+    }
+  }
+
+  /** The region on whose machines it runs, which is itself unless it has been promoted. */
+  public SimRegion machines() {
+    return machines;
   }
 
   public String name() {

@@ -36,14 +36,43 @@ final class ShardTables {
 
   ShardTables copy() {
     ShardTables copy = new ShardTables(groups);
-    for (int shard = 0; shard < tables.length; shard++) {
-      copy.tables[shard].entries.putAll(tables[shard].entries);
-      copy.tables[shard].undo.startAt(tables[shard].epoch, tables[shard].sequence);
-      copy.tables[shard].assignment = tables[shard].assignment;
-      copy.tables[shard].epoch = tables[shard].epoch;
-      copy.tables[shard].sequence = tables[shard].sequence;
-    }
+    IntStream.range(0, groups).forEach(group -> copy.replace(group, this));
     return copy;
+  }
+
+  /** Makes a group's shards as they are in another store. */
+  void replace(int group, ShardTables source) {
+    clear(group);
+    shardsOf(group)
+        .forEach(
+            shard -> {
+              Table from = source.tables[shard];
+              tables[shard].entries.putAll(from.entries);
+              tables[shard].undo.startAt(from.epoch, from.sequence);
+              tables[shard].assignment = from.assignment;
+              tables[shard].epoch = from.epoch;
+              tables[shard].sequence = from.sequence;
+              tables[shard].ended = from.ended;
+            });
+  }
+
+  void clear(int group) {
+    shardsOf(group).forEach(shard -> tables[shard] = new Table());
+  }
+
+  /** Ends a group's epochs, has the next ones lie so much higher, and takes any assignment. */
+  void skipEpochs(int group, int count) {
+    endEpochs(group);
+    shardsOf(group)
+        .forEach(
+            shard -> {
+              tables[shard].epoch += count;
+              tables[shard].assignment = Long.MIN_VALUE;
+            });
+  }
+
+  private IntStream shardsOf(int group) {
+    return IntStream.range(0, tables.length).filter(it -> Store.groupOf(it, groups) == group);
   }
 
   /** One shard is replaced by its copy, and goes on in the epochs that follow its next loss. */
@@ -53,8 +82,8 @@ final class ShardTables {
     tables[shard].epoch = losses * Store.EPOCHS_BETWEEN_LOSSES;
   }
 
-  void endEpochs() {
-    Arrays.stream(tables).forEach(it -> it.ended = true);
+  void endEpochs(int group) {
+    shardsOf(group).forEach(shard -> tables[shard].ended = true);
   }
 
   long fence(int shard, long assignment) {

@@ -8,6 +8,7 @@ import dev.tern.core.access.AuthorizedConnection;
 import dev.tern.core.access.SubjectQuotas;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Message;
@@ -298,7 +299,9 @@ public final class SimNetwork {
                   + " -> "
                   + to.address
                   + (links.passes(from.process, to.process) ? " " : " (cut) ")
-                  + message);
+                  + (packet.protocol == Protocol.SHARD
+                      ? ShardEnvelope.read(new Input(packet.bytes))
+                      : message));
       from.messagesSent++;
       from.bytesSent += packet.bytes.length;
       from.sentTo.add(to.address);

@@ -3,7 +3,11 @@ package dev.tern.testkit.world;
 import dev.tern.core.Limits;
 import dev.tern.core.port.Result;
 import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.standby.Shipper;
 import dev.tern.core.store.Commit;
+import dev.tern.core.store.LogVector;
+import dev.tern.core.store.Shipping;
+import dev.tern.core.store.ShippingProgress;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
 import java.util.Arrays;
@@ -12,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A region's store, in memory. It can be slow or absent, and loses nothing unless it is put back.
@@ -21,8 +27,10 @@ public final class SimStore {
   /** All that a store held at one instant. */
   public static final class Copy {
     private final ShardTables tables;
+    private final List<SimGroupLog.Copy> logs;
 
-    private Copy(ShardTables tables) {
+    private Copy(ShardTables tables, List<SimGroupLog.Copy> logs) {
+      this.logs = logs;
       this.tables = tables;
     }
   }
@@ -34,20 +42,50 @@ public final class SimStore {
   private final SimProcess process;
   private ShardTables tables;
   private final int groups;
+  private final int siteTerm;
+  private final List<SimGroupLog> logs;
   private final Map<Integer, Map<Long, Long>> grantNanos = new HashMap<>();
   private long slowNanos;
   private boolean database;
   private int scansToFail;
 
   /** Each group's id is made of this. A count will do, since it does not go back with a copy. */
-  private long coldStarts = 1;
+  private long coldStarts;
 
   public SimStore(World world, SimLinks links, String region, int groups) {
+    this(world, links, region, region, groups, 0);
+  }
+
+  private SimStore(
+      World world, SimLinks links, String machines, String region, int groups, int siteTerm) {
     this.world = world;
     this.links = links;
-    this.process = new SimProcess(world, region, region + "-store", SimProcess.Role.STORE);
+    this.process = new SimProcess(world, machines, region + "-store", SimProcess.Role.STORE);
     this.tables = new ShardTables(groups);
     this.groups = groups;
+    this.siteTerm = siteTerm;
+    this.logs =
+        IntStream.range(0, groups).mapToObj(it -> new SimGroupLog(world, this, it)).toList();
+    this.coldStarts = 1 + ((long) siteTerm << 32);
+  }
+
+  /** What a standby's guest store becomes once it has taken over. */
+  public static SimStore promoted(SimGuestStore guest, String region, int siteTerm) {
+    SimStore host = guest.host;
+    SimStore store =
+        new SimStore(
+            host.world, host.links, host.process.region(), region, guest.groups(), siteTerm);
+    store.tables = guest.tables;
+    return store;
+  }
+
+  public int siteTerm() {
+    return siteTerm;
+  }
+
+  /** By group. */
+  public List<SimGroupLog> logs() {
+    return logs;
   }
 
   /** Stands for all its replicas. Cut it off to make the store absent; kill it to destroy it. */
@@ -75,13 +113,14 @@ public final class SimStore {
   }
 
   public Copy copy() {
-    return new Copy(tables.copy());
+    return new Copy(tables.copy(), logs.stream().map(SimGroupLog::copy).toList());
   }
 
   /** Replaces all that it holds, as a restore of its disks or a failover to a late standby does. */
   public void putBack(Copy copy) {
     world.count("store: put back");
     tables = copy.tables.copy();
+    IntStream.range(0, groups).forEach(it -> logs.get(it).putBack(copy.logs.get(it)));
     coldStart();
   }
 
@@ -90,7 +129,11 @@ public final class SimStore {
     if (!database) {
       world.count("store: cold start");
       coldStarts++;
-      tables.endEpochs();
+      for (int group = 0; group < groups; group++) {
+        tables.endEpochs(group);
+        logs.get(group).changeLeader();
+        logs.get(group).append(LogVector.NONE, SimLogEntry::ofColdStart);
+      }
     }
   }
 
@@ -143,6 +186,17 @@ public final class SimStore {
     return process.alive() && links.passes(caller, process);
   }
 
+  /** What a durable write spends before its effect, and again after it. */
+  long writeNanos() {
+    return SYNC_NANOS + slowNanos;
+  }
+
+  ShardTables snapshot(int group) {
+    ShardTables snapshot = new ShardTables(groups);
+    snapshot.replace(group, tables);
+    return snapshot;
+  }
+
   private Result<Store.Fence> grant(int shard, long assignment) {
     long epoch = tables.fence(shard, assignment);
     if (epoch != Store.DECLINED) {
@@ -167,9 +221,10 @@ public final class SimStore {
   }
 
   /** Reads travel apart from writes, so that they do not queue behind a slow disk. */
-  private final class Adapter implements Store {
+  private final class Adapter implements Store, Shipping {
     private final SimStoreRequests writes;
     private final SimStoreRequests reads;
+    private LogVector seen = LogVector.NONE;
 
     Adapter(SimStoreRequests writes, SimStoreRequests reads) {
       this.writes = writes;
@@ -193,9 +248,11 @@ public final class SimStore {
 
     @Override
     public void fence(int shard, long assignment, Consumer<Result<Fence>> done) {
-      writes.run(
+      log(
+          Store.groupOf(shard, groups),
+          LogVector.NONE,
+          () -> SimLogEntry.ofFence(shard, assignment),
           () -> "fence shard " + shard + " on " + assignment,
-          SYNC_NANOS + slowNanos,
           () -> grant(shard, assignment),
           done);
     }
@@ -207,10 +264,69 @@ public final class SimStore {
       }
       Commit sent = new Commit(commit.bytes().clone());
       world.digest(Arrays.hashCode(sent.bytes()));
-      writes.run(
+      log(
+          group,
+          seen,
+          () -> SimLogEntry.of(sent),
           () -> "commit" + TraceText.commit(sent),
-          SYNC_NANOS + slowNanos,
           () -> tables.commit(group, sent),
+          done);
+    }
+
+    private <T> void log(
+        int group,
+        LogVector needs,
+        Supplier<byte[]> entry,
+        Supplier<String> what,
+        Supplier<Result<T>> effect,
+        Consumer<Result<T>> done) {
+      LogVector[] after = {LogVector.NONE};
+      writes.run(
+          what,
+          writeNanos(),
+          () -> {
+            after[0] = logs.get(group).append(needs, entry);
+            return effect.get();
+          },
+          result -> {
+            if (result instanceof Result.Ok) {
+              see(after[0]);
+            }
+            done.accept(result);
+          });
+    }
+
+    @Override
+    public @Nullable Shipping shipping() {
+      return database ? null : this;
+    }
+
+    @Override
+    public int siteTerm() {
+      return siteTerm;
+    }
+
+    @Override
+    public LogVector seen() {
+      return seen;
+    }
+
+    @Override
+    public void see(LogVector vector) {
+      seen = seen.merge(vector);
+    }
+
+    @Override
+    public void progress(int group, LogVector stored, Consumer<Result<ShippingProgress>> done) {
+      reads.poll(
+          () -> "progress of group " + group + " beyond " + stored,
+          answer -> {
+            if (logs.get(group).shipper() instanceof Shipper shipper) {
+              shipper.progress(stored, it -> answer.accept(new Result.Ok<>(it)));
+            } else {
+              answer.accept(new Result.Failed<>("the leader ships nothing"));
+            }
+          },
           done);
     }
 

@@ -62,6 +62,21 @@ final class SimStoreRequests {
         });
   }
 
+  /** Carries out a request that changes nothing, and that the store answers when it likes. */
+  <T> void poll(
+      Supplier<String> what, Consumer<Consumer<Result<T>>> serve, Consumer<Result<T>> done) {
+    if (!store.reachableFrom(caller) || world.chance(links.mishaps().storeFails())) {
+      fail("store: request failed", what, done);
+      return;
+    }
+    Consumer<Result<T>> answer =
+        result -> {
+          world.trace(() -> caller + " " + what.get() + " => " + result);
+          caller.at(world.nanos() + hopNanos(), () -> done.accept(result));
+        };
+    world.after(hopNanos(), () -> serve.accept(answer));
+  }
+
   /** Reports a failure, at once as a declined connection does, or only after a wait. */
   <T> void fail(String mishap, Supplier<String> what, Consumer<Result<T>> done) {
     world.count(mishap);

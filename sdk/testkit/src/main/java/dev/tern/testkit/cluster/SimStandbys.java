@@ -1,0 +1,96 @@
+package dev.tern.testkit.cluster;
+
+import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.Standby;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Result;
+import dev.tern.testkit.world.SimGuestStore;
+import dev.tern.testkit.world.SimProcess;
+import dev.tern.testkit.world.SimStandbyLink;
+import dev.tern.testkit.world.SimStore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * What the store nodes of a simulated cluster do about standbys. Each region's watch the topology
+ * at their own replica, and obey it: they ship, keep guest stores, and host a promoted region.
+ */
+public final class SimStandbys {
+  private static final int WATCH_EVERY_MS = 200;
+
+  private record GuestName(int region, int holder, long since) {}
+
+  private record SiteName(int region, int siteTerm) {}
+
+  private final SimCluster cluster;
+  private final Map<GuestName, SimGuestStore> guests = new HashMap<>();
+  private final Map<SiteName, SimRegion> promoted = new HashMap<>();
+
+  SimStandbys(SimCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** The way from a process to the guest stores that a region's entry names. */
+  public SimStandbyLink link(SimProcess from, Topology.Region region) {
+    return new SimStandbyLink(
+        cluster.world,
+        cluster.links,
+        from,
+        holder -> guests.get(new GuestName(region.id(), holder, region.standby().since(holder))));
+  }
+
+  /** Where a region's hosts would listen on its standby's machines. */
+  public static List<Address> seeds(Topology topology, Topology.Region region) {
+    return Objects.requireNonNull(topology.region(region.standby().region())).seeds().stream()
+        .map(it -> new Address(region.name(), it.host(), it.port(), it.endpoint()))
+        .toList();
+  }
+
+  void watch(SimRegion site) {
+    SimProcess process = site.store().process();
+    watch(site, process.newLoop(), cluster.directory.connect(process, site.machines().store()));
+  }
+
+  private void watch(SimRegion site, Loop loop, Directory directory) {
+    directory.topology(
+        result -> {
+          if (result instanceof Result.Ok<Topology>(Topology topology)) {
+            topology.regions().stream()
+                .filter(it -> it.name().equals(site.name()) && !it.standing().gone())
+                .forEach(own -> obey(site, own, topology));
+          }
+          loop.scheduleMs(WATCH_EVERY_MS, () -> watch(site, loop, directory));
+        });
+  }
+
+  private void obey(SimRegion site, Topology.Region own, Topology topology) {
+    SimStore store = site.store();
+    if (own.standby().siteTerm() != store.siteTerm()) {
+      return;
+    }
+    store.logs().forEach(log -> log.follow(own.standby(), () -> link(store.process(), own)));
+    if (store.siteTerm() == 0) {
+      topology.regions().forEach(other -> host(site, own.id(), other));
+    }
+  }
+
+  private void host(SimRegion site, int id, Topology.Region guest) {
+    Standby plan = guest.standby();
+    if (plan.since(id) != 0) {
+      guests.computeIfAbsent(
+          new GuestName(guest.id(), id, plan.since(id)),
+          _ -> new SimGuestStore(site.store(), plan.groups()));
+    }
+    if (plan.site() == id) {
+      SimGuestStore disks =
+          Objects.requireNonNull(guests.get(new GuestName(guest.id(), id, plan.siteSince())));
+      promoted.computeIfAbsent(
+          new SiteName(guest.id(), plan.siteTerm()),
+          _ -> cluster.start(new SimRegion(site, guest.name(), disks, plan)));
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package dev.tern.testkit.economy;
+
+import dev.tern.api.Actor;
+import dev.tern.api.Instances;
+import dev.tern.api.Query;
+import dev.tern.api.Survives;
+import dev.tern.api.Update;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A shared list that confirms only what would outlive its sequencer's region. */
+@Actor(Instances.MULTI)
+@Survives(Survives.Loss.REGION)
+public class LandRegistry {
+  private final List<Integer> tags = new ArrayList<>();
+
+  @Update
+  public void note(int tag) {
+    tags.add(tag);
+  }
+
+  @Query
+  public List<Integer> tags() {
+    return tags;
+  }
+}

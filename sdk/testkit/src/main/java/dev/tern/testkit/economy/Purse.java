@@ -1,0 +1,69 @@
+package dev.tern.testkit.economy;
+
+import static dev.tern.api.Survives.Loss.REGION;
+
+import dev.tern.api.Actor;
+import dev.tern.api.Instances;
+import dev.tern.api.Query;
+import dev.tern.api.Survives;
+import dev.tern.api.Task;
+import dev.tern.api.TaskContext;
+import dev.tern.api.Update;
+import dev.tern.api.UpdateContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Notes a coin that it gains by its tag, and one that it gives by the negative of that. */
+@Actor(Instances.SINGLE)
+public class Purse {
+  private final List<Integer> tags = new ArrayList<>();
+
+  @Update
+  public void note(int tag) {
+    tags.add(tag);
+  }
+
+  @Update
+  @Survives(REGION)
+  public void buy(int tag) {
+    tags.add(tag);
+  }
+
+  @Update
+  public void give(UpdateContext context, int tag, String to) {
+    tags.add(-tag);
+    context.send(PurseRef.to(to).note(tag));
+  }
+
+  @Task
+  public static CompletableFuture<Void> pay(TaskContext context, int tag, String from, String to) {
+    return PurseRef.of(context, from)
+        .note(-tag)
+        .thenCompose(_ -> PurseRef.of(context, to).note(tag));
+  }
+
+  @Task
+  public static CompletableFuture<Void> donate(TaskContext context, int tag, String board) {
+    return PurseRef.of(context, context.key())
+        .note(-tag)
+        .thenCompose(_ -> post(context, tag, board));
+  }
+
+  /** A tentative update that is lost with its host is rejected. */
+  private static CompletableFuture<Void> post(TaskContext context, int tag, String board) {
+    return NoticeBoardRef.of(context, board)
+        .note(tag)
+        .exceptionallyCompose(_ -> post(context, tag, board));
+  }
+
+  @Task
+  public static CompletableFuture<Void> trade(TaskContext context, int tag, String with) {
+    return context.together(PurseRef.to(context.key()).note(-tag), PurseRef.to(with).note(tag));
+  }
+
+  @Query
+  public List<Integer> tags() {
+    return tags;
+  }
+}

@@ -1,0 +1,188 @@
+package dev.tern.testkit.world;
+
+import dev.tern.core.directory.Standby;
+import dev.tern.core.port.Result;
+import dev.tern.core.standby.LogPoint;
+import dev.tern.core.standby.LogSpan;
+import dev.tern.core.standby.ShippedEntry;
+import dev.tern.core.standby.ShippedLog;
+import dev.tern.core.standby.Shipper;
+import dev.tern.core.standby.StandbyLink;
+import dev.tern.core.store.LogVector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The log of one group of a simulated store, and its leader's {@link Shipper}. */
+public final class SimGroupLog {
+  /** All that goes back when the group's disks do. */
+  record Copy(long first, List<Stamped> entries, LogVector vector) {}
+
+  private record Stamped(ShippedEntry entry, long stamp) {}
+
+  private record Leader(Standby plan, SimStandbyLink link, Shipper shipper) {}
+
+  private final World world;
+  private final SimStore store;
+  private final int group;
+  private final List<Stamped> entries = new ArrayList<>();
+
+  /** The position before the first entry that is kept. None is before anything is shipped. */
+  private long first;
+
+  private long stamp = 1;
+  private LogVector vector = LogVector.NONE;
+  private @Nullable Leader leader;
+  private long delayNanos;
+
+  SimGroupLog(World world, SimStore store, int group) {
+    this.world = world;
+    this.store = store;
+    this.group = group;
+  }
+
+  /** Ships under this plan from now on, unless it already does under that term or a later one. */
+  public void follow(Standby plan, Supplier<SimStandbyLink> link) {
+    if (plan.term() > (leader == null ? 0 : leader.plan().term())) {
+      lead(plan, link.get());
+    }
+  }
+
+  /** Another replica leads, which has to ask the holders where to go on. */
+  public void changeLeader() {
+    stamp++;
+    if (leader != null) {
+      lead(leader.plan(), leader.link());
+    }
+  }
+
+  /** Has all that it ships from now on take so much longer. */
+  public void delayShippingMs(long ms) {
+    delayNanos = ms * World.MS;
+  }
+
+  /** Drops every entry, as a snapshot does once a holder is too far behind. */
+  public void truncate() {
+    first = end();
+    entries.clear();
+  }
+
+  /** Logs an entry that has been applied, and returns the group's vector after it. */
+  LogVector append(LogVector needs, Supplier<byte[]> bytes) {
+    long position = end() + 1;
+    vector = vector.afterEntry(group, position, needs);
+    if (leader == null) {
+      first++;
+    } else {
+      entries.add(new Stamped(new ShippedEntry(position, needs, bytes.get()), stamp));
+      leader.shipper().grew();
+    }
+    return vector;
+  }
+
+  @Nullable Shipper shipper() {
+    return leader == null ? null : leader.shipper();
+  }
+
+  Copy copy() {
+    return new Copy(first, List.copyOf(entries), vector);
+  }
+
+  void putBack(Copy copy) {
+    first = copy.first();
+    entries.clear();
+    entries.addAll(copy.entries());
+    vector = copy.vector();
+  }
+
+  private long end() {
+    return first + entries.size();
+  }
+
+  private void lead(Standby plan, SimStandbyLink link) {
+    if (leader != null) {
+      leader.shipper().close();
+    }
+    StandbyLink delayed =
+        (holder, number, request, done) ->
+            store
+                .process()
+                .at(world.nanos() + delayNanos, () -> link.request(holder, number, request, done));
+    Shipper shipper = new Shipper(store.process().newLoop(), group, plan, new View(link), delayed);
+    leader = new Leader(plan, link, shipper);
+  }
+
+  private final class View implements ShippedLog {
+    private final SimStandbyLink link;
+
+    View(SimStandbyLink link) {
+      this.link = link;
+    }
+
+    @Override
+    public long end() {
+      return SimGroupLog.this.end();
+    }
+
+    @Override
+    public long vectorTerm() {
+      return vector.term();
+    }
+
+    @Override
+    public boolean mayHold(LogPoint point) {
+      return point.position() <= first
+          || (point.position() <= end() && point.equals(pointAt(point.position())));
+    }
+
+    @Override
+    public @Nullable LogSpan read(long after, int maxBytes) {
+      if (after < first) {
+        return null;
+      }
+      List<ShippedEntry> span = new ArrayList<>();
+      long bytes = 0;
+      for (Stamped it : entries.subList((int) (after - first), entries.size())) {
+        bytes += it.entry().bytes().length;
+        if (bytes > maxBytes && !span.isEmpty()) {
+          break;
+        }
+        span.add(it.entry());
+      }
+      return new LogSpan(after, pointAt(after + span.size()), span);
+    }
+
+    @Override
+    public void fill(int holder, long term, Runnable ended) {
+      world.count(term > 2 ? "standby: filled in a later term" : "standby: filled");
+      ShardTables snapshot = store.snapshot(group);
+      LogPoint point = pointAt(end());
+      Runnable finish =
+          () ->
+              link.run(
+                  holder,
+                  () -> "end the fill of group " + group + " at " + point,
+                  guest -> {
+                    guest.endFill(group, term, snapshot, point);
+                    return true;
+                  },
+                  _ -> ended.run());
+      link.run(
+          holder,
+          () -> "begin to fill group " + group,
+          guest -> guest.group(group).beginFill(term),
+          begun ->
+              store
+                  .process()
+                  .at(
+                      world.nanos() + world.random().nextLong(500 * World.MS),
+                      begun.equals(new Result.Ok<>(true)) ? finish : ended));
+    }
+
+    private LogPoint pointAt(long position) {
+      return new LogPoint(
+          position, position == first ? 0 : entries.get((int) (position - first - 1)).stamp());
+    }
+  }
+}

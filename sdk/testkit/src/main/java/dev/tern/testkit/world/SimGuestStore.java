@@ -1,0 +1,93 @@
+package dev.tern.testkit.world;
+
+import dev.tern.core.standby.LogPoint;
+import dev.tern.core.standby.ShippedEntry;
+import dev.tern.core.standby.StandbyGroup;
+import dev.tern.core.standby.StandbyHeader;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What a standby or a spare keeps of another region's store, on the disks of its own. */
+public final class SimGuestStore {
+  final SimStore host;
+  final ShardTables tables;
+  private final List<StandbyGroup> groups;
+
+  public SimGuestStore(SimStore host, int groups) {
+    this.host = host;
+    this.tables = new ShardTables(groups);
+    this.groups =
+        IntStream.range(0, groups).mapToObj(it -> new StandbyGroup(new GroupRows(it))).toList();
+  }
+
+  int groups() {
+    return groups.size();
+  }
+
+  StandbyGroup group(int number) {
+    return groups.get(number);
+  }
+
+  void endFill(int group, long term, ShardTables snapshot, LogPoint point) {
+    if (group(group).filling(term)) {
+      tables.replace(group, snapshot);
+      group(group).endFill(term, point);
+    }
+  }
+
+  private final class GroupRows implements StandbyGroup.Rows {
+    private final int group;
+    private final NavigableMap<Long, ShippedEntry> held = new TreeMap<>();
+    private StandbyHeader header = StandbyHeader.EMPTY;
+
+    GroupRows(int group) {
+      this.group = group;
+    }
+
+    @Override
+    public StandbyHeader header() {
+      return header;
+    }
+
+    @Override
+    public void put(StandbyHeader next) {
+      header = next;
+    }
+
+    @Override
+    public void hold(ShippedEntry entry) {
+      held.put(entry.position(), entry);
+    }
+
+    @Override
+    public @Nullable ShippedEntry heldAfter(long position) {
+      Map.Entry<Long, ShippedEntry> next = held.higherEntry(position);
+      return next == null ? null : next.getValue();
+    }
+
+    @Override
+    public void release(long after, long through) {
+      held.subMap(after, false, through, true).clear();
+    }
+
+    @Override
+    public void apply(ShippedEntry entry) {
+      SimLogEntry.apply(entry.bytes(), group, tables);
+    }
+
+    @Override
+    public void clear() {
+      held.clear();
+      tables.clear(group);
+    }
+
+    @Override
+    public void takeOver() {
+      tables.skipEpochs(group, StandbyGroup.EPOCHS_SKIPPED);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package dev.tern.testkit.world;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.store.Commit;
+
+/** The bytes of a simulated group's log entries, and what a standby does with them. */
+final class SimLogEntry {
+  private static final int COMMIT = 0;
+  private static final int FENCE = 1;
+  private static final int COLD_START = 2;
+
+  private SimLogEntry() {}
+
+  static byte[] of(Commit commit) {
+    return new Output(commit.bytes().length + 1)
+        .writeByte(COMMIT)
+        .writeRaw(commit.bytes())
+        .toBytes();
+  }
+
+  static byte[] ofFence(int shard, long assignment) {
+    return new Output(16).writeByte(FENCE).writeVarLong(shard).writeLong(assignment).toBytes();
+  }
+
+  static byte[] ofColdStart() {
+    return new byte[] {COLD_START};
+  }
+
+  static void apply(byte[] entry, int group, ShardTables tables) {
+    Input in = new Input(entry);
+    switch (in.readByte()) {
+      case COMMIT -> tables.commit(group, new Commit(in.readRaw(in.remaining())));
+      case FENCE -> tables.fence(in.readVarInt(), in.readLong());
+      default -> tables.endEpochs(group);
+    }
+  }
+}

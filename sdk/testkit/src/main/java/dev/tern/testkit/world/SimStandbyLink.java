@@ -1,0 +1,73 @@
+package dev.tern.testkit.world;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Result;
+import dev.tern.core.standby.StandbyHeader;
+import dev.tern.core.standby.StandbyLink;
+import dev.tern.core.standby.StandbyReply;
+import dev.tern.core.standby.StandbyRequest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One process's way to a region's guest stores, with all the mishaps of any request to a store. */
+public final class SimStandbyLink implements StandbyLink {
+  private final World world;
+  private final SimLinks links;
+  private final SimProcess caller;
+  private final IntFunction<@Nullable SimGuestStore> guests;
+  private final Map<Integer, SimStoreRequests> ways = new HashMap<>();
+
+  /** {@code guests} gives the guest store that a holder keeps, if it keeps one. */
+  public SimStandbyLink(
+      World world, SimLinks links, SimProcess caller, IntFunction<@Nullable SimGuestStore> guests) {
+    this.world = world;
+    this.links = links;
+    this.caller = caller;
+    this.guests = guests;
+  }
+
+  @Override
+  public void request(
+      int holder, int group, StandbyRequest request, Consumer<Result<StandbyReply>> done) {
+    byte[] sent = request.write(new Output()).toBytes();
+    run(
+        holder,
+        () -> "to group " + group + " at " + holder + ": " + request,
+        guest -> {
+          StandbyReply reply = guest.group(group).apply(StandbyRequest.read(new Input(sent)));
+          count(request, reply.header());
+          return StandbyReply.read(new Input(reply.write(new Output()).toBytes()));
+        },
+        done);
+  }
+
+  <T> void run(
+      int holder,
+      Supplier<String> what,
+      Function<SimGuestStore, T> effect,
+      Consumer<Result<T>> done) {
+    if (!(guests.apply(holder) instanceof SimGuestStore guest)) {
+      caller.at(world.nanos() + World.MS, () -> done.accept(new Result.Failed<>("no guest store")));
+      return;
+    }
+    ways.computeIfAbsent(holder, _ -> new SimStoreRequests(world, links, caller, guest.host))
+        .run(what, guest.host.writeNanos(), () -> new Result.Ok<>(effect.apply(guest)), done);
+  }
+
+  private void count(StandbyRequest request, StandbyHeader after) {
+    if (request instanceof StandbyRequest.Keep it && !it.span().entries().isEmpty()) {
+      world.count("standby: the spare took entries");
+    } else if (request instanceof StandbyRequest.AddTail) {
+      world.count("standby: a promotion needed the spare's tail");
+    } else if (after.role() == StandbyHeader.Role.PROMOTED
+        && after.settled() < after.through().position()) {
+      world.count("standby: the cut dropped entries whose needs were lost");
+    }
+  }
+}

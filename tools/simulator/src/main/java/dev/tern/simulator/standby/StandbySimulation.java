@@ -1,0 +1,209 @@
+package dev.tern.simulator.standby;
+
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.directory.Standby;
+import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.shard.HostStats;
+import dev.tern.recovery.RegionFence;
+import dev.tern.recovery.Standbys;
+import dev.tern.simulator.standby.StandbyCluster.Command;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.economy.EconomyWorkload;
+import dev.tern.testkit.invariant.Violation;
+import dev.tern.testkit.simulation.SeedReport;
+import dev.tern.testkit.world.SimLinks;
+import dev.tern.testkit.world.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seed: under an {@link EconomyWorkload} and passing faults, a region is destroyed at a random
+ * instant, or only cut off, and is promoted. A second may follow once all have standbys again.
+ */
+public final class StandbySimulation {
+  private static final List<String> NAMES =
+      List.of("virginia", "frankfurt", "tokyo", "sydney", "saopaulo");
+
+  /** What a destroyed region may lose while its links are healthy. */
+  private static final long MOST_LOST_MS = 500;
+
+  private final World world;
+  private final StandbyCluster sites;
+  private final SimCluster cluster;
+  private final StandbyFaults faults;
+  private final EconomyWorkload economy;
+  private final boolean onFromTheStart;
+  private final boolean leased;
+
+  private StandbySimulation(World world) {
+    this.world = world;
+    onFromTheStart = world.chance(0.5);
+    leased = world.chance(0.1);
+    sites = new StandbyCluster(world, onFromTheStart);
+    cluster = sites.cluster;
+    faults = new StandbyFaults(sites);
+    economy = new EconomyWorkload(world);
+    for (String name : NAMES.subList(0, sites.any(List.of(3, 3, 3, 3, 3, 4, 4, 5)))) {
+      int nodes = sites.any(List.of(1, 2, 2, 3));
+      int groups = sites.any(List.of(1, 2, 3, 4));
+      connect(cluster.start(new RegionShape(name, nodes, 1, groups, 1 << 20)));
+    }
+  }
+
+  public static SeedReport run(long seed, @Nullable Consumer<String> trace) {
+    World world = new World(seed);
+    world.traceTo(trace);
+    Throwable failure = null;
+    try {
+      new StandbySimulation(world).play();
+    } catch (RuntimeException | AssertionError e) {
+      failure = e;
+    }
+    return new SeedReport(
+        seed, failure, world.digest(), world.millis(), world.turns(), world.counters());
+  }
+
+  private void play() {
+    sites.awaitServing();
+    economy.start();
+    if (!onFromTheStart) {
+      world.runForMs(world.random().nextLong(1500));
+      sites.run(sites.any(sites.sites()), envoy -> Standbys.turn(envoy, true));
+    }
+    if (leased) {
+      sites.run(sites.any(sites.sites()), envoy -> Standbys.lease(envoy, Standbys.LEAST_LEASE_S));
+    }
+    if (machines().size() > 3 && world.chance(0.15)) {
+      standbyLeaves();
+    }
+    do {
+      loseMachines(sites.any(machines()));
+    } while (machines().size() >= 3 && world.chance(0.6));
+    economy.audit();
+    if (cluster.count(HostStats.Event.SHARD_CRASHED) > 0
+        || sites.sites().stream()
+            .flatMap(it -> it.nodes().stream())
+            .anyMatch(SimNode::stoppedForItsStore)) {
+      throw new Violation("Progress", "a shard crashed, or a region stopped");
+    }
+  }
+
+  private void standbyLeaves() {
+    sites.awaitProtected();
+    SimRegion heir = sites.any(sites.sites());
+    SimRegion leaver = sites.machinesOf(sites.planOf(heir).region());
+    sites.await(
+        () -> {
+          if (leaver.is(Standing.ACTIVE)) {
+            sites.any(leaver.nodes()).requestLeave(heir.name());
+          }
+          return leaver.is(Standing.LEFT);
+        },
+        "a standby to leave");
+    leaver.destroy();
+    world.count("standby: left");
+  }
+
+  private void loseMachines(SimRegion victim) {
+    sites.awaitProtected();
+    world.runForMs(world.random().nextLong(world.chance(0.2) ? 100 : 2000));
+    for (int i = world.random().nextInt(4); i > 0; i--) {
+      faults.deal(victim);
+      world.runForMs(world.random().nextLong(2000));
+    }
+    List<SimRegion> doomed =
+        sites.on(victim.name()).stream().filter(sites.sites()::contains).toList();
+    SimLinks.Cut cut = StandbyCluster.cutOff(victim.name());
+    boolean destroyed = world.chance(0.65);
+    world.trace(() -> "PHASE " + victim.name() + (destroyed ? " is destroyed" : " is cut off"));
+    long lostFromMs = faults.healthyUntilMs() - MOST_LOST_MS;
+    cluster.links().add(cut);
+    if (destroyed) {
+      doomed.forEach(site -> site.nodes().forEach(SimNode::losePower));
+    }
+    world.runForMs(world.random().nextLong(destroyed ? 1000 : 5000));
+    if (!staysProtected(doomed)) {
+      // No promise holds for a region whose standby is not ready, so this was only an outage.
+      world.count("standby: not ready when its region went down");
+      faults.troubledFor(0);
+      cluster.links().remove(cut);
+      doomed.forEach(site -> site.nodes().forEach(SimNode::start));
+      return;
+    }
+    doomed.forEach(site -> economy.mayLose(site.name(), lostFromMs));
+    if (destroyed) {
+      doomed.forEach(SimRegion::destroyServers);
+      cluster.links().remove(cut);
+    }
+    doomed.forEach(site -> promote(site, victim));
+    world.count("standby: promoted a region that was " + (destroyed ? "destroyed" : "cut off"));
+    if (!destroyed) {
+      oldSiteReturns(doomed, cut);
+    }
+  }
+
+  /** A change that the region has asked for may still be on its way to the directory. */
+  private boolean staysProtected(List<SimRegion> doomed) {
+    world.runForMs(Math.max(300, faults.landedByMs() - world.millis()));
+    return doomed.stream().allMatch(it -> sites.planOf(it).phase() == Standby.Phase.READY);
+  }
+
+  private void promote(SimRegion site, SimRegion victim) {
+    List<SimRegion> others = machines().stream().filter(it -> it != victim).toList();
+    RegionFence fence = leased ? null : this::powerOffForAWhile;
+    noteWhenPromoted(site);
+    while (world.chance(0.3)) {
+      Command earlier = sites.promote(sites.any(others), site.name(), fence);
+      world.runForMs(world.random().nextLong(6000));
+      if (world.chance(0.7)) {
+        earlier.process().kill();
+        world.count("standby: a promotion was interrupted");
+      }
+    }
+    sites.finish(sites.promote(sites.any(others), site.name(), fence));
+    faults.troubledFor(0);
+    if (site.store().siteTerm() > 0) {
+      world.count("standby: a region was promoted twice");
+    }
+  }
+
+  private void noteWhenPromoted(SimRegion site) {
+    if (sites.planOf(site).siteTerm() > site.store().siteTerm()) {
+      economy.promoted(site.name());
+    } else {
+      world.after(20 * World.MS, () -> noteWhenPromoted(site));
+    }
+  }
+
+  /** Machines that are only switched off may be started again by whatever looks after them. */
+  private CompletableFuture<Void> powerOffForAWhile(String machines) {
+    if (world.chance(0.6)) {
+      world.after(
+          world.random().nextLong(1500 * World.MS),
+          () -> sites.on(machines).forEach(site -> site.nodes().forEach(SimNode::start)));
+    }
+    return sites.powerOff(machines);
+  }
+
+  /** Its clients go on calling it. */
+  private void oldSiteReturns(List<SimRegion> old, SimLinks.Cut cut) {
+    old.forEach(site -> site.nodes().forEach(SimNode::start));
+    world.runForMs(world.random().nextLong(5000));
+    cluster.links().remove(cut);
+    world.runForMs(world.random().nextLong(4000));
+  }
+
+  /** The regions that run on their own machines. */
+  private List<SimRegion> machines() {
+    return sites.sites().stream().filter(it -> it.machines() == it).toList();
+  }
+
+  private void connect(SimRegion region) {
+    economy.add(region.connect(CallerSettings.defaults()));
+  }
+}
