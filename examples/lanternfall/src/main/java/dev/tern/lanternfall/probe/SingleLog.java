@@ -1,10 +1,11 @@
 package dev.tern.lanternfall.probe;
 
-import dev.tern.static dev.tern.api.Survives.Loss.REGION;
-import dev.tern.api.Survives;
+import static dev.tern.api.Survives.Loss.REGION;
+
 import dev.tern.api.Actor;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
+import dev.tern.api.Survives;
 import dev.tern.api.Update;
 import java.util.ArrayList;
 import java.util.List;

@@ -189,8 +189,12 @@ public final class EconomyWorkload {
             !shared && world.chance(moveShare) ? asked.withMoveHere() : asked,
             answer -> {
               if (tagsIn(answer) instanceof List<Integer> tags) {
+                // An old site that is still cut off shows what it once confirmed, and calls it
+                // stale.
+                long asOfMs =
+                    answer instanceof Answer.Confirmed it && it.staleMs() > 0 ? 0 : sentMs;
                 record.saw(
-                    query.key(), tags, told(client, sentMs, marked ? AtRisk.OF_NONE : ordinary));
+                    query.key(), tags, told(client, asOfMs, marked ? AtRisk.OF_NONE : ordinary));
               }
             });
   }
