@@ -48,23 +48,31 @@ public final class Promotion {
   }
 
   /**
-   * Completes once every shard of the region is served at its new site.
+   * Completes once every shard of the region is served at its new site. Any region that was
+   * promoted onto its machines has gone down with them, and is promoted too.
    *
    * @param fence null to wait out the region's lease instead
    */
   public static CompletableFuture<Topology> run(
       RecoveryClient envoy, String name, @Nullable RegionFence fence, StandbySites sites) {
+    Function<Topology.Region, CompletableFuture<Topology>> replace =
+        region -> new Promotion(envoy, fence, sites, region).replaceSite();
     return latest(envoy)
         .thenCompose(
-            topology -> {
-              Topology.Region region = LostRegions.member(topology, name);
-              return isDone(envoy, topology, region)
+            before -> {
+              Topology.Region region = LostRegions.member(before, name);
+              List<Topology.Region> guests = before.guestsOf(region.id());
+              return isDone(envoy, before, region)
+                  .thenCompose(done -> done ? completedFuture(before) : replace.apply(region))
+                  .thenCompose(_ -> ShardSweep.together(guests, replace))
                   .thenCompose(
-                      done ->
-                          done
-                              ? completedFuture(topology)
-                              : new Promotion(envoy, fence, sites, region).replaceSite());
-            })
+                      _ -> ShardSweep.together(guests, it -> awaitServing(envoy, it.name())))
+                  .thenCompose(_ -> awaitServing(envoy, name));
+            });
+  }
+
+  private static CompletableFuture<Topology> awaitServing(RecoveryClient envoy, String name) {
+    return latest(envoy)
         .thenCompose(
             topology ->
                 Standbys.bindShards(envoy, topology, LostRegions.member(topology, name))
@@ -86,7 +94,7 @@ public final class Promotion {
             answers -> {
               if (!answers) {
                 throw new RecoveryFailed(
-                    "%1$s already runs on the machines of %2$s, which do not answer. If they are destroyed, promote %2$s first, and then %1$s."
+                    "%1$s already runs on the machines of %2$s, which do not answer. If they are destroyed, promote %2$s, which brings back both."
                         .formatted(region.name(), site.name()));
               }
               return true;

@@ -65,8 +65,11 @@ record LeaveRequest(
           "Region "
               + leaving.name()
               + " is leaving, and only one may at a time. Wait until it has left.");
-    } else if (guestOf(latest) instanceof Region guest) {
-      fail("Region " + guest.name() + " runs on this region's machines. Have it leave first.");
+    } else if (!latest.guestsOf(own.id()).isEmpty()) {
+      fail(
+          "Region "
+              + latest.guestsOf(own.id()).getFirst().name()
+              + " runs on this region's machines. Have it leave first.");
     } else if (heir == null && heirName == null) {
       fail("This is the last region, so its actors would have nowhere to go. Join another first.");
     } else if (heir == null) {
@@ -79,13 +82,6 @@ record LeaveRequest(
     } else {
       propose(latest.with(own.with(Standing.LEAVING, heir.id())), attemptsLeft - 1);
     }
-  }
-
-  private @Nullable Region guestOf(Topology latest) {
-    return latest.regions().stream()
-        .filter(it -> !it.standing().gone() && it.standby().site() == chart.region())
-        .findFirst()
-        .orElse(null);
   }
 
   private @Nullable Region heir(Topology latest) {

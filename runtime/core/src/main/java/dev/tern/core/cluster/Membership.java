@@ -50,7 +50,8 @@ public final class Membership extends ViewRoutes implements Cluster {
     this.self =
         new Member(settings.self(), loop.random().nextLong(), settings.node(), settings.zone());
     this.clock = new RegionClock(loop, self.address());
-    this.abroad = new RemoteRegions(loop, network, self, chart, clock, this::tellListeners);
+    this.abroad =
+        new RemoteRegions(loop, network, self, chart, clock, this::tellListeners, this::retired);
     this.watchers = new ViewSubscribers(loop);
     this.storeTrust =
         new RollbackState(
@@ -142,7 +143,11 @@ public final class Membership extends ViewRoutes implements Cluster {
 
   /** Whether the region is lost, or is to go on without this site. */
   private boolean givenUp() {
-    return topology().lost(region()) || topology().standby(region()).retires(parts.siteTerm());
+    return topology().lost(region()) || retired();
+  }
+
+  private boolean retired() {
+    return topology().standby(region()).retires(parts.siteTerm());
   }
 
   public MembershipStatus status() {

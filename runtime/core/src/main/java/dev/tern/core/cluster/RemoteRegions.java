@@ -8,6 +8,7 @@ import dev.tern.core.port.Network;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class RemoteRegions {
   private final ClusterView chart;
   private final RegionClock clock;
   private final Runnable ownersChanged;
+  private final BooleanSupplier retired;
   private final BitSet ownShards = new BitSet();
 
   /** By id, less one. This host's own region has an entry that is never used. */
@@ -48,7 +50,9 @@ final class RemoteRegions {
       Member self,
       ClusterView chart,
       RegionClock clock,
-      Runnable ownersChanged) {
+      Runnable ownersChanged,
+      BooleanSupplier retired) {
+    this.retired = retired;
     this.clock = clock;
     this.loop = loop;
     this.network = network;
@@ -178,8 +182,11 @@ final class RemoteRegions {
     }
   }
 
+  /** An old site falls silent, or the others would not go looking for its successor. */
   private void ping(RemoteRegion far, RemoteHost host, boolean answer) {
-    host.ping(self.address(), chart, known(far), answer, clock, loop.millis());
+    if (!retired.getAsBoolean()) {
+      host.ping(self.address(), chart, known(far), answer, clock, loop.millis());
+    }
   }
 
   private ViewVersion known(RemoteRegion far) {

@@ -274,6 +274,13 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
     return region(id) instanceof Region it ? it.standby() : Standby.NEVER;
   }
 
+  /** The regions that take part, and have been promoted onto this one's machines. */
+  public List<Region> guestsOf(int id) {
+    return regions.stream()
+        .filter(it -> !it.standing().gone() && it.standby().site() == id)
+        .toList();
+  }
+
   /** How many promotions there have been, of any region. It never falls. */
   public int promotions() {
     return regions.stream().mapToInt(it -> it.standby().siteTerm()).sum();

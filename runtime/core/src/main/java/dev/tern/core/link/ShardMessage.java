@@ -19,8 +19,7 @@ public sealed interface ShardMessage {
    * Every other kind does.
    */
   default boolean restsOnNothing() {
-    return this instanceof Pull
-        || this instanceof Glance
+    return this instanceof Glance
         || this instanceof Locate
         || this instanceof Received
         || this instanceof Results;

@@ -38,7 +38,7 @@ final class HandoverProtocol {
       if (home.standing() == Standing.MOVING) {
         tell(region, pull);
       } else {
-        shard.send(region, pull);
+        shard.send(region, pull, true);
       }
     }
   }

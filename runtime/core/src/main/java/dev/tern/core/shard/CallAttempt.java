@@ -353,7 +353,7 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
     if (!close(null)) {
       return;
     }
-    boolean waits = moving || !owner.exit().fenceIsSafe();
+    boolean waits = moving || !owner.exit().mayLeaveAtOnce();
     ShardEnvelope redirect =
         new ShardEnvelope(
             in.to(),

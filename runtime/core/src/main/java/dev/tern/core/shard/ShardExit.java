@@ -76,9 +76,12 @@ public final class ShardExit {
     stampOnItsWay = false;
   }
 
-  /** Whether a message that rests on no commit of this epoch may leave now. */
-  boolean fenceIsSafe() {
-    return gate.isSafe(fenced);
+  /**
+   * Whether a message that rests on no commit of this epoch may leave now. A sealed shard's hints
+   * of its heir rest on its seal.
+   */
+  boolean mayLeaveAtOnce() {
+    return gate.isSafe(fenced) && !shard.sealed();
   }
 
   /**
@@ -93,7 +96,7 @@ public final class ShardExit {
       gate.whenSurvives(gate.seen(), size.size(), () -> sendAtOnce(region, stamp, message));
       return true;
     }
-    return restsOnNothing && fenceIsSafe()
+    return (restsOnNothing && mayLeaveAtOnce())
         ? sendAtOnce(region, stampAtOnce(), message)
         : shard.site().links().send(region, shard.number(), shard.witnesses().postmark(), message);
   }

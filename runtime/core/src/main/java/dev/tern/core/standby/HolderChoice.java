@@ -44,10 +44,23 @@ record HolderChoice(Topology topology, Standby plan, List<MembershipStatus.Link>
     return links.stream().anyMatch(it -> it.region() == id && it.silenceMs() < ms);
   }
 
+  /** Whether the nearest region is neither the standby nor one of these. */
+  boolean hasNearerThanStandby(List<Integer> passedOver) {
+    int nearest = nearestBut(0);
+    return nearest != 0 && nearest != plan.region() && !passedOver.contains(nearest);
+  }
+
+  List<Integer> answering() {
+    return links.stream().filter(this::answers).map(MembershipStatus.Link::region).toList();
+  }
+
+  private boolean answers(MembershipStatus.Link link) {
+    return eligible(link.region()) && link.roundTripMs() >= 0 && link.silenceMs() < ANSWERING_MS;
+  }
+
   private int nearestBut(int other) {
     return links.stream()
-        .filter(it -> it.region() != other && eligible(it.region()))
-        .filter(it -> it.roundTripMs() >= 0 && it.silenceMs() < ANSWERING_MS)
+        .filter(it -> it.region() != other && answers(it))
         .min(Comparator.comparingLong(MembershipStatus.Link::roundTripMs))
         .map(MembershipStatus.Link::region)
         .orElse(0);

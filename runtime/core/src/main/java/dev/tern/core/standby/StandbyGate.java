@@ -60,6 +60,11 @@ public final class StandbyGate {
   private LogVector stored = LogVector.NONE;
 
   private LogVector wanted = LogVector.NONE;
+
+  /** It is asked after until it is safe, even if what waited for it has been dropped. */
+  private LogVector oldestWanted = LogVector.NONE;
+
+  private long oldestWantedAtMs;
   private long heldBytes;
   private long dropped;
   private boolean sweeping;
@@ -99,7 +104,7 @@ public final class StandbyGate {
 
   /** Whether neither the standby nor the spare seems to take what this host waits for. */
   public boolean stalled() {
-    return !leaving.isEmpty() && loop.millis() - leaving.element().sinceMs() > STALLED_AFTER_MS;
+    return !isSafe(oldestWanted) && loop.millis() - oldestWantedAtMs > STALLED_AFTER_MS;
   }
 
   /** The bytes that wait. Other threads may read it loosely, as they may the next. */
@@ -172,8 +177,12 @@ public final class StandbyGate {
   }
 
   private void poll() {
-    if (heldBytes == 0 || isSafe(wanted) || !(store.shipping() instanceof Shipping shipping)) {
+    if (isSafe(wanted) || !(store.shipping() instanceof Shipping shipping)) {
       return;
+    }
+    if (isSafe(oldestWanted)) {
+      oldestWanted = wanted;
+      oldestWantedAtMs = loop.millis();
     }
     // The store has met this term, so the directory has excused the earlier ones.
     stored = stored.merge(LogVector.startOf(wanted.term()));

@@ -15,6 +15,7 @@ import dev.tern.core.store.ShippingProgress.State;
 import dev.tern.core.store.Store;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -41,6 +42,8 @@ public final class StandbyKeeper {
   /** So that the nearest region has answered by then. */
   private static final long CHOOSE_AFTER_MS = 1000;
 
+  private static final long FOUNDING_MS = 60_000;
+
   private final Loop loop;
   private final Store store;
   private final Directory directory;
@@ -56,6 +59,10 @@ public final class StandbyKeeper {
   /** Covers all that left the region before its term's gate was closed. */
   private LogVector floor = LogVector.NONE;
 
+  /** The regions that could have been chosen when the standby was. */
+  private List<Integer> passedOver = List.of();
+
+  private long newUntilMs = Long.MIN_VALUE;
   private long startedAtMs;
   private boolean ticking;
   private boolean beginning;
@@ -98,6 +105,7 @@ public final class StandbyKeeper {
     Standby plan = gate.plan();
     if (stored.term() != plan.term()) {
       stored = LogVector.startOf(plan.term());
+      newUntilMs = plan.term() == 1 ? loop.millis() + FOUNDING_MS : newUntilMs;
       heard.clear();
     }
     for (int group = 0; plan.region() != 0 && group < store.groups(); group++) {
@@ -137,7 +145,9 @@ public final class StandbyKeeper {
   private void decide(Shipping shipping, Standby plan) {
     HolderChoice choice = new HolderChoice(cluster.topology(), plan, cluster.links());
     boolean ready = plan.phase() == Phase.READY;
-    boolean overdue = ready && any(it -> it.standbyLagMs() > REPLACED_AFTER_MS);
+    boolean overdue =
+        (ready && any(it -> it.standbyLagMs() > REPLACED_AFTER_MS))
+            || (isNew(plan) && choice.hasNearerThanStandby(passedOver));
     int standby = choice.standby(overdue ? plan.region() : 0);
     int spare = choice.spareBeside(standby);
     boolean stalls =
@@ -157,6 +167,11 @@ public final class StandbyKeeper {
     } else if (!ready && !beginning && caughtUp()) {
       begin(shipping, plan.term());
     }
+  }
+
+  /** Founding regions join some seconds apart, and the nearest may come last. */
+  private boolean isNew(Standby plan) {
+    return plan.siteTerm() == 0 && loop.millis() < newUntilMs;
   }
 
   private boolean caughtUp() {
@@ -200,12 +215,14 @@ public final class StandbyKeeper {
       return;
     }
     proposing = true;
+    List<Integer> answering = new HolderChoice(topology, next, cluster.links()).answering();
     directory.propose(
         topology.with(own.with(next)),
         result -> {
           proposing = false;
           if (result instanceof Result.Ok<Topology>(Topology standing)) {
             if (standing.standby(own.id()).equals(next)) {
+              passedOver = next.phase() == Phase.READY ? passedOver : answering;
               LOG.info("the standby of {} is now {}", own.name(), next);
             }
             cluster.learn(standing);
