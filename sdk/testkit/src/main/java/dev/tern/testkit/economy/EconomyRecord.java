@@ -13,6 +13,8 @@ final class EconomyRecord {
     /** The client cannot tell where its actor is. */
     OF_ANY_REGION,
     OF_OWN_REGION,
+    /** The same, of a copy's view, which an old site shows until it hears of its successor. */
+    OF_OWN_COPY,
     OF_NONE
   }
 
@@ -26,6 +28,7 @@ final class EconomyRecord {
     final String region;
     final long fromMs;
     long promotedMs = Long.MAX_VALUE;
+    long stoppedMs = Long.MAX_VALUE;
 
     LostTail(String region, long fromMs) {
       this.region = region;
@@ -33,10 +36,14 @@ final class EconomyRecord {
     }
 
     boolean excuses(Told told) {
+      boolean own = told.region().equals(region);
       return told.answeredMs() >= fromMs
-          && told.sentMs() < promotedMs
-          && (told.risk() == AtRisk.OF_ANY_REGION
-              || (told.risk() == AtRisk.OF_OWN_REGION && told.region().equals(region)));
+          && switch (told.risk()) {
+            case OF_ANY_REGION -> told.sentMs() < promotedMs;
+            case OF_OWN_REGION -> own && told.sentMs() < promotedMs;
+            case OF_OWN_COPY -> own && told.sentMs() < stoppedMs;
+            case OF_NONE -> false;
+          };
     }
   }
 

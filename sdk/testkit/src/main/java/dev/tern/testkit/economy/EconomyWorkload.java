@@ -66,8 +66,10 @@ public final class EconomyWorkload {
   /** Has a client take part for as long as it lives. */
   public void add(SimClient client) {
     clients.add(client);
-    watchers.add(new Watcher(client, pick(queries).withView(View.CONFIRMED)));
-    watchers.getLast().start();
+    for (int i = 0; i < 3; i++) {
+      watchers.add(new Watcher(client, pick(queries).withView(View.CONFIRMED)));
+      watchers.getLast().start();
+    }
   }
 
   public void start() {
@@ -85,6 +87,10 @@ public final class EconomyWorkload {
     record.losses.stream()
         .filter(it -> it.region.equals(region))
         .forEach(it -> it.promotedMs = Math.min(it.promotedMs, world.millis()));
+  }
+
+  public void oldSitesStopped() {
+    record.losses.forEach(it -> it.stoppedMs = Math.min(it.stoppedMs, world.millis()));
   }
 
   /** Stops calling, and checks the books once all that was on its way has arrived. */
@@ -180,8 +186,10 @@ public final class EconomyWorkload {
     Request query = pick(queries);
     boolean marked = query.method().survivesRegion();
     boolean shared = BOARDS.contains(query.key()) || query.key().equals(REGISTRY);
-    AtRisk ordinary = shared ? AtRisk.OF_OWN_REGION : AtRisk.OF_ANY_REGION;
     Request asked = query.withView(world.chance(0.5) ? View.CONFIRMED : View.LATEST);
+    AtRisk ofShared = asked.view() == View.LATEST ? AtRisk.OF_OWN_REGION : AtRisk.OF_OWN_COPY;
+    AtRisk ordinary = shared ? ofShared : AtRisk.OF_ANY_REGION;
+    AtRisk risk = marked ? AtRisk.OF_NONE : ordinary;
     long sentMs = world.millis();
     client
         .caller()
@@ -189,12 +197,7 @@ public final class EconomyWorkload {
             !shared && world.chance(moveShare) ? asked.withMoveHere() : asked,
             answer -> {
               if (tagsIn(answer) instanceof List<Integer> tags) {
-                // An old site that is still cut off shows what it once confirmed, and calls it
-                // stale.
-                long asOfMs =
-                    answer instanceof Answer.Confirmed it && it.staleMs() > 0 ? 0 : sentMs;
-                record.saw(
-                    query.key(), tags, told(client, asOfMs, marked ? AtRisk.OF_NONE : ordinary));
+                record.saw(query.key(), tags, told(client, sentMs, risk));
               }
             });
   }

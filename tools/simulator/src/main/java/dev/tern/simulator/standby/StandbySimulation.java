@@ -140,11 +140,16 @@ public final class StandbySimulation {
       doomed.forEach(SimRegion::destroyServers);
       cluster.links().remove(cut);
     }
-    doomed.forEach(site -> promote(site, victim));
+    doomed.forEach(this::noteWhenPromoted);
+    promote(victim);
+    if (doomed.size() > 1) {
+      world.count("standby: a region was promoted twice");
+    }
     world.count("standby: promoted a region that was " + (destroyed ? "destroyed" : "cut off"));
     if (!destroyed) {
       oldSiteReturns(doomed, cut);
     }
+    economy.oldSitesStopped();
   }
 
   /** A change that the region has asked for may still be on its way to the directory. */
@@ -153,10 +158,9 @@ public final class StandbySimulation {
     return doomed.stream().allMatch(it -> sites.planOf(it).phase() == Standby.Phase.READY);
   }
 
-  private void promote(SimRegion site, SimRegion victim) {
-    List<SimRegion> others = machines().stream().filter(it -> it != victim).toList();
+  private void promote(SimRegion site) {
+    List<SimRegion> others = machines().stream().filter(it -> it != site).toList();
     RegionFence fence = leased ? null : this::powerOffForAWhile;
-    noteWhenPromoted(site);
     while (world.chance(0.3)) {
       Command earlier = sites.promote(sites.any(others), site.name(), fence);
       world.runForMs(world.random().nextLong(6000));
@@ -167,9 +171,6 @@ public final class StandbySimulation {
     }
     sites.finish(sites.promote(sites.any(others), site.name(), fence));
     faults.troubledFor(0);
-    if (site.store().siteTerm() > 0) {
-      world.count("standby: a region was promoted twice");
-    }
   }
 
   private void noteWhenPromoted(SimRegion site) {
@@ -195,7 +196,11 @@ public final class StandbySimulation {
     old.forEach(site -> site.nodes().forEach(SimNode::start));
     world.runForMs(world.random().nextLong(5000));
     cluster.links().remove(cut);
-    world.runForMs(world.random().nextLong(4000));
+    world.runForMs(2000);
+    sites.await(
+        () -> old.stream().flatMap(it -> it.nodes().stream()).noneMatch(SimNode::ready),
+        "an old site to stop");
+    world.runForMs(world.random().nextLong(2000));
   }
 
   /** The regions that run on their own machines. */

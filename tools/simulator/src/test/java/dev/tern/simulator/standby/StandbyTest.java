@@ -1,0 +1,246 @@
+package dev.tern.simulator.standby;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.call.WatchCursor;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.directory.Standby.Phase;
+import dev.tern.recovery.RegionFence;
+import dev.tern.recovery.Standbys;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.economy.LandRegistryRef;
+import dev.tern.testkit.economy.PurseRef;
+import dev.tern.testkit.economy.PurseType;
+import dev.tern.testkit.economy.StrongboxRef;
+import dev.tern.testkit.world.SimLinks;
+import dev.tern.testkit.world.SimStore;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a standby costs a region, and what becomes of it when either goes away. */
+class StandbyTest {
+  private final World world = new World(1);
+  private final StandbyCluster sites = new StandbyCluster(world, true);
+  private final SimLinks links = sites.cluster.links();
+  private final SimRegion home = start("home");
+  private int lastTag;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lost", "cut off", "slow"})
+  void aStandbyThatIsAwayStopsNoCallAndSoonNoLetter(String fault) {
+    found(3);
+    SimRegion standby = standby();
+    switch (fault) {
+      case "lost" -> standby.destroy();
+      case "cut off" -> links.add(StandbyCluster.cutOff(standby.name()));
+      default -> standby.store().slowDown(1200);
+    }
+
+    for (int round = 0; round < 20; round++) {
+      assertThat(msToConfirm(home, note())).isLessThan(20);
+      assertThat(msToGive(spare())).isLessThan(round == 0 ? 1500 : 600);
+      assertThat(msToConfirm(home, buy())).isLessThan(400);
+    }
+    assertThat(sites.planOf(home).phase()).isEqualTo(Phase.READY);
+  }
+
+  @Test
+  void withStandbyAndSpareAwayLettersStallForUnderFiveSecondsAndAnotherIsFilled() {
+    found(5);
+    List<String> away = List.of(standby().name(), spare().name());
+    SimRegion third =
+        sites.sites().stream()
+            .filter(it -> it != home && !away.contains(it.name()))
+            .toList()
+            .getFirst();
+    links.add((from, to) -> away.contains(from.region()) != away.contains(to.region()));
+
+    assertThat(msToGive(third)).isLessThan(5000);
+    assertThat(ask(home, buy())).isInstanceOf(Answer.Refused.class);
+    world.runForMs(12_000);
+    assertThat(standby().name()).isNotIn(away);
+    assertThat(msToConfirm(home, buy())).isLessThan(400);
+  }
+
+  @Test
+  void aClientAbroadWaitsForNeitherStandby() {
+    found(3);
+    msToConfirm(spare(), note());
+    sites.sites().forEach(site -> site.store().logs().forEach(it -> it.delayShippingMs(2000)));
+    msToConfirm(spare(), PurseRef.Requests.note(spare().mintedKey("own"), 0));
+
+    assertThat(msToConfirm(spare(), note())).isLessThan(300);
+  }
+
+  @Test
+  void aRegionThatIsCutOffConfirmsAllButWhatIsMarked() {
+    found(3);
+    String box = home.mintedKey("box");
+    msToConfirm(home, StrongboxRef.Requests.note(box, 1));
+    links.add(StandbyCluster.cutOff("home"));
+
+    assertThat(ask(home, buy())).isInstanceOf(Answer.InDoubt.class);
+    world.runForMs(20_000);
+    assertThat(msToConfirm(home, note())).isLessThan(20);
+    assertThat(msToConfirm(home, StrongboxRef.Requests.tags(box))).isLessThan(20);
+    assertThat(ask(home, buy())).isInstanceOf(Answer.Refused.class);
+    assertThat(tags(home)).doesNotContain(lastTag);
+  }
+
+  @Test
+  void withNoStandbyAMarkedCallIsRefusedAndNothingIsPromoted() {
+    found(3);
+    SimRegion other = standby();
+    sites.run(home, envoy -> Standbys.turn(envoy, false));
+    world.runForMs(2000);
+
+    for (Request marked : List.of(buy(), LandRegistryRef.Requests.note("land", 1))) {
+      assertThat(ask(home, marked))
+          .isInstanceOfSatisfying(
+              Answer.Refused.class, it -> assertThat(it.reason()).contains("has no standby"));
+    }
+    assertThatThrownBy(() -> promote(other, sites::powerOff))
+        .hasMessageContaining("no standby that is ready");
+    assertThat(home.nodes()).allMatch(SimNode::ready);
+  }
+
+  @Test
+  void clientsFindTheNewSiteAndAWatchOfTheLostTailEnds() {
+    found(3);
+    msToConfirm(home, buy());
+    SimLinks.Cut cut = StandbyCluster.cutOff("home");
+    links.add(cut);
+    SimRegion other = spare();
+    List<Answer> watched = new ArrayList<>();
+    var _ = home.clients().getFirst().caller().watch(PurseRef.Requests.tags(purse()), watched::add);
+    msToConfirm(home, note());
+    world.runForMs(500);
+    home.destroyServers();
+    links.remove(cut);
+
+    promote(other, sites::powerOff);
+    promote(
+        other,
+        _ -> {
+          throw new AssertionError("a repeat fences nothing");
+        });
+    world.runForMs(10_000);
+
+    assertThat(tags(home)).containsExactly(1);
+    assertThat(watched.getLast()).isEqualTo(WatchCursor.UNDONE);
+  }
+
+  @Test
+  void aStoreThatHasGoneBackStopsAndIsRepairedFromItsStandby() {
+    found(3);
+    SimStore.Copy old = home.store().copy();
+    msToConfirm(home, buy());
+    home.nodes().forEach(SimNode::losePower);
+    home.store().putBack(old);
+    home.nodes().forEach(SimNode::start);
+    world.runForMs(15_000);
+    assertThat(home.nodes()).allMatch(SimNode::stoppedForItsStore);
+
+    SimRegion other = spare();
+    promote(other, sites::powerOff);
+
+    assertThat(tags(other)).containsExactly(1);
+  }
+
+  @Test
+  void onlyALeaseLetsARegionBePromotedThatNothingCanReach() {
+    found(3);
+    SimRegion other = spare();
+    assertThatThrownBy(() -> promote(other, null)).hasMessageContaining("has no lease");
+    sites.run(home, envoy -> Standbys.lease(envoy, 10));
+    links.add(StandbyCluster.cutOff("home"));
+    assertThat(msToConfirm(home, note())).isLessThan(20);
+
+    promote(other, null);
+
+    assertThat(ask(other, note())).isInstanceOf(Answer.Confirmed.class);
+    assertThat(ask(home, note())).isNotInstanceOf(Answer.Confirmed.class);
+    assertThat(ask(home, PurseRef.Requests.tags(purse()))).isInstanceOf(Answer.Refused.class);
+  }
+
+  private SimRegion start(String name) {
+    SimRegion region = sites.cluster.start(new RegionShape(name, 2, 1, 2, 1 << 20));
+    region.connect(CallerSettings.defaults());
+    return region;
+  }
+
+  private void found(int regions) {
+    for (int i = 1; i < regions; i++) {
+      start("abroad" + i);
+    }
+    sites.awaitServing();
+    world.runForMs(3000);
+    sites.awaitProtected();
+    world.runForMs(1000);
+  }
+
+  private SimRegion standby() {
+    return sites.machinesOf(sites.planOf(home).region());
+  }
+
+  private SimRegion spare() {
+    return sites.machinesOf(sites.planOf(home).spare());
+  }
+
+  private void promote(SimRegion beside, @Nullable RegionFence fence) {
+    sites.finish(sites.promote(beside, "home", fence));
+  }
+
+  private String purse() {
+    return home.mintedKey("purse");
+  }
+
+  private Request note() {
+    return PurseRef.Requests.note(purse(), ++lastTag);
+  }
+
+  private Request buy() {
+    return PurseRef.Requests.buy(purse(), ++lastTag);
+  }
+
+  private long msToGive(SimRegion to) {
+    long startMs = world.millis();
+    String receiver = to.mintedKey("purse");
+    msToConfirm(home, PurseRef.Requests.give(purse(), ++lastTag, receiver));
+    sites.await(() -> tags(to, receiver).contains(lastTag), "a gift to arrive");
+    return world.millis() - startMs;
+  }
+
+  private long msToConfirm(SimRegion through, Request request) {
+    long startMs = world.millis();
+    assertThat(ask(through, request)).isInstanceOf(Answer.Confirmed.class);
+    return world.millis() - startMs;
+  }
+
+  private List<Integer> tags(SimRegion through) {
+    return tags(through, purse());
+  }
+
+  private List<Integer> tags(SimRegion through, String key) {
+    Answer.Confirmed answer = (Answer.Confirmed) ask(through, PurseRef.Requests.tags(key));
+    return PurseType.TAGS.decode(Objects.requireNonNull(answer.result()));
+  }
+
+  private Answer ask(SimRegion through, Request request) {
+    List<Answer> answers = new ArrayList<>();
+    through.clients().getFirst().caller().call(request, answers::add);
+    world.runUntil(() -> !answers.isEmpty(), 2000);
+    return answers.getFirst();
+  }
+}
