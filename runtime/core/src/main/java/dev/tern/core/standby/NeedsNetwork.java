@@ -23,7 +23,8 @@ import java.util.function.Consumer;
 public final class NeedsNetwork implements Network {
   private static final Protocol[] PROTOCOLS = Protocol.values();
 
-  private record WithNeeds(LogVector needs, Message message) implements Message {
+  /** A message of another protocol, behind its needs. */
+  public record WithNeeds(LogVector needs, Message message) implements Message {
     @Override
     public Protocol protocol() {
       return Protocol.NEEDS;

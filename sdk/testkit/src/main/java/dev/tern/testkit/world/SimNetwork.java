@@ -1,5 +1,6 @@
 package dev.tern.testkit.world;
 
+import dev.tern.core.standby.NeedsNetwork;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
@@ -277,10 +278,11 @@ public final class SimNetwork {
       if (connection.broken) {
         return false;
       }
-      if (message.protocol() == lostProtocol) {
+      Message plain = message instanceof NeedsNetwork.WithNeeds it ? it.message() : message;
+      if (plain.protocol() == lostProtocol) {
         return true;
       }
-      for (Message each : message instanceof CallMessage it ? it.unpacked() : List.of(message)) {
+      for (Message each : plain instanceof CallMessage it ? it.unpacked() : List.of(plain)) {
         revivals.sent(to.address, each);
         sendListener.accept(from.process, each);
         if (each instanceof CallMessage.Call call) {
