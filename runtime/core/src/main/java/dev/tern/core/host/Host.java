@@ -164,7 +164,7 @@ public final class Host implements ShardHost {
           CallMessage message = CallMessage.read(in);
           calls.receive(callers.answerTo(from, message), message);
         });
-    network.listen(
+    withNeeds.listenPlainly(
         Protocol.SHARD, (from, message) -> door.receive(from, ShardEnvelope.read(message)));
     RecoveryHandler desk =
         new RecoveryHandler(

@@ -56,9 +56,13 @@ public final class RegionLinks {
     sent++;
     ShardEnvelope envelope = new ShardEnvelope(cluster.region(), region, shard, postmark, body);
     Peer owner = cluster.owner(region, shard);
-    return owner != null
-        && !cluster.topology().lost(region)
-        && (gated ? gate.send(owner, envelope) : owner.send(envelope));
+    if (owner == null || cluster.topology().lost(region)) {
+      return false;
+    }
+    if (region == cluster.region()) {
+      return owner.send(gate.withNeeds(envelope));
+    }
+    return gated ? gate.send(owner, envelope) : owner.send(envelope);
   }
 
   public boolean reachable(int region, int shard) {

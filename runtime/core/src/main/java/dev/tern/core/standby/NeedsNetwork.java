@@ -44,7 +44,7 @@ public final class NeedsNetwork implements Network {
   private record Bearer(StandbyGate gate, Peer peer) implements Peer {
     @Override
     public boolean send(Message message) {
-      return peer.send(gate.active() ? new WithNeeds(gate.seen(), message) : message);
+      return peer.send(gate.withNeeds(message));
     }
 
     @Override

@@ -87,7 +87,7 @@ public final class StandbyGate {
   }
 
   /** Whether any of that was committed under a term on which a promotion may come to rest. */
-  public boolean active() {
+  private boolean active() {
     long term = seen().term();
     return term != 0 && term >= plan.term();
   }
@@ -133,6 +133,11 @@ public final class StandbyGate {
     } else {
       hold(surviving, needs, bytes, output, () -> {});
     }
+  }
+
+  /** A message for a host of this region, which then needs all that is seen here by now. */
+  public Message withNeeds(Message message) {
+    return active() ? new NeedsNetwork.WithNeeds(seen(), message) : message;
   }
 
   /** As {@link Peer#send}, once all that is seen by now is safe. */

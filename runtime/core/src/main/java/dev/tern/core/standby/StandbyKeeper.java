@@ -36,6 +36,9 @@ public final class StandbyKeeper {
   /** This leaves the directory 2 s of the 5 for which effects abroad may stall. */
   private static final long EXCUSED_AFTER_MS = 3000;
 
+  private static final long PROBE_AFTER_MS = 1000;
+  private static final long IN_REACH_FOR_MS = 1500;
+
   /** The spare holds all that the standby lacks, and a promotion has to carry that over. */
   private static final long REPLACED_AFTER_MS = 10 * 60_000;
 
@@ -67,6 +70,8 @@ public final class StandbyKeeper {
   private boolean ticking;
   private boolean beginning;
   private boolean proposing;
+  private boolean probing;
+  private long inReachSinceMs = Long.MAX_VALUE;
 
   public StandbyKeeper(
       Loop loop, Store store, Directory directory, Cluster cluster, StandbyGate gate) {
@@ -111,6 +116,7 @@ public final class StandbyKeeper {
     for (int group = 0; plan.region() != 0 && group < store.groups(); group++) {
       poll(shipping, group);
     }
+    probeDirectory();
     if (any(it -> it.state() == State.DIVERGED)) {
       cluster.storeTrust().wentBack("the region's standby holds a commit");
     } else if (!proposing && loop.millis() - startedAtMs >= CHOOSE_AFTER_MS) {
@@ -151,10 +157,8 @@ public final class StandbyKeeper {
     int standby = choice.standby(overdue ? plan.region() : 0);
     int spare = choice.spareBeside(standby);
     boolean stalls =
-        any(
-            it ->
-                it.state() == State.BROKEN
-                    || (it.state() != State.FILLING && it.lagMs() > EXCUSED_AFTER_MS));
+        any(it -> it.state() == State.BROKEN)
+            || (bothLateFor(EXCUSED_AFTER_MS) && inReachSinceMs <= loop.millis() - IN_REACH_FOR_MS);
     boolean otherStandby =
         standby != plan.region() && (!ready || overdue || !choice.eligible(plan.region()));
     boolean otherSpare = spare != plan.spare() && !choice.eligible(plan.spare());
@@ -166,6 +170,31 @@ public final class StandbyKeeper {
       }
     } else if (!ready && !beginning && caughtUp()) {
       begin(shipping, plan.term());
+    }
+  }
+
+  private boolean bothLateFor(long ms) {
+    return any(it -> it.state() != State.FILLING && it.lagMs() > ms);
+  }
+
+  /**
+   * A region that is cut off proposes nothing. Otherwise it would give up its standby at the moment
+   * of healing, just before that could catch up.
+   */
+  private void probeDirectory() {
+    if (!bothLateFor(PROBE_AFTER_MS)) {
+      inReachSinceMs = Long.MAX_VALUE;
+    } else if (!probing) {
+      probing = true;
+      directory.propose(
+          cluster.topology(),
+          result -> {
+            probing = false;
+            inReachSinceMs =
+                result instanceof Result.Ok
+                    ? Math.min(inReachSinceMs, loop.millis())
+                    : Long.MAX_VALUE;
+          });
     }
   }
 

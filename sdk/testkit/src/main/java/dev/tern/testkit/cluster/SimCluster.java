@@ -100,13 +100,16 @@ public final class SimCluster {
   }
 
   /**
-   * Has the stores of regions that start from now on obey what the topology says of standbys.
+   * From now on, has the stores obey what the topology says of standbys.
    *
    * @param wanted whether the cluster is founded with them turned on
    */
   public SimStandbys allowStandbys(boolean wanted) {
     foundsWithStandbys = wanted;
-    standbys = new SimStandbys(this);
+    if (standbys == null) {
+      standbys = new SimStandbys(this);
+      regions().forEach(standbys::watch);
+    }
     return standbys;
   }
 

@@ -5,6 +5,7 @@ import dev.tern.api.Tern;
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.directory.Standby;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
@@ -102,6 +103,27 @@ public final class SimulatedTern implements AutoCloseable {
   /** How much virtual time has passed. */
   public Duration elapsed() {
     return Duration.ofNanos(world.nanos());
+  }
+
+  /**
+   * Gives each region a standby, as calls that are marked {@link dev.tern.api.Survives} need, and
+   * waits until all are ready.
+   */
+  public void startStandbys() {
+    if (clients.size() < 2) {
+      throw new IllegalStateException("a standby lies in another region; name two regions or more");
+    }
+    if (!standbysReady()) {
+      cluster.allowStandbys(false);
+      cluster.directory().install(cluster.directory().topology().withStandbys(true));
+      require(this::standbysReady, "the standbys are not ready");
+      advance(SETTLING);
+    }
+  }
+
+  private boolean standbysReady() {
+    return cluster.directory().topology().regions().stream()
+        .allMatch(it -> it.standby().phase() == Standby.Phase.READY);
   }
 
   /** Silently drops all traffic between a region and the others. */

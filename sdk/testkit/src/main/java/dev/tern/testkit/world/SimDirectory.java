@@ -53,6 +53,11 @@ public final class SimDirectory {
     return asOf(topologies, Long.MAX_VALUE, Topology.EMPTY);
   }
 
+  /** Proposes a topology at once, from nowhere. */
+  public void install(Topology next) {
+    state.propose(next);
+  }
+
   /** The latest state of the check, likewise. */
   public DirectoryCheck check() {
     return asOf(checks, Long.MAX_VALUE, DirectoryCheck.NONE);

@@ -1,6 +1,5 @@
 package dev.tern.testkit.world;
 
-import dev.tern.core.standby.NeedsNetwork;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
@@ -16,6 +15,7 @@ import dev.tern.core.port.Message;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.standby.NeedsNetwork;
 import dev.tern.testkit.history.LinkStall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -53,12 +53,20 @@ final class StandbyFaults {
   /** Deals one, mostly to this site. */
   void deal(SimRegion target) {
     SimRegion site = world.chance(0.7) ? target : sites.any(sites.sites());
-    Kind kind = world.chance(0.3) ? Kind.ONE_GROUP_SHIPS_LATE : sites.any(List.of(Kind.values()));
+    Kind kind = sites.any(List.of(Kind.values()));
     long ms = world.random().nextLong(200, world.chance(0.7) ? 2500 : 7000);
     world.count("fault: " + kind);
     world.trace(() -> "FAULT " + kind + " of " + site.name() + " for " + ms + " ms");
     troubledFor(ms);
     world.after(ms * World.MS, strike(kind, site, ms));
+  }
+
+  /** Runs on for a little, while one group's entries fall behind those of the others. */
+  void holdBackAGroup(SimRegion site) {
+    long ms = world.random().nextLong(100, 1500);
+    troubledFor(ms);
+    world.after(2 * ms * World.MS, strike(Kind.ONE_GROUP_SHIPS_LATE, site, ms));
+    world.runForMs(ms);
   }
 
   void troubledFor(long ms) {

@@ -116,6 +116,9 @@ public final class StandbySimulation {
       faults.deal(victim);
       world.runForMs(world.random().nextLong(2000));
     }
+    if (world.chance(0.4)) {
+      faults.holdBackAGroup(victim);
+    }
     List<SimRegion> doomed =
         sites.on(victim.name()).stream().filter(sites.sites()::contains).toList();
     SimLinks.Cut cut = StandbyCluster.cutOff(victim.name());

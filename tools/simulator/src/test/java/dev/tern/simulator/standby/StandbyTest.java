@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
 import dev.tern.core.call.WatchCursor;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Standby.Phase;
+import dev.tern.core.port.Address;
+import dev.tern.core.store.Store;
 import dev.tern.recovery.RegionFence;
 import dev.tern.recovery.Standbys;
 import dev.tern.testkit.cluster.RegionShape;
@@ -23,6 +27,9 @@ import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,7 +95,9 @@ class StandbyTest {
     found(3);
     String box = home.mintedKey("box");
     msToConfirm(home, StrongboxRef.Requests.note(box, 1));
-    links.add(StandbyCluster.cutOff("home"));
+    Standby before = sites.planOf(home);
+    SimLinks.Cut cut = StandbyCluster.cutOff("home");
+    links.add(cut);
 
     assertThat(ask(home, buy())).isInstanceOf(Answer.InDoubt.class);
     world.runForMs(20_000);
@@ -96,6 +105,11 @@ class StandbyTest {
     assertThat(msToConfirm(home, StrongboxRef.Requests.tags(box))).isLessThan(20);
     assertThat(ask(home, buy())).isInstanceOf(Answer.Refused.class);
     assertThat(tags(home)).doesNotContain(lastTag);
+
+    links.remove(cut);
+    world.runForMs(5000);
+    assertThat(msToConfirm(home, buy())).isLessThan(400);
+    assertThat(sites.planOf(home)).as("it was protected throughout").isEqualTo(before);
   }
 
   @Test
@@ -139,6 +153,71 @@ class StandbyTest {
 
     assertThat(tags(home)).containsExactly(1);
     assertThat(watched.getLast()).isEqualTo(WatchCursor.UNDONE);
+  }
+
+  @Test
+  void aGiftWithinTheRegionIsNotKeptWithoutItsCause() {
+    found(3);
+    SimRegion other = spare();
+    String giver = keyWhere(shard -> Store.groupOf(shard, 2) == 0);
+    String taker =
+        keyWhere(
+            shard -> Store.groupOf(shard, 2) == 1 && !hostOf(shard).equals(hostOf(shardOf(giver))));
+    home.store().logs().getFirst().delayShippingMs(10_000);
+    msToConfirm(home, PurseRef.Requests.give(giver, 7, taker));
+    world.runForMs(400);
+    assertThat(tags(home, taker)).containsExactly(7);
+    home.destroyServers();
+
+    promote(other, sites::powerOff);
+
+    assertThat(tags(other, giver)).isEmpty();
+    assertThat(tags(other, taker)).isEmpty();
+  }
+
+  @Test
+  void anActorThatIsAskedBackOnItsWayOutStaysIfTheMoveIsLost() {
+    found(3);
+    SimRegion other = spare();
+    Request fetch = PurseRef.Requests.tags(purse()).withMoveHere();
+    msToConfirm(home, buy());
+    home.store().logs().forEach(it -> it.delayShippingMs(10_000));
+    other.clients().getFirst().caller().call(fetch, _ -> {});
+    world.runForMs(300);
+    ask(home, fetch);
+    home.destroyServers();
+
+    promote(other, sites::powerOff);
+
+    assertThat(tags(other)).containsExactly(1);
+  }
+
+  @Test
+  void anOldSiteThatStartsAgainAtOnceConfirmsNothingBesideItsSuccessor() {
+    found(3);
+    SimRegion other = spare();
+    List<Runnable> restarts = new ArrayList<>();
+    RegionFence fence =
+        name -> {
+          CompletableFuture<Void> over = new CompletableFuture<>();
+          var _ = sites.powerOff(name);
+          home.nodes().forEach(SimNode::start);
+          // By then it has been answered, unless its standby is sealed.
+          world.after(5000 * World.MS, () -> restarts.add(() -> over.complete(null)));
+          return over;
+        };
+    StandbyCluster.Command promotion = sites.promote(other, "home", fence);
+    sites.await(() -> !restarts.isEmpty(), "the first fence");
+    links.add(StandbyCluster.cutOff("home"));
+    sites.await(
+        () -> {
+          restarts.forEach(Runnable::run);
+          return promotion.outcome().isDone();
+        },
+        "the promotion");
+
+    assertThat(ask(other, note())).isInstanceOf(Answer.Confirmed.class);
+    assertThat(ask(home, note())).isInstanceOf(Answer.Refused.class);
   }
 
   @Test
@@ -204,6 +283,22 @@ class StandbyTest {
 
   private String purse() {
     return home.mintedKey("purse");
+  }
+
+  private String keyWhere(IntPredicate ofShard) {
+    return IntStream.range(0, 1000)
+        .mapToObj(home::mintedKey)
+        .filter(it -> ofShard.test(shardOf(it)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static int shardOf(String purse) {
+    return ActorId.of(PurseType.INSTANCE.id(), purse).shard();
+  }
+
+  private Address hostOf(int shard) {
+    return Objects.requireNonNull(home.clients().getFirst().routes().owner(shard));
   }
 
   private Request note() {
