@@ -55,6 +55,7 @@ class CompileErrorsTest {
           long n; @OnCreate void a() { n = System.nanoTime(); } | use its now()
           @Update void a() {} @Update void a(int b) {}        | Give each a name of its own
           @Update @Query void a() {}                          | Keep one of
+          @Query @dev.tern.api.Survives(dev.tern.api.Survives.Loss.REGION) void a() {} | Mark the class instead
           @Update private void a() {}                         | Remove private
           @Update static void a() {}                          | Remove static
           @Update void a() throws Exception {}                | throw Rejected

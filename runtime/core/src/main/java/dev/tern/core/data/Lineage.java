@@ -19,7 +19,7 @@ public record Lineage(long cluster, int era, int regions) {
     }
     // A cluster that awaits the backup of a former one is no stranger to that one's cursors.
     int era = Math.max(topology.era(), topology.awaitsDirectory() ? 1 : 0);
-    return new Lineage(cluster, era, topology.regions().size());
+    return new Lineage(cluster, era + topology.promotions(), topology.regions().size());
   }
 
   static Lineage read(Input in) {

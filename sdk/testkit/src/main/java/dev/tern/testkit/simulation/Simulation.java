@@ -116,6 +116,12 @@ public final class Simulation {
     this.nemesis = new Nemesis(cluster, shape, workload::connect);
   }
 
+  /** Gives every region a standby, which must break no promise. */
+  public Simulation withStandbys() {
+    cluster.allowStandbys(true);
+    return this;
+  }
+
   /** Whether the seed's run also tests letters, reminders and deletion. */
   static boolean hasMarket(long seed) {
     return seed % 4 == 3;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.Refused;
 import dev.tern.api.Tentative;
+import dev.tern.testkit.economy.PurseRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +33,17 @@ final class SimulatedTernTest {
     tern.heal();
     assertThat(roll.verdict().join().result()).isEqualTo(roll.result());
     assertThat(tern.elapsed()).isGreaterThan(Duration.ofMinutes(6));
+  }
+
+  @TernTest(nodes = 1)
+  void aMarkedUpdateIsConfirmedOnceThereAreStandbys(SimulatedTern tern) {
+    PurseRef purse = PurseRef.of(tern.in("virginia"), "p");
+    assertThatThrownBy(purse.buy(1)::join).hasMessageContaining("has no standby");
+
+    tern.startStandbys();
+    purse.buy(2).join();
+
+    assertThat(purse.tags().join()).containsExactly(2);
   }
 
   @TernTest(regions = "virginia")

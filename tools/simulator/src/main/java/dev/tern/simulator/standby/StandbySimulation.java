@@ -14,6 +14,7 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.economy.EconomyWorkload;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.simulation.SeedReport;
+import dev.tern.testkit.simulation.Simulation;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.List;
@@ -55,7 +56,12 @@ public final class StandbySimulation {
     }
   }
 
+  /** One seed in eleven loses no region, and is a seed of calls with standbys turned on. */
   public static SeedReport run(long seed, @Nullable Consumer<String> trace) {
+    if (seed % 11 == 0) {
+      Simulation calls = new Simulation(seed).withStandbys();
+      return (trace == null ? calls : calls.traceTo(trace)).run();
+    }
     World world = new World(seed);
     world.traceTo(trace);
     Throwable failure = null;
