@@ -5,12 +5,17 @@ import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Which regions a region would have as its standby and its spare: those that it has, while they
  * will do, and otherwise the nearest.
  */
-record HolderChoice(Topology topology, Standby plan, List<MembershipStatus.Link> links) {
+record HolderChoice(
+    Topology topology,
+    Standby plan,
+    List<MembershipStatus.Link> links,
+    Map<Integer, Long> roundTripMs) {
   /** A standby that is replaced must be filled anew, so a short cut should not cost that. */
   private static final long KEPT_THROUGH_MS = 10_000;
 
@@ -44,24 +49,20 @@ record HolderChoice(Topology topology, Standby plan, List<MembershipStatus.Link>
     return links.stream().anyMatch(it -> it.region() == id && it.silenceMs() < ms);
   }
 
-  /** Whether the nearest region is neither the standby nor one of these. */
-  boolean hasNearerThanStandby(List<Integer> passedOver) {
-    int nearest = nearestBut(0);
-    return nearest != 0 && nearest != plan.region() && !passedOver.contains(nearest);
-  }
-
-  List<Integer> answering() {
-    return links.stream().filter(this::answers).map(MembershipStatus.Link::region).toList();
+  boolean allAnswer() {
+    return links.stream().filter(it -> eligible(it.region())).allMatch(this::answers);
   }
 
   private boolean answers(MembershipStatus.Link link) {
     return eligible(link.region()) && link.roundTripMs() >= 0 && link.silenceMs() < ANSWERING_MS;
   }
 
-  private int nearestBut(int other) {
+  /** The nearest that answers, leaving one out; or 0. */
+  int nearestBut(int other) {
     return links.stream()
         .filter(it -> it.region() != other && answers(it))
-        .min(Comparator.comparingLong(MembershipStatus.Link::roundTripMs))
+        .min(
+            Comparator.comparingLong(it -> roundTripMs.getOrDefault(it.region(), it.roundTripMs())))
         .map(MembershipStatus.Link::region)
         .orElse(0);
   }

@@ -45,6 +45,7 @@ public final class Shipper {
   private LogVector stored;
   private long spareUntilMs = Long.MIN_VALUE;
   private boolean caughtUp;
+  private boolean gated;
   private boolean filling;
   private boolean standbyEmpty;
   private boolean diverged;
@@ -127,7 +128,8 @@ public final class Shipper {
 
   /** Whether hosts wait for this term's holders. It begins once all groups have caught up. */
   private boolean gated() {
-    return log.vectorTerm() >= plan.term();
+    gated = gated || log.vectorTerm() >= plan.term();
+    return gated;
   }
 
   private boolean needsFill() {

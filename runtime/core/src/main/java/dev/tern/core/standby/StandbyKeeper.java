@@ -15,7 +15,6 @@ import dev.tern.core.store.ShippingProgress.State;
 import dev.tern.core.store.Store;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -45,6 +44,8 @@ public final class StandbyKeeper {
   /** So that the nearest region has answered by then. */
   private static final long CHOOSE_AFTER_MS = 1000;
 
+  private static final long CHOOSE_BY_MS = 4000;
+
   private static final long FOUNDING_MS = 60_000;
 
   private final Loop loop;
@@ -62,8 +63,11 @@ public final class StandbyKeeper {
   /** Covers all that left the region before its term's gate was closed. */
   private LogVector floor = LogVector.NONE;
 
-  /** The regions that could have been chosen when the standby was. */
-  private List<Integer> passedOver = List.of();
+  /** By region. Load only ever adds to a round trip. */
+  private final Map<Integer, Long> leastRoundTripMs = new HashMap<>();
+
+  /** How many regions had joined when the standby was chosen. */
+  private int regionsAtChoice = Integer.MAX_VALUE;
 
   private long newUntilMs = Long.MIN_VALUE;
   private long startedAtMs;
@@ -116,6 +120,9 @@ public final class StandbyKeeper {
     for (int group = 0; plan.region() != 0 && group < store.groups(); group++) {
       poll(shipping, group);
     }
+    cluster.links().stream()
+        .filter(it -> it.roundTripMs() >= 0)
+        .forEach(it -> leastRoundTripMs.merge(it.region(), it.roundTripMs(), Math::min));
     probeDirectory();
     if (any(it -> it.state() == State.DIVERGED)) {
       cluster.storeTrust().wentBack("the region's standby holds a commit");
@@ -149,11 +156,15 @@ public final class StandbyKeeper {
    * give up its standby on the way.
    */
   private void decide(Shipping shipping, Standby plan) {
-    HolderChoice choice = new HolderChoice(cluster.topology(), plan, cluster.links());
+    HolderChoice choice =
+        new HolderChoice(cluster.topology(), plan, cluster.links(), leastRoundTripMs);
+    if (plan.region() == 0 && !choice.allAnswer() && loop.millis() - startedAtMs < CHOOSE_BY_MS) {
+      return;
+    }
     boolean ready = plan.phase() == Phase.READY;
     boolean overdue =
         (ready && any(it -> it.standbyLagMs() > REPLACED_AFTER_MS))
-            || (isNew(plan) && choice.hasNearerThanStandby(passedOver));
+            || (isNew(plan) && choice.nearestBut(0) > regionsAtChoice);
     int standby = choice.standby(overdue ? plan.region() : 0);
     int spare = choice.spareBeside(standby);
     boolean stalls =
@@ -244,14 +255,14 @@ public final class StandbyKeeper {
       return;
     }
     proposing = true;
-    List<Integer> answering = new HolderChoice(topology, next, cluster.links()).answering();
     directory.propose(
         topology.with(own.with(next)),
         result -> {
           proposing = false;
           if (result instanceof Result.Ok<Topology>(Topology standing)) {
             if (standing.standby(own.id()).equals(next)) {
-              passedOver = next.phase() == Phase.READY ? passedOver : answering;
+              regionsAtChoice =
+                  next.phase() == Phase.READY ? regionsAtChoice : standing.regions().size();
               LOG.info("the standby of {} is now {}", own.name(), next);
             }
             cluster.learn(standing);
