@@ -274,17 +274,24 @@ public final class TernClient implements Tern, AutoCloseable {
 
     private Builder() {}
 
-    /** Adds nodes of one region, each as {@code host:port}. One that is up is enough. */
+    /**
+     * Adds nodes of one region, each as {@code host:port}. One that is up is enough. A region that
+     * has been promoted onto another's machines needs its name too, as {@code region/host:port}.
+     */
     public Builder seeds(String... hostsAndPorts) {
       for (String seed : hostsAndPorts) {
         int colon = seed.lastIndexOf(':');
-        if (colon < 1 || !seed.substring(colon + 1).matches("[0-9]{1,5}")) {
+        int slash = seed.indexOf('/');
+        if (colon < slash + 2 || !seed.substring(colon + 1).matches("[0-9]{1,5}")) {
           throw new IllegalArgumentException(
               "the seed \"" + seed + "\" is not of the form host:port");
         }
         seeds.add(
             new Address(
-                "", seed.substring(0, colon), Integer.parseInt(seed.substring(colon + 1)), 0));
+                seed.substring(0, Math.max(0, slash)),
+                seed.substring(slash + 1, colon),
+                Integer.parseInt(seed.substring(colon + 1)),
+                0));
       }
       return this;
     }

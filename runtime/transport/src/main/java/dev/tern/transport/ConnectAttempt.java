@@ -89,6 +89,7 @@ final class ConnectAttempt extends ByteToMessageDecoder {
             endpoint.transport().token(),
             ids.cluster(),
             ids.store(),
+            address.region(),
             relay == null ? null : address);
     Address hop = relay == null ? address : relay;
     ConnectAttempt dial = new ConnectAttempt(endpoint, address, hop, hello, listener);
@@ -248,6 +249,10 @@ final class ConnectAttempt extends ByteToMessageDecoder {
       case REFUSED -> declinedByTarget(reply.text());
       case NO_ROUTE -> giveUp();
       case WELCOME -> {
+        if (endpoint.transport().isGuest() && !reply.text().equals(address.region())) {
+          declinedByTarget(null); // That node has yet to start its guest.
+          return;
+        }
         requireRegion(reply.text());
         over = true;
         deadline.cancel();
@@ -265,7 +270,7 @@ final class ConnectAttempt extends ByteToMessageDecoder {
   private void requireRegion(String found) {
     if (!found.isEmpty() && !found.equals(address.region())) {
       throw new Malformed(
-          "that is a node of region %s, not of %s; check the seeds, the founders and store.directory"
+          "that is a node of region %s, not of %s; check the seeds, the founders and store.directory, unless a promoted region is starting there"
               .formatted(found, address.region()));
     }
   }

@@ -91,7 +91,7 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
     this.answers = new HeldAnswers(this, lingerNanos);
     this.loop =
         new TurnLoop(
-            "tern-loop-" + id,
+            "tern-loop-" + id + (transport.isGuest() ? "-" + transport.settings().region() : ""),
             hangUps.around(transport.sockets().ioHandlers()),
             this::endTurn,
             answers::dozeEnded);

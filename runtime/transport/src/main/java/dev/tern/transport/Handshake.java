@@ -28,6 +28,7 @@ final class Handshake {
    * @param token a client's, or empty
    * @param clusterId a node's {@link NodeIds#cluster}, or 0
    * @param storeId a node's {@link NodeIds#store}, or 0
+   * @param wanted the region that the dialler expects, or empty. Several may share a port.
    * @param onward whom the dialler really wants, if it asks this node to relay
    */
   record Hello(
@@ -38,10 +39,11 @@ final class Handshake {
       String token,
       long clusterId,
       long storeId,
+      String wanted,
       @Nullable Address onward) {
     /** As a relay passes it on. */
     Hello forTarget() {
-      return new Hello(cluster, region, endpoint, node, token, clusterId, storeId, null);
+      return new Hello(cluster, region, endpoint, node, token, clusterId, storeId, wanted, null);
     }
 
     ByteBuf encode() {
@@ -49,7 +51,7 @@ final class Handshake {
           new Output().writeVarLong(Formats.WIRE.newest()).writeVarLong(Formats.WIRE.oldest());
       body.writeString(cluster).writeString(region).writeVarLong(endpoint);
       body.writeBoolean(node).writeString(token);
-      body.writeLong(clusterId).writeLong(storeId);
+      body.writeLong(clusterId).writeLong(storeId).writeString(wanted);
       if (onward != null) {
         onward.write(body);
       }
@@ -77,6 +79,7 @@ final class Handshake {
           in.readString(),
           in.readLong(),
           in.readLong(),
+          in.remaining() == 0 ? "" : in.readString(),
           in.remaining() == 0 ? null : Address.read(in));
     }
   }

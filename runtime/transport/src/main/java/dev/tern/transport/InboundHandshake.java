@@ -72,7 +72,13 @@ final class InboundHandshake extends ByteToMessageDecoder {
       throw new Malformed(
           "this node is in cluster \"" + cluster + "\"; check the caller's cluster name and seeds");
     }
-    if (isForeign(hello)) {
+    Transport wanted = relaying ? transport : transport.serving(hello.wanted());
+    if (!hello.node() && wanted.settings().isFar(hello.wanted())) {
+      // A client is told no region in its welcome. It may be looking for one that is promoted.
+      turnAway(channel, new Reply(Verdict.ABSENT, "no region " + hello.wanted()));
+      return;
+    }
+    if (isForeign(hello, wanted.settings())) {
       throw new Malformed(
           "the two nodes have disks of different clusters, or of different stores of one region; stop the one that is out of place");
     }
@@ -84,7 +90,7 @@ final class InboundHandshake extends ByteToMessageDecoder {
       relay(channel, hello, target);
       return;
     }
-    Endpoint endpoint = transport.find(hello.endpoint());
+    Endpoint endpoint = wanted.find(hello.endpoint());
     if (endpoint == null) {
       turnAway(channel, new Reply(Verdict.ABSENT, "no endpoint " + hello.endpoint()));
       return;
@@ -96,7 +102,7 @@ final class InboundHandshake extends ByteToMessageDecoder {
         () -> {
           transport.sockets().prepare(channel);
           welcome.accept(endpoint);
-          String region = hello.node() ? transport.settings().region() : "";
+          String region = hello.node() ? wanted.settings().region() : "";
           Reply reply = new Reply(Verdict.WELCOME, region);
           channel.writeAndFlush(reply.encode(), channel.voidPromise());
         });
@@ -112,13 +118,13 @@ final class InboundHandshake extends ByteToMessageDecoder {
     endpoint.adopt(channel, () -> RelayedConnection.open(endpoint, channel, hello, target));
   }
 
-  private boolean isForeign(Hello hello) {
-    NodeIds own = transport.settings().ids().get();
+  private static boolean isForeign(Hello hello, TransportSettings settings) {
+    NodeIds own = settings.ids().get();
     if (hello.clusterId() == 0 || own.cluster() == 0 || hello.endpoint() == own.openEndpoint()) {
       return false;
     }
     return hello.clusterId() != own.cluster()
-        || (hello.storeId() != own.store() && hello.region().equals(transport.settings().region()));
+        || (hello.storeId() != own.store() && hello.region().equals(settings.region()));
   }
 
   private void turnAway(Channel channel, Reply reply) {

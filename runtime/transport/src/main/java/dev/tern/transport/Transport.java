@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A process's endpoints, and the one TCP port, if any, behind which they all listen. */
@@ -41,6 +42,8 @@ public final class Transport implements AutoCloseable {
   private final @Nullable RateLimiter limiter;
   private final Map<Integer, Endpoint> endpoints = new ConcurrentHashMap<>();
 
+  private final Map<String, Transport> guests = new ConcurrentHashMap<>();
+  private final @Nullable Transport portOwner;
   private volatile String token = "";
   private volatile BiConsumer<Address, String> refusals = (_, _) -> {};
   private volatile @Nullable Address self;
@@ -53,6 +56,25 @@ public final class Transport implements AutoCloseable {
             : null;
     this.settings = settings;
     this.sockets = new Sockets(settings);
+    this.portOwner = null;
+  }
+
+  private Transport(Transport portOwner, TransportSettings settings) {
+    this.limiter = portOwner.limiter;
+    this.settings = settings;
+    this.sockets = portOwner.sockets;
+    this.portOwner = portOwner;
+    Address shared = portOwner.address(0);
+    self = new Address(settings.region(), shared.host(), shared.port(), 0);
+  }
+
+  /** A transport of another region behind this one's port, until it is closed. */
+  public Transport guest(String region, Supplier<NodeIds> ids) {
+    Transport guest = new Transport(this, settings.withRegion(region).withIds(ids));
+    if (region.equals(settings.region()) || guests.putIfAbsent(region, guest) != null) {
+      throw new IllegalArgumentException("this port serves " + region + " already");
+    }
+    return guest;
   }
 
   /** A transport that only makes connections. Its peers answer over those. */
@@ -190,6 +212,9 @@ public final class Transport implements AutoCloseable {
   /** Sends what is queued if the sockets take it at once, and stops every thread. */
   @Override
   public void close() {
+    if (portOwner != null) {
+      portOwner.guests.remove(settings.region(), this);
+    }
     TurnLoop accepting;
     synchronized (this) {
       accepting = acceptor;
@@ -241,6 +266,18 @@ public final class Transport implements AutoCloseable {
 
   boolean isOwn(Address address) {
     Address own = self;
-    return own != null && own.port() == address.port() && own.host().equals(address.host());
+    return own != null
+        && own.port() == address.port()
+        && own.host().equals(address.host())
+        && !settings.isFar(address.region());
+  }
+
+  boolean isGuest() {
+    return portOwner != null;
+  }
+
+  /** The guest of that region, or else this transport. */
+  Transport serving(String region) {
+    return guests.getOrDefault(region, this);
   }
 }

@@ -37,6 +37,11 @@ public record TransportSettings(
     return !region.isEmpty() && !peerRegion.isEmpty() && !region.equals(peerRegion);
   }
 
+  TransportSettings withRegion(String other) {
+    return new TransportSettings(
+        cluster, other, proxy, queueBytes, idleMs, preferEpoll, tls, node, ids);
+  }
+
   public TransportSettings withProxy(@Nullable InetSocketAddress other) {
     return new TransportSettings(
         cluster, region, other, queueBytes, idleMs, preferEpoll, tls, node, ids);

@@ -69,7 +69,7 @@ class ClientLimitsTest {
         .getOutputStream()
         .write(
             ByteBufUtil.getBytes(
-                new Handshake.Hello("test", "", 0, false, "", 0, 0, null).encode()));
+                new Handshake.Hello("test", "", 0, false, "", 0, 0, "", null).encode()));
     assertThat(socket.getInputStream().readNBytes(8))
         .endsWith(Handshake.Verdict.WELCOME.ordinal(), 0);
     return socket;

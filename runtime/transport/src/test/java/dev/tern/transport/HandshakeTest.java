@@ -17,7 +17,7 @@ class HandshakeTest {
     Input own =
         requireNonNull(
             Handshake.unwrap(
-                new Handshake.Hello("tern", "west", 0, true, "", 0, 0, null).encode()));
+                new Handshake.Hello("tern", "west", 0, true, "", 0, 0, "", null).encode()));
     own.readVarInt();
     own.readVarInt();
     Output other = new Output().writeVarLong(newest).writeVarLong(oldest);

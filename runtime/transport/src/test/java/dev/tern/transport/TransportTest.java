@@ -244,6 +244,24 @@ class TransportTest {
   }
 
   @Test
+  void aGuestSharesItsHoldersPortAndItsClientsNeverReachTheHolder() throws Exception {
+    Transport holder = node(EAST, 0);
+    Transport guest = holder.guest("west", () -> NodeIds.UNKNOWN);
+    Party east = new Party(holder.endpoint(0));
+    Party west = new Party(guest.endpoint(0));
+
+    east.send(guest.address(0), "for the west");
+    assertThat(west.next()).isEqualTo("for the west");
+    guest.close();
+    Party player = client(TransportSettings.of("test", "").asClient());
+    player.send(guest.address(0), "too late");
+    assertThat(Party.next(player.disconnects)).isEqualTo(guest.address(0));
+    player.send(holder.address(0), "for the east");
+
+    assertThat(east.next()).isEqualTo("for the east");
+  }
+
+  @Test
   void aNodeSendsNothingToANodeOfAnotherRegionThanItDialled() throws Exception {
     Party server = server(EAST);
     Address address = server.endpoint.address();
