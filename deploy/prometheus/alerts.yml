@@ -63,6 +63,18 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} is behind in group {{ $labels.group }}" }
 
+      - alert: TernStandbyBehind
+        expr: max by (region) (tern_standby_lag_seconds) > 5
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "The standby of {{ $labels.region }} is over 5 s behind" }
+
+      - alert: TernStandbyNotReady
+        expr: max by (name) (tern_standby_phase{phase="filling"}) == 1
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.name }} has had no standby to promote for 30 minutes" }
+
       - alert: TernCallsRefused
         expr: >-
           sum by (job, reason) (rate(tern_refusals_total[5m]))

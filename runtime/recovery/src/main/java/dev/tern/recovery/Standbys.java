@@ -26,6 +26,11 @@ public final class Standbys {
     return envoy.amend(topology -> topology.withStandbys(on).regions());
   }
 
+  /** The latest topology that a host has. */
+  public static CompletableFuture<Topology> look(RecoveryClient envoy) {
+    return RetryPolicy.retry(envoy.loop(), "read the topology", envoy::look);
+  }
+
   /**
    * Gives each region that has standbys turned on a lease, or with 0 takes it away. A promotion
    * rests on the lease only once every shard heeds it, so repeat this if it is interrupted.

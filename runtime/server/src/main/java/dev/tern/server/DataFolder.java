@@ -169,7 +169,11 @@ final class DataFolder implements AutoCloseable {
   }
 
   Path store() {
-    return path.resolve("store");
+    return storeIn(path);
+  }
+
+  static Path storeIn(Path folder) {
+    return folder.resolve("store");
   }
 
   @Override

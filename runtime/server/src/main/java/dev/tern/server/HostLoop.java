@@ -12,6 +12,7 @@ import dev.tern.server.http.Gateway;
 import dev.tern.server.sight.MetricsHistory;
 import dev.tern.server.sight.SpanSender;
 import dev.tern.store.raft.StoreAdapters;
+import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.transport.Endpoint;
 import java.util.concurrent.CompletableFuture;
@@ -54,12 +55,18 @@ record HostLoop(
             loop.address(),
             config.store().nodes(),
             config.store().groups(),
+            StoreSettings.siteTermOf(config.store().founders()),
             config.store().directory(),
             backing::identity);
     Store store = backing.storeFor(loop, stores);
     MembershipSettings place =
         new MembershipSettings(
-            loop.address(), config.name(), config.zone(), config.seeds(), config.formerRegions());
+            loop.address(),
+            config.name(),
+            config.zone(),
+            config.seeds(),
+            config.formerRegions(),
+            config.standby().atFounding());
     Membership membership = new Membership(loop, loop, store, stores.directory(), place);
     stores.expectRegions(() -> membership.topology().regions().size());
     HostSettings settings =

@@ -104,7 +104,7 @@ public final class NodeMain {
     }
   }
 
-  /** {@code store.seeds} is the one setting that is read again while the node runs. */
+  /** Only {@code store.seeds} and {@code standby.http_ports} are read again while the node runs. */
   private static void followSeeds(Path configFile, TernNode node) {
     FileTime read = FileTime.fromMillis(0);
     while (true) {
@@ -112,7 +112,7 @@ public final class NodeMain {
       try {
         FileTime changed = Files.getLastModifiedTime(configFile);
         if (!changed.equals(read)) {
-          node.nameStoreSeeds(ConfigFile.read(configFile).store().seeds());
+          node.reconfigure(ConfigFile.read(configFile));
           read = changed;
         }
       } catch (IOException | BadConfig e) {

@@ -17,6 +17,7 @@ import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.identity.FoundingProgress;
+import dev.tern.store.raft.node.DiskStatus;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.transport.Transport;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ final class NodeOperations implements OperatorApi {
 
   private final NodeConfig config;
   private final NodeComponents parts;
+  private final GuestStores guests;
   private final Catalog catalog;
   private final ReportRenderer reporter;
   private final ObservedNode subject;
@@ -53,11 +55,13 @@ final class NodeOperations implements OperatorApi {
   NodeOperations(
       NodeConfig config,
       NodeComponents parts,
+      NodeStandby standby,
       Catalog catalog,
       ReportRenderer reporter,
       Transport transport) {
     this.config = config;
     this.parts = parts;
+    this.guests = standby.guests();
     this.catalog = catalog;
     this.reporter = reporter;
     Gateway first = parts.gateways().getFirst();
@@ -70,16 +74,29 @@ final class NodeOperations implements OperatorApi {
             first.endpoint(),
             first.routes(),
             parts::replicas,
-            parts::disk,
+            this::disk,
+            standby.agent()::progress,
+            guests::warnings,
             transport::detours,
             this::waitingFor,
             responses);
     this.warmUp =
         new WarmUp(first.endpoint(), () -> first.routes().region() != 0, this::waitingFor);
-    this.lookout =
-        ClusterStatusService.start(
-            transport, subject, node -> Objects.requireNonNull(parts.store()).declareGone(node));
+    this.lookout = ClusterStatusService.start(transport, subject, this::stopWaitingFor);
     first.endpoint().execute(warmUp::begin);
+  }
+
+  private DiskStatus disk() {
+    DiskStatus own = parts.disk();
+    return new DiskStatus(
+        own.failing(),
+        own.problems(),
+        Stream.concat(own.kept().stream(), guests.kept().stream()).toList());
+  }
+
+  private void stopWaitingFor(Address node) {
+    Objects.requireNonNull(parts.store()).declareGone(node);
+    guests.declareGone(node);
   }
 
   @Override
@@ -161,7 +178,11 @@ final class NodeOperations implements OperatorApi {
             .map(it -> describe(it.getKey(), it.getValue()));
     List<String> ofStore = parts.store() instanceof StoreNode store ? store.warnings() : List.of();
     return Stream.of(
-            unwell, ofStore.stream(), parts.storeDoubt().stream(), parts.directoryWait().stream())
+            unwell,
+            ofStore.stream(),
+            guests.warnings().stream(),
+            parts.storeDoubt().stream(),
+            parts.directoryWait().stream())
         .flatMap(it -> it)
         .toList();
   }
@@ -240,6 +261,10 @@ final class NodeOperations implements OperatorApi {
       replicasDrained = store == null ? hosts : hosts.thenCompose(_ -> store.drain());
       var _ = replicasDrained.thenRun(lookout::announceDrained);
     }
+    if (!guests.drain() && replicasDrained.isDone()) {
+      return CompletableFuture.completedFuture(
+          new Progress(false, "moving the guest stores' replicas to spare store nodes"));
+    }
     if (replicasDrained.isDone()) {
       return replicasDrained.thenApply(_ -> new Progress(true, "the node may be stopped for good"));
     }
@@ -294,7 +319,7 @@ final class NodeOperations implements OperatorApi {
     if (node.equals(config.address())) {
       return wrong("that is this node, which is running; drain it instead");
     }
-    parts.store().declareGone(node);
+    stopWaitingFor(node);
     return CompletableFuture.completedFuture(
         new Progress(true, "this node no longer waits for it; tell each other store node too"));
   }

@@ -57,6 +57,11 @@ record RegionLeave(HostLoop host, String name) {
     if (heirs.isEmpty()) {
       throw new IllegalArgumentException(name + " is the last region; join another first");
     }
+    List<Topology.Region> guests = topology.guestsOf(host.membership().region());
+    if (!guests.isEmpty()) {
+      throw new IllegalArgumentException(
+          guests.getFirst().name() + " runs on the machines of " + name + "; have it leave first");
+    }
     if (heir != null && !heirs.contains(heir)) {
       throw new IllegalArgumentException(heir + " cannot be the heir; use one of " + heirs);
     }

@@ -80,7 +80,11 @@ final class StoreKind implements AutoCloseable {
   }
 
   NodeIds ids() {
-    return identity() instanceof StoreIdentity store
+    return idsOf(identity());
+  }
+
+  static NodeIds idsOf(@Nullable StoreIdentity store) {
+    return store != null
         ? new NodeIds(store.cluster().id(), store.id(), StoreSettings.ENDPOINT)
         : NodeIds.UNKNOWN;
   }

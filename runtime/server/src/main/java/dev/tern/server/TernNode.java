@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +40,7 @@ public final class TernNode implements AutoCloseable {
   private final NodeConfig config;
   private final NodeOperations operations;
   private final NodeComponents parts;
+  private final NodeStandby standby;
   private final StuckRuns stuckRuns;
   private final IdentityAgent identity;
   private final CompletableFuture<String> refusal;
@@ -58,10 +60,11 @@ public final class TernNode implements AutoCloseable {
 
   /** Starts a node with exactly these actors. */
   public static TernNode start(NodeConfig config, Catalog catalog) {
-    return new TernNode(config, GuardedType.guard(catalog, config.host().runLimitMs()));
+    return new TernNode(config, GuardedType.guard(catalog, config.host().runLimitMs()), null);
   }
 
-  private TernNode(NodeConfig config, Catalog catalog) {
+  /** With a {@code holder}, it is a promoted region's node, and shares that transport's port. */
+  private TernNode(NodeConfig config, Catalog catalog, @Nullable Transport holder) {
     this.config = config;
     try {
       if (config.is(NodeConfig.Role.HOST)) {
@@ -73,7 +76,10 @@ public final class TernNode implements AutoCloseable {
       stops.push(access::close);
       StoreKind backing = new StoreKind(config, folder.marks());
       stops.push(backing::close);
-      Transport transport = listen(config, access, backing);
+      Transport transport =
+          holder == null
+              ? listen(config, access, backing)
+              : holder.guest(config.region(), backing::ids);
       stops.push(transport::close);
       LastBuildFile build = new LastBuildFile(folder, BuildDigest.of(config.host().apps()));
       StallMonitor stalls = StallMonitor.logging(config.sight().logEveryStall());
@@ -100,7 +106,11 @@ public final class TernNode implements AutoCloseable {
       ReportRenderer reporter = new ReportRenderer(transport.traffic(), stalls);
       stops.push(reporter::close);
       identity = parts.identity();
-      operations = new NodeOperations(config, parts, catalog, reporter, transport);
+      standby =
+          NodeStandby.start(config, transport, parts, it -> new TernNode(it, catalog, transport));
+      stops.addLast(standby::close);
+      stops.push(standby.guests()::close);
+      operations = new NodeOperations(config, parts, standby, catalog, reporter, transport);
       HttpServer http = new HttpServer(config, transport, parts.httpLoops(), access, operations);
       stops.push(() -> await("finish the HTTP requests", http.finish(), 3));
       stops.push(
@@ -199,23 +209,37 @@ public final class TernNode implements AutoCloseable {
   void condemn(RunningMethod run) {
     stuckRuns.add(run);
     parts.condemn(run);
+    standby.guests().promoted().forEach(it -> it.condemn(run));
   }
 
   void suspect(RunningMethod run) {
     stuckRuns.add(run);
     parts.suspect(run);
+    standby.guests().promoted().forEach(it -> it.suspect(run));
   }
 
   void pardon(RunningMethod run) {
     parts.pardon(run, stuckRuns);
+    standby.guests().promoted().forEach(it -> it.pardon(run));
   }
 
   void noteStuckRuns() {
     stuckRuns.leaveNote();
+    standby.guests().promoted().forEach(TernNode::noteStuckRuns);
   }
 
   boolean blameLeak() {
     return parts.blameLeak();
+  }
+
+  CompletableFuture<Void> drainHosts() {
+    return operations.drainHosts();
+  }
+
+  /** Takes the settings that may change while the node runs. */
+  void reconfigure(NodeConfig latest) {
+    nameStoreSeeds(latest.store().seeds());
+    standby.guests().reconfigure(latest);
   }
 
   NodeComponents parts() {
@@ -264,7 +288,7 @@ public final class TernNode implements AutoCloseable {
     }
   }
 
-  private static void await(String step, CompletableFuture<Void> done, long limitS) {
+  static void await(String step, CompletableFuture<Void> done, long limitS) {
     try {
       done.copy().orTimeout(limitS, TimeUnit.SECONDS).join();
     } catch (CompletionException e) {

@@ -3,6 +3,7 @@ package dev.tern.server;
 import dev.tern.core.cluster.Membership;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Result;
+import dev.tern.core.store.Shipping;
 import dev.tern.server.http.OperatorApi.Progress;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,7 +15,7 @@ final class Vouching {
   private static final String LOST =
       "this region has been declared lost, and will never serve again; stop its nodes";
   private static final String MAY_BE_LOST =
-      "waiting for the directory to say whether this region has been declared lost. If it has, it would confirm updates of actors that live elsewhere. If the directory stays out of reach, make sure that nobody has run 'tern lose' for this region, as by 'tern status' in another, and add --not-lost";
+      "waiting for the directory to say whether this region has been declared lost. If it has, it would confirm updates of actors that live elsewhere. If the directory stays out of reach, make sure that nobody has run 'tern lose' or 'tern promote' for this region, as by 'tern status' in another, and add --not-lost";
 
   /** The request itself must be answered within 1.5 s. */
   private static final int PATIENCE_MS = 1200;
@@ -75,6 +76,12 @@ final class Vouching {
     }
     if (topology.lost(host.region())) {
       throw new IllegalArgumentException(LOST);
+    }
+    if (loop.stores().store().shipping() instanceof Shipping own
+        && topology.standby(host.region()).term() > 0
+        && topology.standby(host.region()).retires(own.siteTerm())) {
+      throw new IllegalArgumentException(
+          "this region has been promoted, and these nodes will never serve it again; stop them");
     }
   }
 }

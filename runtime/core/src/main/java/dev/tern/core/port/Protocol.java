@@ -27,5 +27,7 @@ public enum Protocol {
   /** Between the hosts of a region, which hold the tails of each other's journals. */
   MIRROR,
   /** Between the hosts of a region that has a standby: another message, with what it rests on. */
-  NEEDS
+  NEEDS,
+  /** Between a store node and the regions that hold its region's standby and spare. */
+  STANDBY
 }

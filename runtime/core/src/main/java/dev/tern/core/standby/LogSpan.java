@@ -20,11 +20,11 @@ public record LogSpan(long after, LogPoint through, List<ShippedEntry> entries) 
     return bytes;
   }
 
-  static LogSpan read(Input in) {
+  public static LogSpan read(Input in) {
     return new LogSpan(in.readVarLong(), LogPoint.read(in), in.readList(ShippedEntry::read));
   }
 
-  Output write(Output out) {
+  public Output write(Output out) {
     return through.write(out.writeVarLong(after)).writeList(entries, ShippedEntry::write);
   }
 }

@@ -59,6 +59,19 @@ public record HostConfig(
         settings.number("host.run_limit_ms", 400, 10, 3_600_000));
   }
 
+  public HostConfig withMemoryBytes(long bytes) {
+    return new HostConfig(
+        loops,
+        bytes,
+        apps,
+        commitIntervalNanos,
+        longIntervalNanos,
+        lingerNanos,
+        leaseMs,
+        leaveS,
+        runLimitMs);
+  }
+
   /** As many of those wanted as the heap has room for, and at least one. */
   public static int loopsThatFit(int wanted, long heapMib) {
     return Math.clamp((heapMib - NODE_MIB - LEAST_MEMORY_MIB) / LOOP_MIB, 1, wanted);

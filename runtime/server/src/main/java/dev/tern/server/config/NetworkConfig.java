@@ -74,6 +74,20 @@ public record NetworkConfig(
             it -> ValueParsers.text(it).toLowerCase(Locale.ROOT)));
   }
 
+  /** Those of another region's node that shares this one's machine, and its port for Tern. */
+  public NetworkConfig beside(int otherHttpPort, List<Address> otherSeeds) {
+    return new NetworkConfig(
+        host,
+        bind,
+        port,
+        otherHttpPort,
+        maxSockets,
+        otherSeeds,
+        regionProxy,
+        allowedOrigins,
+        allowedHosts);
+  }
+
   private static String origin(Object value) {
     if (value instanceof String text
         && text.matches("[a-z-]+://([a-z0-9._-]+|\\[[0-9a-f:]+])(:([0-9]+|\\*))?")) {

@@ -23,6 +23,7 @@ public record NodeConfig(
     SightConfig sight,
     RateLimits limits,
     FenceConfig fence,
+    StandbyConfig standby,
     @Nullable SecurityConfig security) {
 
   /** What a node does. Every node also answers HTTP. */
@@ -51,6 +52,7 @@ public record NodeConfig(
     SecurityConfig security = SecurityConfig.read(settings, cluster, base);
     NetworkConfig network = NetworkConfig.read(settings, region, security != null);
     Address self = new Address(region, network.host(), network.port(), 0);
+    StoreConfig store = StoreConfig.read(settings, self);
     NodeConfig config =
         new NodeConfig(
             cluster,
@@ -62,10 +64,11 @@ public record NodeConfig(
             settings.number("former_regions", 0, 0, 10_000),
             network,
             HostConfig.read(settings, base),
-            StoreConfig.read(settings, self),
+            store,
             SightConfig.read(settings),
             readLimits(settings),
             FenceConfig.read(settings, base),
+            StandbyConfig.read(settings, store),
             security);
     settings.rejectUnknown();
     config.checkRoles();
@@ -101,6 +104,11 @@ public record NodeConfig(
         throw new BadConfig("store.founders lists this node, so its roles must include \"store\"");
       }
     }
+  }
+
+  /** The name of a promoted region's node, on the machine of another. */
+  public static String guestName(String region, String holder) {
+    return region + "-at-" + holder;
   }
 
   public boolean is(Role role) {

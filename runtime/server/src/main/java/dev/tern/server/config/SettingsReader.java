@@ -72,9 +72,13 @@ final class SettingsReader {
   }
 
   boolean flag(String key) {
+    return flag(key, false);
+  }
+
+  boolean flag(String key, boolean fallback) {
     return get(
         key,
-        false,
+        fallback,
         value -> {
           if (value instanceof Boolean flag) {
             return flag;

@@ -104,6 +104,23 @@ public record StoreConfig(
         .toList();
   }
 
+  /** Those of a guest store on this node, which finds the directory through this region. */
+  public StoreConfig ofGuest(
+      List<Node> itsFounders, List<Address> itsSeeds, int itsGroups, long itsMemoryBytes) {
+    return new StoreConfig(
+        itsFounders,
+        itsSeeds,
+        itsGroups,
+        nodes(),
+        itsMemoryBytes,
+        replaceAfterMs,
+        snapshotLogBytes,
+        WritePath.FOLDED,
+        batchGapUs,
+        scrub,
+        null);
+  }
+
   public StoreSettings settingsOf(Node self) {
     return StoreSettings.defaults(self, founders, groups, directory, memoryBytes)
         .withSeeds(seeds)

@@ -122,6 +122,9 @@ final class ClusterDiagnosis {
       case LEAVING -> add(WARNING, name + " is leaving", "TernRegionLeavingSlowly");
       case ACTIVE, LEFT, RECOVERED -> {}
     }
+    if (!region.standing().gone()) {
+      region.standby().problemOf(region).ifPresent(problems::add);
+    }
     if (region.report() instanceof Report report) {
       examine(name, report);
     } else if (!region.standing().gone() && silenceMs(here, name) == 0) {

@@ -39,12 +39,19 @@ public record ClusterOverview(
   public record Problem(Severity severity, String text, String runbook) {}
 
   /** {@code report} is null if the region is gone, or did not answer this node. */
-  public record Region(String name, Topology.Standing standing, @Nullable Report report) {}
+  public record Region(
+      String name, Topology.Standing standing, @Nullable Report report, StandbySummary standby) {
+    /** Of a region that has no standby. */
+    public Region(String name, Topology.Standing standing, @Nullable Report report) {
+      this(name, standing, report, StandbySummary.OFF);
+    }
+  }
 
   /**
    * What a region says of itself.
    *
    * @param storeGroups how many its store has; none with PostgreSQL
+   * @param shipping null unless its leaders ship their logs
    */
   public record Report(
       List<Node> nodes,
@@ -52,10 +59,11 @@ public record ClusterOverview(
       List<HotActor> hottest,
       List<Point> history,
       List<Quarantined> bans,
-      int storeGroups) {
+      int storeGroups,
+      @Nullable ShippingLag shipping) {
     /** Of a region that has quarantined nothing, and has no store groups. */
     public Report(List<Node> nodes, List<Link> links, List<HotActor> hottest, List<Point> history) {
-      this(nodes, links, hottest, history, List.of(), 0);
+      this(nodes, links, hottest, history, List.of(), 0, null);
     }
   }
 

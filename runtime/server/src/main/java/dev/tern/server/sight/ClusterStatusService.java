@@ -135,7 +135,7 @@ public final class ClusterStatusService {
             .map(
                 it ->
                     new ClusterOverview.Region(
-                        it.region(), it.standing(), it.answer().orElse(null)))
+                        it.region(), it.standing(), it.answer().orElse(null), it.standby()))
             .toList();
     return new ClusterOverview(
         config.cluster(),

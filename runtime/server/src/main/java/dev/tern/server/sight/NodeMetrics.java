@@ -6,6 +6,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.host.Host;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.state.ActorFailures;
+import dev.tern.core.store.ShippingProgress;
 import dev.tern.store.raft.group.DiskHealth;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.node.DiskStatus;
@@ -150,6 +151,7 @@ public final class NodeMetrics implements AutoCloseable {
                 .distinct()
                 .count());
     Topology topology = await(subject.topology());
+    showStandbys(topology);
     show(
         "region.standing",
         topology.regions(),
@@ -177,6 +179,18 @@ public final class NodeMetrics implements AutoCloseable {
     registry
         .more()
         .counter("tern.host.actor_failures", tags, recorder, it -> failures(it, _ -> true));
+    registry.gauge(
+        "tern.standby.held_bytes",
+        tags,
+        recorder,
+        it -> (double) it.host().standbyGate().heldBytes());
+    registry
+        .more()
+        .counter(
+            "tern.standby.dropped",
+            tags,
+            recorder,
+            it -> (double) it.host().standbyGate().dropped());
     for (HostStats.Event event : HostStats.Event.values()) {
       registry.more().counter("tern.host." + label(event), tags, stats, it -> it.count(event));
     }
@@ -268,6 +282,20 @@ public final class NodeMetrics implements AutoCloseable {
         peer,
         it -> it.roundTripMs() < 0 ? Double.NaN : it.roundTripMs() / 1000.0);
     durations.show(loops.stream().map(Glance::durations).toList());
+  }
+
+  private void showStandbys(Topology topology) {
+    show(
+        "standby.phase",
+        topology.regions().stream().filter(it -> !it.standing().gone()).toList(),
+        it -> Tags.of("name", it.name(), "phase", label(it.standby().phase())),
+        _ -> 1);
+    ShippingLag worst =
+        ShippingLag.worst(subject.shipping().get().values().stream().map(ShippingLag::of));
+    List<ShippingLag> led =
+        List.of(worst != null ? worst : new ShippingLag(ShippingProgress.State.OFF, 0, 0));
+    show("standby.unshipped_seconds", led, _ -> region, it -> it.unshippedMs() / 1000.0);
+    show("standby.lag_seconds", led, _ -> region, it -> it.standbyLagMs() / 1000.0);
   }
 
   private void showReplicas() {

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What one node tells the node that is surveying their region. */
 record NodeReport(
@@ -24,14 +25,15 @@ record NodeReport(
     List<ClusterOverview.HotActor> hottest,
     List<MetricsInterval> history,
     List<ClusterOverview.Quarantined> bans,
-    int storeGroups) {
+    int storeGroups,
+    @Nullable ShippingLag shipping) {
 
   NodeReport(
       ClusterOverview.Node node,
       List<ClusterOverview.Link> links,
       List<ClusterOverview.HotActor> hottest,
       List<MetricsInterval> history) {
-    this(node, links, hottest, history, List.of(), 0);
+    this(node, links, hottest, history, List.of(), 0, null);
   }
 
   static NodeReport silent(String name) {
@@ -65,7 +67,10 @@ record NodeReport(
             waitingFor.isEmpty()
                 ? ClusterOverview.Node.State.READY
                 : ClusterOverview.Node.State.NOT_READY,
-            waitingFor.isEmpty() ? problemsOf(loops) : waitingFor,
+            waitingFor.isEmpty()
+                ? Stream.concat(problemsOf(loops).stream(), subject.guestWarnings().get().stream())
+                    .toList()
+                : waitingFor,
             loops.stream()
                 .limit(1)
                 .flatMap(it -> it.view().hosts().stream())
@@ -89,7 +94,8 @@ record NodeReport(
             loops.stream().flatMap(it -> it.hottest().stream()).map(it -> describe(subject, it))),
         history,
         subject.recorders().stream().flatMap(MetricsHistory::bans).distinct().toList(),
-        config.store().postgresUrl() == null ? config.store().groups() : 0);
+        config.store().postgresUrl() == null ? config.store().groups() : 0,
+        ShippingLag.worst(subject.shipping().get().values().stream().map(ShippingLag::of)));
   }
 
   static List<ClusterOverview.Link> linksOf(List<MembershipStatus> views) {
@@ -140,7 +146,8 @@ record NodeReport(
                     Collectors.toMap(
                         ClusterOverview.Quarantined::id, it -> it, (a, _) -> a, TreeMap::new))
                 .values()),
-        nodes.stream().mapToInt(NodeReport::storeGroups).max().orElse(0));
+        nodes.stream().mapToInt(NodeReport::storeGroups).max().orElse(0),
+        ShippingLag.worst(nodes.stream().flatMap(it -> Stream.ofNullable(it.shipping))));
   }
 
   private static ClusterOverview.HotActor describe(ObservedNode subject, HotActors.Spot spot) {

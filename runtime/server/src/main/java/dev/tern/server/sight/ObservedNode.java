@@ -3,6 +3,7 @@ package dev.tern.server.sight;
 import dev.tern.core.Catalog;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.store.ShippingProgress;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.node.DiskStatus;
@@ -19,6 +20,8 @@ import java.util.function.Supplier;
  *
  * @param recorders one for each host loop
  * @param routes what the node knows of its region, to be read only on {@code routesLoop}
+ * @param shipping of each group that the node leads
+ * @param guestWarnings what is amiss with the stores that it holds for other regions
  * @param detours for each region that the node reaches through another, that other
  * @param waitingFor what keeps the node from being ready
  * @param responses of the HTTP port, counted by status code
@@ -31,6 +34,8 @@ public record ObservedNode(
     Routes routes,
     Supplier<Map<String, ReplicaHealth>> replicas,
     Supplier<DiskStatus> disk,
+    Supplier<Map<Integer, ShippingProgress>> shipping,
+    Supplier<List<String>> guestWarnings,
     Supplier<Map<String, String>> detours,
     Supplier<CompletableFuture<List<String>>> waitingFor,
     Map<Integer, LongAdder> responses) {

@@ -31,7 +31,8 @@ final class RemoteRegionPoller {
   private final Map<Integer, Address> favourites = new HashMap<>();
 
   /** {@code answer} is empty if the region is gone, cut off, or did not answer in time. */
-  record Word<A>(String region, Topology.Standing standing, Optional<A> answer) {}
+  record Word<A>(
+      String region, Topology.Standing standing, StandbySummary standby, Optional<A> answer) {}
 
   RemoteRegionPoller(Endpoint loop, StatusRpc intercom, ObservedNode subject) {
     this.loop = loop;
@@ -90,7 +91,14 @@ final class RemoteRegionPoller {
           loop.scheduleMs(CUT_POLL_MS, () -> giveUpOnceCut(region, answer));
         }
       }
-      words.add(answer.thenApply(it -> new Word<>(region.name(), region.standing(), it)));
+      words.add(
+          answer.thenApply(
+              it ->
+                  new Word<>(
+                      region.name(),
+                      region.standing(),
+                      StandbySummary.of(topology, region.standby()),
+                      it)));
     }
     return words;
   }

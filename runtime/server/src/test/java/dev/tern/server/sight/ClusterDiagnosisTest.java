@@ -201,7 +201,7 @@ class ClusterDiagnosisTest {
     return new Region(
         "a",
         Topology.Standing.ACTIVE,
-        new Report(List.of(nodes), List.of(), List.of(), List.of(), List.of(), storeGroups));
+        new Report(List.of(nodes), List.of(), List.of(), List.of(), List.of(), storeGroups, null));
   }
 
   private static Node holding(String address, Phase phase, String detail, String... groups) {

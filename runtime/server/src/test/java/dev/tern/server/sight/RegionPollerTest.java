@@ -65,6 +65,8 @@ class RegionPollerTest {
             Map::of,
             () -> DiskStatus.WELL,
             Map::of,
+            List::of,
+            Map::of,
             () -> CompletableFuture.completedFuture(List.of()),
             Map.of());
     RegionPoller census =

@@ -32,10 +32,11 @@ public final class StoreAdapters {
   private final RaftStore store;
   private final RaftDirectory directory;
 
-  private StoreAdapters(Loop loop, List<GroupClient> groups, GroupClient directoryGroup) {
+  private StoreAdapters(
+      Loop loop, List<GroupClient> groups, GroupClient directoryGroup, int siteTerm) {
     this.groups = groups;
     this.directoryGroup = directoryGroup;
-    store = new RaftStore(loop, groups);
+    store = new RaftStore(loop, groups, siteTerm);
     directory = new RaftDirectory(loop, directoryGroup);
   }
 
@@ -44,6 +45,7 @@ public final class StoreAdapters {
    *
    * @param self where this loop is, so that the nearest replicas can be preferred
    * @param seeds store nodes of this region; one that lives is enough to find every group
+   * @param siteTerm see {@link StoreSettings#siteTermOf}
    * @param directorySeeds store nodes of any region, for when this one's know nothing of the
    *     directory
    * @param identity the store of this loop's node; until it is known, no request is answered
@@ -54,6 +56,7 @@ public final class StoreAdapters {
       Address self,
       List<Address> seeds,
       int groups,
+      int siteTerm,
       List<Address> directorySeeds,
       Supplier<@Nullable StoreIdentity> identity) {
     if (seeds.isEmpty()) {
@@ -69,7 +72,8 @@ public final class StoreAdapters {
             IntStream.range(0, groups)
                 .mapToObj(group -> new GroupClient(loop, network, self, group, near))
                 .toList(),
-            new GroupClient(loop, network, self, GroupView.DIRECTORY, all));
+            new GroupClient(loop, network, self, GroupView.DIRECTORY, all),
+            siteTerm);
     network.listen(Protocol.STORE, (from, message) -> adapters.receive(message));
     network.onDisconnect(adapters::disconnected);
     return adapters;

@@ -13,7 +13,10 @@ import dev.tern.store.raft.node.DiskStatus;
 import dev.tern.store.raft.node.LocalReplicas;
 import dev.tern.store.raft.node.PlacementAgent;
 import dev.tern.store.raft.node.ReplicaService;
+import dev.tern.store.raft.node.ShippingService;
 import dev.tern.store.raft.node.StorePlatform;
+import dev.tern.store.raft.standby.GuestDesk;
+import dev.tern.store.raft.standby.StandbyAgent;
 import dev.tern.store.raft.wire.StoreMessage;
 import dev.tern.store.raft.wire.StoreMessage.DirectoryPlan;
 import dev.tern.store.raft.wire.StoreMessage.Layout;
@@ -38,12 +41,13 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 public final class StoreNode {
-  private record Running(LocalReplicas holdings, PlacementAgent steward) {}
+  private record Running(LocalReplicas holdings, PlacementAgent steward, ReplicaService service) {}
 
   private final Loop loop;
   private final StorePlatform platform;
   private final IdentityAgent identity;
   private final CompletableFuture<PlacementAgent> steward = new CompletableFuture<>();
+  private final CompletableFuture<StandbyAgent> standby = new CompletableFuture<>();
   private volatile @Nullable Running running;
   private boolean stopped;
 
@@ -77,10 +81,13 @@ public final class StoreNode {
     LocalReplicas holdings = new LocalReplicas(folder, loop, network, settings, platform, identity);
     PlacementAgent steward =
         new PlacementAgent(loop, network, settings, holdings, platform.workers());
+    ShippingService shipping =
+        new ShippingService(loop, folder, holdings, platform.workers(), settings.groups());
+    var _ = standby.thenAcceptAsync(shipping::start, loop::execute);
     ReplicaService service =
-        new ReplicaService(loop, settings.self().address(), holdings, platform.workers());
+        new ReplicaService(loop, settings.self().address(), holdings, platform.workers(), shipping);
     identity.describeWith(holdings::summary);
-    running = new Running(holdings, steward);
+    running = new Running(holdings, steward, service);
     this.steward.complete(steward);
     network.listen(
         Protocol.STORE,
@@ -135,6 +142,27 @@ public final class StoreNode {
     }
   }
 
+  /** Has the logs of the groups that this node leads shipped, whenever the region has a standby. */
+  public void shipWith(StandbyAgent agent) {
+    standby.complete(agent);
+  }
+
+  /** As {@link GuestDesk#log}, for a guest store. Returns false if the node has no store yet. */
+  public boolean logShipped(int group, long id, byte[] entry, GuestDesk.Answer answer) {
+    if (running instanceof Running now) {
+      now.service().logShipped(group, id, entry, answer);
+      return true;
+    }
+    return false;
+  }
+
+  /** The members of group 0 as far as this node knows, or none if it has no store yet. */
+  public CompletableFuture<List<Address>> firstGroup() {
+    return CompletableFuture.supplyAsync(
+        () -> running instanceof Running now ? now.holdings().summary().members() : List.of(),
+        loop::execute);
+  }
+
   /** Founds the region's store on command, and says why this node cannot run if it cannot. */
   public IdentityAgent identity() {
     return identity;
@@ -179,6 +207,11 @@ public final class StoreNode {
    */
   public CompletableFuture<Void> drain() {
     return steward.thenCompose(PlacementAgent::drain);
+  }
+
+  /** Starts to {@link #drain} if it has not, and says whether that is done. */
+  public boolean isDrained() {
+    return running instanceof Running now && now.steward().drain().isDone();
   }
 
   /**

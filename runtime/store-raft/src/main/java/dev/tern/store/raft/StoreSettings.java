@@ -3,6 +3,7 @@ package dev.tern.store.raft;
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
+import dev.tern.store.raft.wire.GuestId;
 import java.util.List;
 
 /**
@@ -92,6 +93,11 @@ public record StoreSettings(
         WritePath.FOLDED,
         2000,
         ScrubSettings.DEFAULT);
+  }
+
+  /** How many promotions lie behind a store with these founders, once it serves. */
+  public static int siteTermOf(List<Node> founders) {
+    return GuestId.parse(founders.getFirst().name()).map(GuestId::siteTerm).orElse(0);
   }
 
   public StoreSettings withSeeds(List<Address> others) {

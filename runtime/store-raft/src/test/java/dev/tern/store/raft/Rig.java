@@ -258,6 +258,7 @@ final class Rig implements AutoCloseable {
                         loop.address(),
                         addresses(seeds),
                         groups,
+                        0,
                         List.of(),
                         () -> store))));
   }

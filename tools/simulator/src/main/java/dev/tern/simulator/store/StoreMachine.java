@@ -162,6 +162,7 @@ final class StoreMachine {
                     settings.seeds().stream())
                 .toList(),
             groups,
+            0,
             settings.directoryFounders(),
             node.identity()::store);
     node.identity().mismatch().thenAccept(reason -> refuse(started, reason));

@@ -15,7 +15,7 @@ export function showNodes(cluster) {
   byId("node-detail").replaceChildren(...(node ? drawDetail(node) : []));
 }
 
-function drawRegion({ name, report }, index, choose) {
+function drawRegion({ name, report, standby }, index, choose) {
   const nodes = report?.nodes ?? [];
   const small = nodes.length > MOST_NAMED;
   const ailing = nodes.filter((node) => node.state !== "READY").slice(0, MOST_NAMED);
@@ -35,9 +35,17 @@ function drawRegion({ name, report }, index, choose) {
     { class: `fleet ${hue(index)}` },
     html("h3", {}, name),
     !report && html("p", { class: "quiet" }, "Out of sight from here"),
+    (standby.region || standby.site) && html("p", { class: "quiet" }, describeStandby(standby, report?.shipping)),
     small && html("div", { class: "squares" }, nodes.map(square)),
     (small ? ailing : nodes).map(named),
   );
+}
+
+function describeStandby({ phase, region, site }, shipping) {
+  const where = site ? `Runs on the machines of ${site}. ` : "";
+  if (!region) return `${where}No standby`;
+  const state = phase === "READY" && shipping ? `${duration(shipping.standbyLagMs)} behind` : words(phase);
+  return `${where}Standby in ${region}: ${state}`;
 }
 
 const rateOf = (node) => node.latest?.callsPerSecond ?? 0;

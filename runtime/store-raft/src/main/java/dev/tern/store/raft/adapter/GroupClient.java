@@ -121,7 +121,8 @@ public final class GroupClient {
     loop.scheduleMs(PACE_MS, () -> done.accept(new Result.Failed<>(reason, true)));
   }
 
-  private static <T> Result<T> decode(Result<Input> result, Function<Input, T> reader) {
+  /** Reads an answer. One that makes no sense is a failure. */
+  public static <T> Result<T> decode(Result<Input> result, Function<Input, T> reader) {
     try {
       return switch (result) {
         case Result.Ok<Input>(Input answer) -> new Result.Ok<>(reader.apply(answer));

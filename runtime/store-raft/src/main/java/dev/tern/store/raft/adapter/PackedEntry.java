@@ -32,10 +32,22 @@ final class PackedEntry {
   private final GroupClient group;
   private final long lingerMs;
   private final Supplier<Output> start;
+  private final Consumer<Input> trailer;
   private List<Waiter<?>> waiters = new ArrayList<>();
   private @Nullable Output entry;
 
   PackedEntry(Loop loop, GroupClient group, long lingerMs, Supplier<Output> start) {
+    this(loop, group, lingerMs, start, _ -> {});
+  }
+
+  /** {@code trailer} reads what follows the waiters' parts of an answer, before any is told. */
+  PackedEntry(
+      Loop loop,
+      GroupClient group,
+      long lingerMs,
+      Supplier<Output> start,
+      Consumer<Input> trailer) {
+    this.trailer = trailer;
     this.loop = loop;
     this.group = group;
     this.lingerMs = lingerMs;
@@ -70,7 +82,11 @@ final class PackedEntry {
     group.request(
         Action.PROPOSE,
         packed,
-        answer -> told.stream().map(waiter -> waiter.read(answer)).toList(),
+        answer -> {
+          List<Runnable> parts = told.stream().map(waiter -> waiter.read(answer)).toList();
+          trailer.accept(answer);
+          return parts;
+        },
         result -> {
           switch (result) {
             case Result.Ok<List<Runnable>>(var answers) -> answers.forEach(Runnable::run);

@@ -5,6 +5,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
+import dev.tern.core.store.Shipping;
 import dev.tern.core.store.Store;
 import dev.tern.store.raft.machine.RegionRequests;
 import dev.tern.store.raft.wire.StoreMessage.Action;
@@ -15,23 +16,24 @@ import java.util.function.Function;
 
 /** The {@link Store} port, over a region's replicated groups. */
 public final class RaftStore implements Store {
-  private record Applied(boolean tooEarly, int[] stale) {
-    static Applied read(Input in) {
-      return new Applied(RegionRequests.readTooEarly(in), RegionRequests.readStale(in));
-    }
-  }
+
+  private record Applied(boolean tooEarly, int[] stale) {}
 
   private final Loop loop;
   private final List<GroupClient> groups;
   private final List<PackedEntry> fences;
+  private final RaftShipping shipping;
   private final RecentWrites recentWrites = new RecentWrites();
 
-  public RaftStore(Loop loop, List<GroupClient> groups) {
+  public RaftStore(Loop loop, List<GroupClient> groups, int siteTerm) {
+    shipping = new RaftShipping(groups, siteTerm);
     this.loop = loop;
     this.groups = groups;
     fences =
         groups.stream()
-            .map(group -> new PackedEntry(loop, group, 0, RegionRequests::fences))
+            .map(
+                group ->
+                    new PackedEntry(loop, group, 0, RegionRequests::fences, shipping::seeAnswer))
             .toList();
   }
 
@@ -46,6 +48,11 @@ public final class RaftStore implements Store {
   }
 
   @Override
+  public Shipping shipping() {
+    return shipping;
+  }
+
+  @Override
   public void fence(int shard, long assignment, Consumer<Result<Fence>> done) {
     recentWrites.add(shard, loop.millis());
     Consumer<Output> fence = entry -> RegionRequests.addFence(entry, shard, assignment);
@@ -56,9 +63,15 @@ public final class RaftStore implements Store {
   public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
     fences.get(group).flush();
     recentWrites.add(commit, loop.millis());
-    byte[] entry = RegionRequests.commit(commit);
+    byte[] entry = RegionRequests.commit(commit, shipping.seen());
     Action action = commit.unhurried() ? Action.PROPOSE_UNHURRIED : Action.PROPOSE;
-    groups.get(group).request(action, entry, Applied::read, result -> finish(result, done));
+    groups.get(group).request(action, entry, this::readApplied, result -> finish(result, done));
+  }
+
+  private Applied readApplied(Input in) {
+    Applied applied = new Applied(RegionRequests.readTooEarly(in), RegionRequests.readStale(in));
+    shipping.seeAnswer(in);
+    return applied;
   }
 
   private void finish(Result<Applied> result, Consumer<Result<int[]>> done) {

@@ -388,6 +388,24 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   }
 
   @Override
+  public @Nullable CommittedLog leadersLog() {
+    LogPosition committed = committed();
+    return committed.term() != 0
+            && run != null
+            && run.disk() instanceof ReplicaStorage disk
+            && disk.log.last().term() == committed.term()
+        ? new CommittedLog(disk.log, committed)
+        : null;
+  }
+
+  @Override
+  public void keepLogFrom(long index, long mostBytes) {
+    if (run != null && run.disk() instanceof ReplicaStorage disk) {
+      disk.log.keepForReader(index, mostBytes);
+    }
+  }
+
+  @Override
   public boolean caughtUp() {
     return view.caughtUp();
   }

@@ -49,6 +49,15 @@ public interface Replica {
   /** The last entry that it has applied, while it serves as leader. Ask it on the loop. */
   LogPosition committed();
 
+  /** Null unless it serves as leader, and its disk has reached its term. Ask it on the loop. */
+  @Nullable CommittedLog leadersLog();
+
+  /**
+   * Keeps the log from an index on while it is within a size, until the replica reopens. Call it on
+   * the loop.
+   */
+  void keepLogFrom(long index, long mostBytes);
+
   /** Whether it has caught up since it last opened. Until then, nothing may be read from it. */
   boolean caughtUp();
 

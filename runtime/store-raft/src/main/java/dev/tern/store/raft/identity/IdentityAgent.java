@@ -63,6 +63,7 @@ public final class IdentityAgent {
   private long strangerHeardAtMs;
   private @Nullable String refusal;
   private volatile DiskIdentity disk;
+  private volatile @Nullable StoreIdentity offered;
   private volatile @Nullable String waitingFor;
   private volatile List<Address> blankMembers = List.of();
 
@@ -124,6 +125,11 @@ public final class IdentityAgent {
   /** Completes on the loop, with what to do, if the node must stop. Nothing has been deleted. */
   public CompletableFuture<String> mismatch() {
     return mismatch;
+  }
+
+  /** The store that a blank disk would have joined, but for the settings that caused a mismatch. */
+  public @Nullable StoreIdentity offered() {
+    return offered;
   }
 
   /** What keeps this node from knowing its place, in words, or null if nothing does. */
@@ -318,6 +324,7 @@ public final class IdentityAgent {
   private void adopt(StoreIdentity store) {
     Check.that(store() == null, "a disk takes a second identity");
     if (differenceFrom(store) instanceof String difference) {
+      offered = store;
       refuse(difference);
       return;
     }

@@ -56,7 +56,7 @@ public record DirectoryRules() implements GroupRules {
   }
 
   @Override
-  public byte[] apply(long term, Input entry, Tables tables, Tables.Writer writer)
+  public byte[] apply(long index, long term, Input entry, Tables tables, Tables.Writer writer)
       throws IOException {
     Output answer = new Output();
     DirectoryRows rows = new DirectoryRows(tables, writer);

@@ -25,7 +25,8 @@ public sealed interface GroupRules permits RegionRules, DirectoryRules {
   byte[] coldStart(long id);
 
   /** Applies a valid entry of a term, and returns what its proposer is told. */
-  byte[] apply(long term, Input entry, Tables tables, Tables.Writer writer) throws IOException;
+  byte[] apply(long index, long term, Input entry, Tables tables, Tables.Writer writer)
+      throws IOException;
 
   /**
    * Answers from memory, without blocking, a question that has waited for a read barrier in a term.

@@ -3,6 +3,7 @@ package dev.tern.store.raft.machine;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.store.Commit;
+import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Store.Entry;
 import dev.tern.core.store.Store.Fence;
 import dev.tern.core.store.Store.Mark;
@@ -15,7 +16,13 @@ public final class RegionRequests {
   enum Kind {
     COMMIT,
     FENCES,
-    COLD_START
+    COLD_START,
+    /** A commit that follows its needs. */
+    COMMIT_WITH_NEEDS,
+    /** A {@link StandbyRequest}. */
+    STANDBY,
+    /** A {@link FillStep}. */
+    FILL
   }
 
   /** A question's first byte. */
@@ -30,6 +37,16 @@ public final class RegionRequests {
   public static byte[] commit(Commit commit) {
     Output entry = new Output(1 + commit.bytes().length);
     return entry.writeByte(Kind.COMMIT.ordinal()).writeRaw(commit.bytes()).array();
+  }
+
+  /** The answer to this, to any commit and to fences ends with the group's {@link LogVector}. */
+  public static byte[] commit(Commit commit, LogVector needs) {
+    if (needs.term() == 0) {
+      return commit(commit);
+    }
+    Output head = needs.write(new Output(32).writeByte(Kind.COMMIT_WITH_NEEDS.ordinal()));
+    Output entry = new Output(head.size() + commit.bytes().length);
+    return entry.writeRaw(head.array(), 0, head.size()).writeRaw(commit.bytes()).array();
   }
 
   public static boolean readTooEarly(Input answer) {

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Commit.Operation;
+import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.Store.Mark;
 import dev.tern.core.store.Store.Page;
@@ -28,13 +29,18 @@ public record RegionRules(int group, int groups) implements GroupRules {
   /** Leaves room in a message for the entry that overfills the page. */
   private static final int MAX_PAGE_BYTES = Limits.MESSAGE_BYTES / 4;
 
-  private static final Kind[] KINDS = Kind.values();
+  static final Kind[] KINDS = Kind.values();
   private static final Question[] QUESTIONS = Question.values();
 
   @Override
   public void validate(Input entry) {
     switch (entry.readEnum(KINDS)) {
       case COMMIT -> Commit.accept(entry, new Validation());
+      case COMMIT_WITH_NEEDS -> {
+        LogVector.read(entry);
+        Commit.accept(entry, new Validation());
+      }
+      case STANDBY, FILL -> throw new Malformed("only a guest store takes what is shipped");
       case FENCES -> {
         while (entry.remaining() > 0) {
           own(entry.readVarInt());
@@ -51,24 +57,44 @@ public record RegionRules(int group, int groups) implements GroupRules {
   }
 
   @Override
-  public byte[] apply(long term, Input entry, Tables tables, Tables.Writer writer)
+  public byte[] apply(long index, long term, Input entry, Tables tables, Tables.Writer writer)
       throws IOException {
-    return switch (entry.readEnum(KINDS)) {
-      case COMMIT -> commit(entry, leastEpoch(term), tables, writer);
+    Kind kind = entry.readEnum(KINDS);
+    return switch (kind) {
+      case COMMIT, COMMIT_WITH_NEEDS, FENCES -> {
+        LogVector needs = StandbyEntries.needs(kind, entry);
+        LogVector reached = VectorRow.advance(group, index, needs, tables, writer);
+        yield reached.write(changeShards(kind, term, entry, tables, writer)).toBytes();
+      }
+      // A standby's epochs are its region's, and a cold start of its own must not end them.
+      case COLD_START ->
+          StandbyRows.isMirror(tables)
+              ? new byte[0]
+              : changeShards(kind, term, entry, tables, writer).toBytes();
+      case STANDBY, FILL -> new StandbyRows(this, index, tables, writer).take(kind, entry);
+    };
+  }
+
+  /** All that an entry does in a standby too. It has been read as far as its needs. */
+  static Output changeShards(Kind kind, long term, Input entry, Tables tables, Tables.Writer writer)
+      throws IOException {
+    return switch (kind) {
+      case COMMIT, COMMIT_WITH_NEEDS -> commit(entry, leastEpoch(term), tables, writer);
       case FENCES -> fence(entry, leastEpoch(term), tables, writer);
       case COLD_START -> endEpochs(entry.readLong(), tables, writer);
+      case STANDBY, FILL -> throw new Malformed("a standby's own entries are not shipped");
     };
   }
 
   /** Their hosts may know more than the store, so each must open its shards anew. */
-  private static byte[] endEpochs(long coldStart, Tables tables, Tables.Writer writer) {
+  private static Output endEpochs(long coldStart, Tables tables, Tables.Writer writer) {
     for (int shard = 0; shard <= Store.SYSTEM_SHARD; shard++) {
       if (tables.state(shard).epoch() > 0) {
         writer.fence(shard, tables.state(shard).ended());
       }
     }
     ColdStartRow.write(coldStart, tables, writer);
-    return new byte[0];
+    return new Output(0);
   }
 
   /** A loss that was accepted under an older release ended every epoch, and must when replayed. */
@@ -76,7 +102,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
     return RejoinGuard.lossesBefore(term) * Store.EPOCHS_BETWEEN_LOSSES;
   }
 
-  private static byte[] commit(Input commit, long leastEpoch, Tables tables, Tables.Writer writer)
+  private static Output commit(Input commit, long leastEpoch, Tables tables, Tables.Writer writer)
       throws IOException {
     Application application =
         new Application(leastEpoch, tables, writer, StagedValues.readFor(commit, tables));
@@ -85,7 +111,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
     return writeStale(application.stale, new Output(16).writeBoolean(application.tooEarly));
   }
 
-  private static byte[] fence(Input fences, long leastEpoch, Tables tables, Tables.Writer writer)
+  private static Output fence(Input fences, long leastEpoch, Tables tables, Tables.Writer writer)
       throws IOException {
     long coldStart = ColdStartRow.read(tables);
     Output epochs = new Output();
@@ -101,7 +127,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
         epochs.writeVarLong(fenced.epoch()).writeLong(coldStart);
       }
     }
-    return epochs.toBytes();
+    return epochs;
   }
 
   @Override
@@ -129,7 +155,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
             throw new Malformed("a check cannot write; commit it instead");
           }
         });
-    return writeStale(stale, new Output(16));
+    return writeStale(stale, new Output(16)).toBytes();
   }
 
   @Override
@@ -185,13 +211,13 @@ public record RegionRules(int group, int groups) implements GroupRules {
         && !state.hasEnded();
   }
 
-  private static byte[] writeStale(IntList shards, Output answer) {
+  private static Output writeStale(IntList shards, Output answer) {
     answer.writeVarLong(shards.size());
     shards.forEach((int shard) -> answer.writeVarLong(shard));
-    return answer.toBytes();
+    return answer;
   }
 
-  private int own(int shard) {
+  int own(int shard) {
     if (shard > Store.SYSTEM_SHARD || Store.groupOf(shard, groups) != group) {
       throw new Malformed(
           "shard %d is not in group %d of %d; set the same number of groups on every node"

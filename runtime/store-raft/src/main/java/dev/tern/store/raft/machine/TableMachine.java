@@ -28,6 +28,11 @@ public final class TableMachine implements ReplicatedStateMachine {
     Tables open(Path folder) throws IOException;
   }
 
+  /** Reads the tables. */
+  interface Reading<T> {
+    T from(Tables tables) throws IOException;
+  }
+
   /** A host's keys all begin with a letter. */
   private static final byte[] BEYOND_EVERY_KEY = {-1};
 
@@ -57,10 +62,10 @@ public final class TableMachine implements ReplicatedStateMachine {
   }
 
   @Override
-  public byte[] apply(long index, long term, Input entry) throws IOException {
+  public synchronized byte[] apply(long index, long term, Input entry) throws IOException {
     Tables open = open();
     Check.that(index > open.appliedIndex(), "an entry would be applied twice, or out of order");
-    return open.apply(index, writer -> applyRules(term, entry, open, writer));
+    return open.apply(index, writer -> applyRules(index, term, entry, open, writer));
   }
 
   @Override
@@ -68,11 +73,11 @@ public final class TableMachine implements ReplicatedStateMachine {
     return rules.coldStart(id);
   }
 
-  private byte[] applyRules(long term, Input entry, Tables open, Tables.Writer writer)
+  private byte[] applyRules(long index, long term, Input entry, Tables open, Tables.Writer writer)
       throws IOException {
     boolean whole = false;
     try {
-      byte[] result = rules.apply(term, entry, open, writer);
+      byte[] result = rules.apply(index, term, entry, open, writer);
       whole = true;
       return result;
     } catch (Malformed e) {
@@ -101,6 +106,31 @@ public final class TableMachine implements ReplicatedStateMachine {
     } finally {
       inUse.readLock().unlock();
     }
+  }
+
+  /** Entries may be applied meanwhile. */
+  <T> T read(Reading<T> reading) throws IOException {
+    inUse.readLock().lock();
+    try {
+      T found = reading.from(open());
+      if (halfApplied) {
+        throw new IOException("the machine has failed");
+      }
+      return found;
+    } finally {
+      inUse.readLock().unlock();
+    }
+  }
+
+  /** No entry is applied meanwhile. A first reading, which holds none up, warms the caches. */
+  <T> T readBetweenEntries(Reading<T> reading) throws IOException {
+    return read(
+        open -> {
+          var _ = reading.from(open);
+          synchronized (this) {
+            return reading.from(open);
+          }
+        });
   }
 
   /** All that a shard holds. Nothing may be applied meanwhile. */

@@ -196,6 +196,9 @@ public final class PlacementAgent {
     if (!plans.equals(published.plans())) {
       published = new Layout(loop.random().nextLong(), plans);
     }
+    if (StoreSettings.siteTermOf(settings.founders()) > 0) {
+      return; // A guest store is on the machines of a region that has a member of the directory.
+    }
     regionPlanner
         .offer(
             settings.self().address().region(),

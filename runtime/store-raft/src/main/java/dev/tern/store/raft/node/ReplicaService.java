@@ -6,8 +6,12 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
+import dev.tern.core.store.LogVector;
 import dev.tern.store.raft.group.ReplicaResult;
+import dev.tern.store.raft.machine.RegionRules;
+import dev.tern.store.raft.machine.StandbyEntries;
 import dev.tern.store.raft.machine.TableMachine;
+import dev.tern.store.raft.standby.GuestDesk;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.ReplicaReply;
 import dev.tern.store.raft.wire.ReplicaReply.Verdict;
@@ -33,9 +37,16 @@ public final class ReplicaService {
   private final Address self;
   private final LocalReplicas holdings;
   private final DiskWorkers workers;
+  private final ShippingService shipping;
   private final Map<Peer, AtomicLong> unsentBytes = new WeakHashMap<>();
 
-  public ReplicaService(Loop loop, Address self, LocalReplicas holdings, DiskWorkers workers) {
+  public ReplicaService(
+      Loop loop,
+      Address self,
+      LocalReplicas holdings,
+      DiskWorkers workers,
+      ShippingService shipping) {
+    this.shipping = shipping;
     this.loop = loop;
     this.self = self;
     this.holdings = holdings;
@@ -89,7 +100,11 @@ public final class ReplicaService {
           respond.accept(invalid(id, e));
           return;
         }
-        Function<byte[], ReplicaReply> done = result -> new ReplicaReply(id, Verdict.DONE, result);
+        Function<byte[], ReplicaReply> done =
+            result -> {
+              shipping.grew();
+              return new ReplicaReply(id, Verdict.DONE, result);
+            };
         boolean unhurried = request.action() == Action.PROPOSE_UNHURRIED;
         group.replica().propose(request.body(), unhurried, replying(group, id, done, respond));
       }
@@ -99,9 +114,46 @@ public final class ReplicaService {
         Function<byte[], ReplicaReply> done = none -> check(machine, term, request);
         group.replica().barrier(replying(group, id, done, respond));
       }
+      case SHIPPING_PROGRESS ->
+          shipping.progress(
+              request.group(), id, LogVector.read(new Input(request.body())), respond);
       case LIST_MEMBERS ->
           group.replica().barrier(replying(group, id, none -> members(group, id), respond));
     }
+  }
+
+  /** As a guest store, logs what a region has shipped. Any thread may call it. */
+  public void logShipped(int number, long id, byte[] entry, GuestDesk.Answer answer) {
+    LocalReplica group = holdings.get(number);
+    if (group == null
+        || !group.replica().leads()
+        || !(group.rules() instanceof RegionRules rules)) {
+      loop.execute(
+          () ->
+              answer.give(
+                  ReplicaReply.refusal(
+                      id, Verdict.ELSEWHERE, "its guest store's replica does not lead"),
+                  whomToAsk(number, group)));
+      return;
+    }
+    try {
+      StandbyEntries.validate(new Input(entry), rules);
+    } catch (Malformed e) {
+      answer.give(invalid(id, e), List.of());
+      return;
+    }
+    Function<byte[], ReplicaReply> done = result -> new ReplicaReply(id, Verdict.DONE, result);
+    loop.execute(
+        () ->
+            group
+                .replica()
+                .propose(entry, replying(group, id, done, it -> answer.give(it, List.of()))));
+  }
+
+  private List<Address> whomToAsk(int number, @Nullable LocalReplica group) {
+    return group != null && group.replica().leader() instanceof Address leader
+        ? List.of(leader)
+        : lastKnown(number, group).members();
   }
 
   private static Consumer<ReplicaResult> replying(

@@ -51,7 +51,7 @@ public final class DirectoryPlanner {
     Check.that(!members.isEmpty(), "a plan is made for a directory with no members");
     offers.values().removeIf(heard -> nowMs - heard.atMs() > FRESH_MS);
     // A name's last incarnation is the one that counts.
-    topology.regions().forEach(region -> standings.put(region.name(), region.standing()));
+    topology.regions().forEach(region -> standings.put(region.name(), standingOf(region)));
     boolean underWay =
         Set.copyOf(members).equals(Set.copyOf(plannedFrom))
             && wanted.stream()
@@ -65,6 +65,11 @@ public final class DirectoryPlanner {
           "a plan moves several members");
     }
     return wanted;
+  }
+
+  /** A promoted region's old site is gone, and its new one would fail together with another. */
+  private static Standing standingOf(Topology.Region region) {
+    return region.standby().siteTerm() > 0 ? Standing.LOST : region.standing();
   }
 
   private Optional<List<Address>> replace(List<Address> members) {

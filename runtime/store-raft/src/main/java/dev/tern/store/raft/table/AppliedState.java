@@ -37,7 +37,8 @@ final class AppliedState {
   }
 
   void publish(int shard, ShardState state) {
-    ShardState before = states.get(shard);
+    // Only a standby that is filled anew puts a shard back to the start.
+    ShardState before = state.epoch() == 0 ? state : states.get(shard);
     Check.that(state.epoch() >= before.epoch(), "a shard's epoch fell");
     Check.that(
         state.epoch() > before.epoch() || state.sequence() >= before.sequence(),

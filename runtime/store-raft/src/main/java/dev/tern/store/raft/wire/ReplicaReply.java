@@ -27,11 +27,11 @@ public record ReplicaReply(long id, Verdict verdict, byte[] body) {
     return new String(body, StandardCharsets.UTF_8);
   }
 
-  static ReplicaReply read(Input in) {
+  public static ReplicaReply read(Input in) {
     return new ReplicaReply(in.readVarLong(), in.readEnum(VERDICTS), in.readBytes());
   }
 
-  void write(Output out) {
+  public void write(Output out) {
     out.writeVarLong(id).writeByte(verdict.ordinal()).writeBytes(body);
   }
 }

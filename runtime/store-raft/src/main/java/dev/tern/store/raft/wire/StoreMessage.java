@@ -95,6 +95,7 @@ public sealed interface StoreMessage extends Message {
     PROPOSE,
     CHECK,
     LIST_MEMBERS,
+    SHIPPING_PROGRESS,
     /** For a commit that is {@linkplain dev.tern.core.store.Commit#unhurried unhurried}. */
     PROPOSE_UNHURRIED;
 

@@ -69,7 +69,7 @@ class StagedValuesTest {
     RegionRules rules = new RegionRules(0, 1);
     for (int index = (int) tables.appliedIndex() + 1; index <= log.size(); index++) {
       Input entry = new Input(log.get(index - 1));
-      tables.apply(index, writer -> rules.apply(1, entry, tables, writer));
+      tables.apply(index, writer -> rules.apply(1, 1, entry, tables, writer));
     }
     return tables;
   }

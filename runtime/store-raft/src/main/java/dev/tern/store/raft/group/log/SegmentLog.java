@@ -68,6 +68,8 @@ public final class SegmentLog implements LogStorage, Closeable {
   private long keepFromIndex;
   private LogPosition notedCommitted = LogPosition.NONE;
   private volatile long nextIndex;
+  private volatile long readerIndex = Long.MAX_VALUE;
+  private volatile long readerBytes;
   private volatile LogPosition last = LogPosition.NONE;
   private volatile LogPosition applied = LogPosition.NONE;
   private volatile Consumer<LogPosition> onSynced = _ -> {};
@@ -265,6 +267,35 @@ public final class SegmentLog implements LogStorage, Closeable {
 
   @Override
   public @Nullable LogEntry getEntry(long index) {
+    try {
+      return read(index);
+    } catch (IOException e) {
+      onFailure.accept(e);
+      return null;
+    }
+  }
+
+  /** For a reader beside JRaft, under which the entry may be dropped. That is no failure. */
+  public @Nullable LogEntry peek(long index) {
+    try {
+      return read(index);
+    } catch (IOException e) {
+      return null;
+    }
+  }
+
+  /** Drops no entry from this index on, unless the log has more bytes than this. */
+  public void keepForReader(long index, long mostBytes) {
+    readerBytes = mostBytes;
+    readerIndex = index;
+  }
+
+  private boolean mayDrop(Segment oldest) {
+    return oldest.nextIndex() <= keepFromIndex
+        && (oldest.nextIndex() <= readerIndex || sizeBytes() > readerBytes);
+  }
+
+  private @Nullable LogEntry read(long index) throws IOException {
     LogEntry cached = recent.get(index);
     if (cached != null) {
       return cached;
@@ -273,16 +304,11 @@ public final class SegmentLog implements LogStorage, Closeable {
     if (holder == null || index >= nextIndex) {
       return null;
     }
-    try {
-      LogFrame frame = holder.getValue().frame(index);
-      if (frame == null) {
-        throw new IOException("entry " + index + " in " + holder.getValue().path + " is damaged");
-      }
-      return frame.toEntry();
-    } catch (IOException e) {
-      onFailure.accept(e);
-      return null;
+    LogFrame frame = holder.getValue().frame(index);
+    if (frame == null) {
+      throw new IOException("entry " + index + " in " + holder.getValue().path + " is damaged");
     }
+    return frame.toEntry();
   }
 
   @Override
@@ -332,7 +358,7 @@ public final class SegmentLog implements LogStorage, Closeable {
   }
 
   private Segment startSegment() throws IOException {
-    while (!segments.isEmpty() && segments.firstEntry().getValue().nextIndex() <= keepFromIndex) {
+    while (!segments.isEmpty() && mayDrop(segments.firstEntry().getValue())) {
       Segment old = segments.pollFirstEntry().getValue();
       rosters.headMap(old.nextIndex()).clear();
       old.close();

@@ -1,0 +1,87 @@
+package dev.tern.server;
+
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.server.config.NetworkConfig;
+import dev.tern.server.config.NodeConfig;
+import dev.tern.server.config.StoreConfig;
+import dev.tern.store.raft.StoreSettings.Node;
+import dev.tern.store.raft.identity.StoreIdentity;
+import dev.tern.store.raft.wire.GuestId;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The configuration of a guest's node, made from that of the node which holds it. The two share a
+ * process and a port, and their addresses differ only in the region.
+ */
+record GuestSettings(GuestId id, Topology.Region region, NodeConfig holder) {
+  private static final long LEAST_STORE_BYTES = 32 << 20;
+  private static final long LEAST_HOST_BYTES = 16 << 20;
+
+  /** Of what the holder's actors may take. With that, a fifth of the heap is still free. */
+  private static final int HOST_MEMORY_PARTS = 4;
+
+  /** The founders of a guest store that begins on these nodes of the holder. */
+  List<Node> foundersOn(List<Address> nodes) {
+    List<Address> sorted = nodes.stream().sorted(Comparator.comparing(Address::toString)).toList();
+    return IntStream.range(0, sorted.size())
+        .mapToObj(i -> new Node(id.founderName(i + 1), "zone-" + (i + 1), beside(sorted.get(i))))
+        .toList();
+  }
+
+  int httpPort() {
+    return holder.standby().httpPortOf(region, holder.network().httpPort());
+  }
+
+  List<Address> storeSeeds() {
+    return holder.store().seeds().stream().map(this::beside).toList();
+  }
+
+  /** Before the store is known. A founding waits for every seed, so there are none. */
+  NodeConfig founding(Path folder, List<Node> founders) {
+    return config(folder, founders, List.of(), region.standby().groups());
+  }
+
+  NodeConfig memberOf(StoreIdentity store, Path folder) {
+    return config(folder, store.fixed().founders(), storeSeeds(), store.fixed().groups());
+  }
+
+  private NodeConfig config(Path folder, List<Node> founders, List<Address> seeds, int groups) {
+    NetworkConfig network = holder.network();
+    StoreConfig store = holder.store();
+    return new NodeConfig(
+        holder.cluster(),
+        NodeConfig.guestName(region.name(), holder.name()),
+        region.name(),
+        holder.zone(),
+        Set.of(NodeConfig.Role.values()),
+        folder,
+        0,
+        network.beside(
+            httpPort(),
+            Stream.concat(store.nodes().stream(), Stream.of(holder.address()))
+                .map(it -> beside(it).withEndpoint(0))
+                .distinct()
+                .toList()),
+        holder
+            .host()
+            .withMemoryBytes(
+                Math.max(LEAST_HOST_BYTES, holder.host().memoryBytes() / HOST_MEMORY_PARTS)),
+        store.ofGuest(
+            founders, seeds, groups, Math.max(LEAST_STORE_BYTES, store.memoryBytes() / 2)),
+        holder.sight(),
+        holder.limits(),
+        holder.fence(),
+        holder.standby(),
+        holder.security());
+  }
+
+  private Address beside(Address node) {
+    return new Address(region.name(), node.host(), node.port(), node.endpoint());
+  }
+}

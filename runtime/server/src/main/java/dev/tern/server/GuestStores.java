@@ -1,0 +1,249 @@
+package dev.tern.server;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.directory.Standby;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.server.config.NodeConfig;
+import dev.tern.store.raft.StoreNode;
+import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.group.ReplicaHealth;
+import dev.tern.store.raft.group.log.DurableFolders;
+import dev.tern.store.raft.standby.GuestDesk;
+import dev.tern.store.raft.table.AtomicFolders;
+import dev.tern.store.raft.wire.GuestId;
+import dev.tern.store.raft.wire.ReplicaReply;
+import dev.tern.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The guest stores that the topology asks this node's region to hold. It starts and ends them on a
+ * thread of its own. Any thread may call it.
+ */
+final class GuestStores implements GuestDesk, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(GuestStores.class);
+  private static final long ROUND_MS = 300;
+  private static final Duration GONE_KEPT = Duration.ofMinutes(2);
+
+  private final Path root;
+  private final Transport transport;
+  private final @Nullable StoreNode holder;
+  private final Function<NodeConfig, TernNode> startWhole;
+  private final Map<GuestId, GuestNode> guests = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("tern-guests").daemon().factory());
+  private final Map<Address, Long> goneUntilNanos = new ConcurrentHashMap<>();
+  private final AtomicBoolean started = new AtomicBoolean();
+  private volatile NodeConfig config;
+  private volatile Topology topology = Topology.EMPTY;
+  private volatile int region;
+  private volatile List<String> kept = List.of();
+  private long sweptVersion;
+
+  /** With no {@code holder}, the node keeps no guests, and only says whom to ask instead. */
+  GuestStores(
+      NodeConfig config,
+      Transport transport,
+      @Nullable StoreNode holder,
+      Function<NodeConfig, TernNode> startWhole) {
+    this.config = config;
+    this.root = config.dataDir().resolve("guests");
+    this.transport = transport;
+    this.holder = holder;
+    this.startWhole = startWhole;
+  }
+
+  void follow(Topology latest, int own) {
+    region = own;
+    topology = latest;
+    boolean everUsed = latest.regions().stream().anyMatch(it -> it.standby().term() > 0);
+    if (holder instanceof StoreNode store && everUsed && !started.getAndSet(true)) {
+      var _ = thread.scheduleWithFixedDelay(() -> round(store), 0, ROUND_MS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Takes the seeds and the HTTP ports from a configuration that has been read again. */
+  void reconfigure(NodeConfig latest) {
+    config = latest;
+  }
+
+  @Override
+  public void log(GuestId guest, int group, long id, byte[] entry, Answer answer) {
+    String here = config.region();
+    Answer renaming =
+        (reply, others) ->
+            answer.give(
+                reply,
+                others.stream().map(it -> new Address(here, it.host(), it.port(), 0)).toList());
+    if (!(guests.get(guest) instanceof GuestNode node
+        && node.store() instanceof StoreNode store
+        && store.logShipped(group, id, entry, renaming))) {
+      answer.give(
+          ReplicaReply.refusal(
+              id, ReplicaReply.Verdict.ELSEWHERE, "it does not run that guest store"),
+          holder == null ? config.store().nodes() : List.of());
+    }
+  }
+
+  /** What keeps the guests from bearing the loss of another node. */
+  List<String> warnings() {
+    List<String> warnings = new ArrayList<>();
+    guests.forEach(
+        (id, node) -> {
+          if (!node.failure().isEmpty()) {
+            warnings.add(node.failure());
+          } else if (!(node.store() instanceof StoreNode store
+              && store.ready()
+              && store.health().values().stream().allMatch(ReplicaHealth::serves))) {
+            warnings.add(
+                "%s has not caught up with the guest store of %s, so restart no other node"
+                    .formatted(config.name(), nameOf(id)));
+          }
+        });
+    return warnings.stream().sorted().toList();
+  }
+
+  /** The folders of guests that have ended, and that only an operator deletes. */
+  List<String> kept() {
+    return kept;
+  }
+
+  /** The word is kept for a while, since no guest starts before the holder's own store serves. */
+  void declareGone(Address node) {
+    if (node.region().equals(config.region())) {
+      goneUntilNanos.put(node, System.nanoTime() + GONE_KEPT.toNanos());
+    }
+  }
+
+  /** The nodes of the regions that have been promoted here. */
+  Stream<TernNode> promoted() {
+    return guests.values().stream().flatMap(it -> Stream.ofNullable(it.whole()));
+  }
+
+  /** Has every guest hand over all that it holds here, and returns whether they have. */
+  boolean drain() {
+    return guests.values().stream().filter(it -> !it.drain()).toList().isEmpty();
+  }
+
+  @Override
+  public void close() {
+    started.set(true);
+    thread.close();
+    try (ExecutorService stops =
+        Executors.newThreadPerTaskExecutor(Thread.ofPlatform().factory())) {
+      guests.values().forEach(guest -> stops.execute(() -> guest.close(true)));
+    }
+  }
+
+  private String nameOf(GuestId id) {
+    return Objects.requireNonNull(topology.region(id.region())).name();
+  }
+
+  private void round(StoreNode store) {
+    try {
+      Topology now = topology;
+      Map<GuestId, Topology.Region> wanted = wanted(now);
+      for (GuestId id : List.copyOf(guests.keySet())) {
+        if (!wanted.containsKey(id)) {
+          Objects.requireNonNull(guests.remove(id)).close(false);
+        }
+      }
+      List<Address> members =
+          wanted.isEmpty() ? List.of() : store.firstGroup().orTimeout(10, TimeUnit.SECONDS).join();
+      wanted.forEach(
+          (id, of) -> {
+            GuestSettings settings = new GuestSettings(id, of, config);
+            guests
+                .computeIfAbsent(
+                    id, _ -> new GuestNode(root.resolve(id.name()), transport, startWhole))
+                .advance(
+                    settings,
+                    id.siteTerm() == of.standby().siteTerm(),
+                    settings.foundersOn(members));
+          });
+      guests.forEach(this::passOnGone);
+      if (now.version() != sweptVersion || !kept.isEmpty()) {
+        sweep(now);
+        sweptVersion = now.version();
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Could not look after the guest stores: {}", e.toString());
+    }
+  }
+
+  private void passOnGone(GuestId id, GuestNode guest) {
+    goneUntilNanos.values().removeIf(until -> System.nanoTime() - until > 0);
+    for (Address node : goneUntilNanos.keySet()) {
+      Address its = new Address(nameOf(id), node.host(), node.port(), StoreSettings.ENDPOINT);
+      if (guest.store() instanceof StoreNode store && awaitedBy(store).contains(its)) {
+        store.declareGone(its);
+      }
+    }
+  }
+
+  private static List<Address> awaitedBy(StoreNode store) {
+    return store.health().values().stream()
+        .flatMap(it -> it.awaited().stream())
+        .distinct()
+        .toList();
+  }
+
+  private Map<GuestId, Topology.Region> wanted(Topology now) {
+    Map<GuestId, Topology.Region> wanted = new HashMap<>();
+    for (Topology.Region of : now.regions()) {
+      Standby plan = of.standby();
+      GuestId promoted = GuestId.promoted(of.id(), plan);
+      // Only its own nodes tell an operator that a region has left, so they run on for a while.
+      boolean lingers =
+          of.standing() == Topology.Standing.LEFT
+              && now.latestIncarnation(of.id()) == of.id()
+              && guests.containsKey(promoted);
+      if (plan.site() == region && (!of.standing().gone() || lingers)) {
+        wanted.put(promoted, of);
+      } else if (!of.standing().gone() && (plan.region() == region || plan.spare() == region)) {
+        wanted.put(GuestId.at(region, of.id(), plan), of);
+      }
+    }
+    return wanted;
+  }
+
+  /** Deletes the copies that a later plan has given up. A topology may be older than a folder. */
+  private void sweep(Topology now) throws IOException {
+    List<String> lastCopies = new ArrayList<>();
+    for (Path folder : DurableFolders.list(root)) {
+      if (folder.toString().endsWith(".old")) {
+        DurableFolders.delete(folder);
+      } else if (GuestId.parse(folder.getFileName().toString()).orElse(null) instanceof GuestId id
+          && !guests.containsKey(id)
+          && now.region(id.region()) instanceof Topology.Region of
+          && of.standby().term() >= id.since()) {
+        if (GuestNode.hasServed(folder) && of.standing() != Topology.Standing.LEFT) {
+          lastCopies.add(folder.toString());
+        } else if (!of.standing().lost() || of.standing().succeeded()) {
+          LOG.info("Deleting {}, which {} no longer needs", folder, of.name());
+          AtomicFolders.delete(folder);
+        }
+      }
+    }
+    kept = List.copyOf(lastCopies);
+  }
+}

@@ -1,0 +1,51 @@
+package dev.tern.store.raft.adapter;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Result;
+import dev.tern.core.store.LogVector;
+import dev.tern.core.store.Shipping;
+import dev.tern.core.store.ShippingProgress;
+import dev.tern.store.raft.wire.StoreMessage;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The {@link Shipping} port, over a region's replicated groups. */
+final class RaftShipping implements Shipping {
+  private final List<GroupClient> groups;
+  private final int siteTerm;
+  private LogVector seen = LogVector.NONE;
+
+  RaftShipping(List<GroupClient> groups, int siteTerm) {
+    this.groups = groups;
+    this.siteTerm = siteTerm;
+  }
+
+  @Override
+  public int siteTerm() {
+    return siteTerm;
+  }
+
+  @Override
+  public LogVector seen() {
+    return seen;
+  }
+
+  @Override
+  public void see(LogVector vector) {
+    seen = seen.merge(vector);
+  }
+
+  /** Reads the end of the answer to a commit or to fences. */
+  void seeAnswer(Input answer) {
+    see(LogVector.read(answer));
+  }
+
+  @Override
+  public void progress(int group, LogVector stored, Consumer<Result<ShippingProgress>> done) {
+    byte[] known = stored.write(new Output(32)).toBytes();
+    groups
+        .get(group)
+        .request(StoreMessage.Action.SHIPPING_PROGRESS, known, ShippingProgress::read, done);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.tern.store.raft.machine;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.standby.LogSpan;
+import dev.tern.core.standby.ShippedEntry;
+import dev.tern.core.standby.StandbyRequest;
+import dev.tern.core.store.LogVector;
+import dev.tern.core.store.Store;
+import dev.tern.store.raft.machine.RegionRequests.Kind;
+import dev.tern.store.raft.table.Tables;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** The entries that a guest store logs, and the form in which they carry those of its region. */
+public final class StandbyEntries {
+
+  private StandbyEntries() {}
+
+  /** Answered with a {@link dev.tern.core.standby.StandbyReply}. */
+  public static void write(StandbyRequest request, Output entry) {
+    request.write(entry.writeByte(Kind.STANDBY.ordinal()));
+  }
+
+  /** Answered with a {@link FillState}. */
+  public static void write(FillStep step, Output entry) {
+    step.write(entry.writeByte(Kind.FILL.ordinal()));
+  }
+
+  /** An entry of a region's log, or null if it changes no shard. */
+  public static @Nullable ShippedEntry shipped(long index, long term, Input entry) {
+    int length = entry.remaining();
+    if (length == 0) {
+      return null;
+    }
+    int start = entry.position();
+    Kind kind = entry.readEnum(RegionRules.KINDS);
+    if (kind == Kind.STANDBY || kind == Kind.FILL) {
+      return null;
+    }
+    Output bytes =
+        new Output(Long.BYTES + length).writeLong(term).writeRaw(entry.array(), start, length);
+    return new ShippedEntry(index, needs(kind, entry), bytes.array());
+  }
+
+  /** Throws {@link Malformed} unless a guest store's group can apply the entry. */
+  public static void validate(Input entry, RegionRules rules) {
+    switch (entry.readEnum(RegionRules.KINDS)) {
+      case STANDBY -> validate(StandbyRequest.read(entry), rules);
+      case FILL -> validate(FillStep.read(entry), rules);
+      default -> throw new Malformed("a guest store takes only what is shipped");
+    }
+  }
+
+  private static void validate(StandbyRequest request, RegionRules rules) {
+    switch (request) {
+      case StandbyRequest.Ship it -> validate(it.span(), rules);
+      case StandbyRequest.Keep it -> validate(it.span(), rules);
+      case StandbyRequest.AddTail it -> validate(it.span(), rules);
+      default -> {}
+    }
+  }
+
+  private static void validate(FillStep step, RegionRules rules) {
+    if (step instanceof FillStep.Begin it && it.shards().size() != Store.SYSTEM_SHARD + 1) {
+      throw new Malformed("a fill begins with the state of every shard");
+    }
+    if (step instanceof FillStep.Advance it) {
+      validate(it.span(), rules);
+      if (it.page() instanceof FillPage page) {
+        page.rows().forEach(row -> rules.own(row.shard()));
+      }
+    }
+  }
+
+  private static void validate(LogSpan span, RegionRules rules) {
+    for (ShippedEntry shipped : span.entries()) {
+      Input entry = new Input(shipped.bytes());
+      entry.readLong();
+      boolean coldStart =
+          entry.remaining() == 1 + Long.BYTES
+              && shipped.bytes()[Long.BYTES] == Kind.COLD_START.ordinal();
+      if (!coldStart) {
+        rules.validate(entry);
+      }
+    }
+  }
+
+  static void apply(ShippedEntry shipped, Tables tables, Tables.Writer writer) throws IOException {
+    Input entry = new Input(shipped.bytes());
+    long term = entry.readLong();
+    Kind kind = entry.readEnum(RegionRules.KINDS);
+    var _ = needs(kind, entry);
+    RegionRules.changeShards(kind, term, entry, tables, writer);
+    writer.endBatch();
+  }
+
+  /** Reads what follows an entry's kind, if it bears needs. */
+  static LogVector needs(Kind kind, Input entry) {
+    return kind == Kind.COMMIT_WITH_NEEDS ? LogVector.read(entry) : LogVector.NONE;
+  }
+}

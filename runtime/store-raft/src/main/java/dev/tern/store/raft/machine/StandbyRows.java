@@ -1,0 +1,178 @@
+package dev.tern.store.raft.machine;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.standby.ShippedEntry;
+import dev.tern.core.standby.StandbyGroup;
+import dev.tern.core.standby.StandbyHeader;
+import dev.tern.core.standby.StandbyRequest;
+import dev.tern.core.store.Store;
+import dev.tern.store.raft.machine.RegionRequests.Kind;
+import dev.tern.store.raft.table.DirectTables;
+import dev.tern.store.raft.table.ShardState;
+import dev.tern.store.raft.table.Tables;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** A guest store's group, while it applies one entry of its own log. */
+final class StandbyRows implements StandbyGroup.Rows {
+  private static final byte[] HEADER = PrivateRows.key('m');
+  private static final byte[] FILL = PrivateRows.key('f');
+  private static final byte[] HELD = PrivateRows.key('h');
+  private static final int PAGE_BYTES = 1 << 20;
+
+  private final RegionRules rules;
+  private final long index;
+  private final Tables tables;
+  private final Tables.Writer writer;
+
+  /** The entries that follow {@link #pageAfter}, as far as one scan reached. */
+  private final Deque<ShippedEntry> page = new ArrayDeque<>();
+
+  private long pageAfter;
+  private StandbyHeader header;
+
+  StandbyRows(RegionRules rules, long index, Tables tables, Tables.Writer writer)
+      throws IOException {
+    if (tables instanceof DirectTables) {
+      // One entry applies many of the region's, each of which must see the writes of the last.
+      throw new IOException("a standby's log needs store.write_path = \"folded\"");
+    }
+    this.rules = rules;
+    this.index = index;
+    this.tables = tables;
+    this.writer = writer;
+    header =
+        PrivateRows.read(HEADER, tables) instanceof Input row
+            ? StandbyHeader.read(row)
+            : StandbyHeader.EMPTY;
+  }
+
+  /** Whether the shards follow another store's log. */
+  static boolean isMirror(Tables tables) throws IOException {
+    return PrivateRows.read(HEADER, tables) instanceof Input row
+        && StandbyHeader.read(row).role() != StandbyHeader.Role.PROMOTED;
+  }
+
+  /** Applies the entry, and returns its answer. */
+  byte[] take(Kind kind, Input entry) throws IOException {
+    try {
+      StandbyGroup group = new StandbyGroup(this);
+      return (kind == Kind.FILL
+              ? fill(group, FillStep.read(entry)).write(new Output())
+              : group.apply(StandbyRequest.read(entry)).write(new Output()))
+          .toBytes();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private FillState fill(StandbyGroup group, FillStep step) throws IOException {
+    FillState state =
+        PrivateRows.read(FILL, tables) instanceof Input row ? FillState.read(row) : FillState.NONE;
+    if (step instanceof FillStep.Begin begin && group.beginFill(begin.term())) {
+      for (int shard = 0; shard <= Store.SYSTEM_SHARD; shard++) {
+        writer.fence(shard, ShardState.UNFENCED);
+        writer.fence(shard, begin.shards().get(shard));
+      }
+      state = new FillState(begin.term(), begin.at(), FillPage.Place.START);
+    } else if (step instanceof FillStep.Advance advance
+        && group.filling(advance.term())
+        && state.term() == advance.term()
+        && state.at().position() == advance.span().after()) {
+      advance.span().entries().forEach(this::apply);
+      FillPage.Place next = state.next();
+      if (advance.page() instanceof FillPage rows && rows.from().isAt(next)) {
+        rows.applyTo(tables, writer);
+        next = rows.next();
+      }
+      state = new FillState(state.term(), advance.span().through(), next);
+      if (next.isEnd()) {
+        group.endFill(state.term(), state.at());
+      }
+    }
+    PrivateRows.put(FILL, state.write(new Output()), tables, writer);
+    return state;
+  }
+
+  @Override
+  public StandbyHeader header() {
+    return header;
+  }
+
+  @Override
+  public void put(StandbyHeader next) {
+    header = next;
+    PrivateRows.put(HEADER, next.write(new Output()), tables, writer);
+  }
+
+  @Override
+  public void hold(ShippedEntry entry) {
+    Output row = new Output(entry.bytes().length + 64);
+    entry.write(row);
+    PrivateRows.put(keyOf(entry.position()), row, tables, writer);
+  }
+
+  @Override
+  public @Nullable ShippedEntry heldAfter(long position) {
+    while (!page.isEmpty() && (position < pageAfter || page.getFirst().position() <= position)) {
+      page.removeFirst();
+    }
+    pageAfter = position;
+    if (page.isEmpty()) {
+      try {
+        tables
+            .scan(Store.SYSTEM_SHARD, keyOf(position + 1), keyOf(Long.MAX_VALUE), PAGE_BYTES)
+            .entries()
+            .forEach(row -> page.add(ShippedEntry.read(new Input(row.value()))));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return page.peekFirst();
+  }
+
+  /** Nearly every position has an entry, and to find out which would mean reading them all. */
+  @Override
+  public void release(long after, long through) {
+    for (long position = after + 1; position <= through; position++) {
+      SingleWrites.delete(Store.SYSTEM_SHARD, keyOf(position), tables, writer);
+    }
+  }
+
+  @Override
+  public void apply(ShippedEntry entry) {
+    try {
+      StandbyEntries.apply(entry, tables, writer);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Nothing reads the shards before another fill has ended, and its pages replace every row. */
+  @Override
+  public void clear() {
+    release(header.settled(), header.through().position());
+  }
+
+  @Override
+  public void takeOver() {
+    for (int shard = 0; shard <= Store.SYSTEM_SHARD; shard++) {
+      if (Store.groupOf(shard, rules.groups()) == rules.group()) {
+        long epoch = tables.state(shard).epoch() + StandbyGroup.EPOCHS_SKIPPED;
+        writer.fence(shard, new ShardState(epoch, 0, 0).ended());
+      }
+    }
+    // Every replica must draw the same.
+    long id = new SplittableRandom(31 * header.through().stamp() + index).nextLong() | 1;
+    ColdStartRow.write(id, tables, writer);
+  }
+
+  private static byte[] keyOf(long position) {
+    return new Output(HELD.length + Long.BYTES).writeRaw(HELD).writeLong(position).array();
+  }
+}

@@ -1,0 +1,187 @@
+package dev.tern.store.raft.standby;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Protocol;
+import dev.tern.core.port.Result;
+import dev.tern.store.raft.wire.GuestId;
+import dev.tern.store.raft.wire.ReplicaReply;
+import dev.tern.store.raft.wire.ReplicaReply.Verdict;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One loop's way to the groups of guest stores. Each entry is sent once, to the node that last took
+ * one for its group. A failure fails all that are under way there, and the next goes elsewhere.
+ */
+public final class HolderClient {
+  private static final long TICK_MS = 250;
+  private static final long LEAST_BYTES_A_MS = 2 << 10;
+
+  private record Target(GuestId guest, int holder, int group) {}
+
+  private record Sent(Route route, Consumer<Result<Input>> done) {}
+
+  private static final class Route {
+    /** The first is being tried. */
+    final SequencedSet<Address> nodes = new LinkedHashSet<>();
+
+    int owed;
+    long heardAtMs;
+    long unansweredBytes;
+  }
+
+  private final Loop loop;
+  private final Network network;
+  private final long patienceMs;
+  private final Map<Target, Route> routes = new HashMap<>();
+  private final Map<Long, Sent> sent = new LinkedHashMap<>();
+  private long nextId;
+  private boolean ticking;
+
+  /** A node that owes an answer is given up after a silence of {@code patienceMs}. */
+  HolderClient(Loop loop, Network network, long patienceMs) {
+    this.loop = loop;
+    this.network = network;
+    this.patienceMs = patienceMs;
+    network.onDisconnect(this::disconnected);
+  }
+
+  /** For a loop that does nothing else with the STANDBY protocol, which this takes over. */
+  public static HolderClient on(Loop loop, Network network, long patienceMs) {
+    HolderClient client = new HolderClient(loop, network, patienceMs);
+    network.listen(
+        Protocol.STANDBY,
+        (_, message) -> {
+          if (HolderMessage.read(message) instanceof HolderMessage.Logged answer) {
+            client.receive(answer);
+          }
+        });
+    return client;
+  }
+
+  /** The way to the holders that a topology names for a region. */
+  public HolderLink link(Supplier<Topology> topology, int region) {
+    return new HolderLink(this, topology, region, topology.get().standby(region));
+  }
+
+  /** The nodes of a holder to which it sends at present. */
+  public List<Address> nodesInUse(int holder) {
+    return routes.entrySet().stream()
+        .filter(it -> it.getKey().holder() == holder)
+        .flatMap(it -> it.getValue().nodes.stream().limit(1))
+        .toList();
+  }
+
+  void send(
+      GuestId guest,
+      Topology.Region holder,
+      int group,
+      Consumer<Output> entry,
+      Consumer<Result<Input>> done) {
+    Route route = routes.computeIfAbsent(new Target(guest, holder.id(), group), _ -> new Route());
+    if (route.nodes.isEmpty()) {
+      holder.seeds().forEach(seed -> route.nodes.add(seed.withEndpoint(StandbyAgent.ENDPOINT)));
+    }
+    long id = nextId++;
+    Consumer<Output> counted =
+        out -> {
+          int before = out.size();
+          entry.accept(out);
+          route.unansweredBytes = Math.max(route.unansweredBytes, out.size() - before);
+        };
+    if (route.nodes.isEmpty()
+        || !network
+            .peer(route.nodes.getFirst())
+            .send(new HolderMessage.ToLog(id, guest, group, counted))) {
+      if (route.owed == 0) {
+        giveUp(route, "");
+      }
+      loop.execute(() -> done.accept(new Result.Failed<>("no connection takes the request")));
+      return;
+    }
+    if (route.owed++ == 0) {
+      route.heardAtMs = loop.millis();
+    }
+    sent.put(id, new Sent(route, done));
+    keepTicking();
+  }
+
+  void receive(HolderMessage.Logged answer) {
+    ReplicaReply reply = answer.reply();
+    if (!(sent.get(reply.id()) instanceof Sent(Route route, Consumer<Result<Input>> done))) {
+      return;
+    }
+    if (reply.verdict() == Verdict.ELSEWHERE) {
+      giveUp(route, reply.reason());
+      List<Address> others =
+          answer.others().stream().map(it -> it.withEndpoint(StandbyAgent.ENDPOINT)).toList();
+      // A lone node is the leader. Several go last, so that none is passed over for ever.
+      others.forEach(others.size() == 1 ? route.nodes::addFirst : route.nodes::add);
+      return;
+    }
+    sent.remove(reply.id());
+    route.heardAtMs = loop.millis();
+    if (--route.owed == 0) {
+      route.unansweredBytes = 0;
+    }
+    done.accept(
+        reply.verdict() == Verdict.DONE
+            ? new Result.Ok<>(new Input(reply.body()))
+            : new Result.Failed<>(reply.reason(), reply.verdict() == Verdict.NEVER));
+  }
+
+  private void keepTicking() {
+    if (!ticking && !sent.isEmpty()) {
+      ticking = true;
+      loop.scheduleMs(TICK_MS, this::tick);
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    for (Route route : routes.values()) {
+      if (route.owed > 0
+          && loop.millis() - route.heardAtMs
+              > patienceMs + route.unansweredBytes / LEAST_BYTES_A_MS) {
+        giveUp(route, "it is silent");
+      }
+    }
+    keepTicking();
+  }
+
+  private void disconnected(Address node) {
+    for (Route route : routes.values()) {
+      if (route.owed > 0 && route.nodes.getFirst().equals(node)) {
+        giveUp(route, "the connection failed");
+      }
+    }
+  }
+
+  private void giveUp(Route route, String why) {
+    if (route.nodes.isEmpty()) {
+      return;
+    }
+    Result<Input> failure = new Result.Failed<>(route.nodes.removeFirst().node() + ": " + why);
+    route.owed = 0;
+    route.unansweredBytes = 0;
+    for (Iterator<Sent> all = sent.values().iterator(); all.hasNext(); ) {
+      Sent request = all.next();
+      if (request.route().equals(route)) {
+        all.remove();
+        loop.execute(() -> request.done().accept(failure));
+      }
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.tern.store.raft.standby;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.directory.Standby;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Result;
+import dev.tern.core.standby.StandbyLink;
+import dev.tern.core.standby.StandbyReply;
+import dev.tern.core.standby.StandbyRequest;
+import dev.tern.store.raft.adapter.GroupClient;
+import dev.tern.store.raft.machine.FillState;
+import dev.tern.store.raft.machine.FillStep;
+import dev.tern.store.raft.machine.StandbyEntries;
+import dev.tern.store.raft.wire.GuestId;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The way to a region's standby and spare, under one plan.
+ *
+ * @param topology the latest, for the holders' seeds
+ */
+public record HolderLink(HolderClient client, Supplier<Topology> topology, int region, Standby plan)
+    implements StandbyLink {
+  @Override
+  public void request(
+      int holder, int group, StandbyRequest request, Consumer<Result<StandbyReply>> done) {
+    send(holder, group, out -> StandbyEntries.write(request, out), StandbyReply::read, done);
+  }
+
+  void fill(int holder, int group, FillStep step, Consumer<Result<FillState>> done) {
+    send(holder, group, out -> StandbyEntries.write(step, out), FillState::read, done);
+  }
+
+  private <T> void send(
+      int holder,
+      int group,
+      Consumer<Output> entry,
+      Function<Input, T> reader,
+      Consumer<Result<T>> done) {
+    client.send(
+        GuestId.at(holder, region, plan),
+        Objects.requireNonNull(topology.get().region(holder)),
+        group,
+        entry,
+        result -> done.accept(GroupClient.decode(result, reader)));
+  }
+}

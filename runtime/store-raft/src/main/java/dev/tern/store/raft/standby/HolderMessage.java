@@ -1,0 +1,71 @@
+package dev.tern.store.raft.standby;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Message;
+import dev.tern.core.port.Protocol;
+import dev.tern.store.raft.wire.GuestId;
+import dev.tern.store.raft.wire.ReplicaReply;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What the nodes' standby loops say to each other. Each starts with a tag. */
+sealed interface HolderMessage extends Message {
+  @Override
+  default Protocol protocol() {
+    return Protocol.STANDBY;
+  }
+
+  static HolderMessage read(Input in) {
+    int tag = in.readByte();
+    return switch (tag) {
+      case ToLog.TAG ->
+          new Arrived(
+              in.readVarLong(), GuestId.read(in), in.readVarInt(), in.readRaw(in.remaining()));
+      case Logged.TAG -> new Logged(ReplicaReply.read(in), in.readList(Address::read));
+      case KeepLog.TAG -> new KeepLog(in.readVarInt(), in.readVarLong());
+      default -> throw new Malformed("no standby message is numbered " + tag);
+    };
+  }
+
+  /** An entry for a group of a guest store. It is large, so it is written only into the frame. */
+  record ToLog(long id, GuestId guest, int group, Consumer<Output> entry) implements HolderMessage {
+    static final int TAG = 0;
+
+    @Override
+    public void write(Output out) {
+      entry.accept(guest.write(out.writeByte(TAG).writeVarLong(id)).writeVarLong(group));
+    }
+  }
+
+  /** A {@link ToLog}, as it is read. */
+  record Arrived(long id, GuestId guest, int group, byte[] entry) implements HolderMessage {
+    @Override
+    public void write(Output out) {
+      new ToLog(id, guest, group, to -> to.writeRaw(entry)).write(out);
+    }
+  }
+
+  /** The answer, and if this is not the node to ask, some that may be. */
+  record Logged(ReplicaReply reply, List<Address> others) implements HolderMessage {
+    static final int TAG = 1;
+
+    @Override
+    public void write(Output out) {
+      reply.write(out.writeByte(TAG));
+      out.writeList(others, Address::write);
+    }
+  }
+
+  /** From a leader to its followers, any of which may have to go on shipping from this index. */
+  record KeepLog(int group, long fromIndex) implements HolderMessage {
+    static final int TAG = 2;
+
+    @Override
+    public void write(Output out) {
+      out.writeByte(TAG).writeVarLong(group).writeVarLong(fromIndex);
+    }
+  }
+}

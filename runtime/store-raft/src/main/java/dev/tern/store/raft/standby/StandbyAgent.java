@@ -1,0 +1,200 @@
+package dev.tern.store.raft.standby;
+
+import dev.tern.api.spi.Input;
+import dev.tern.core.directory.Standby;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
+import dev.tern.core.port.Protocol;
+import dev.tern.core.standby.Shipper;
+import dev.tern.core.store.LogVector;
+import dev.tern.core.store.ShippingProgress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's standby loop. It runs a {@link Shipper} for each group that the node leads, and takes in
+ * what other regions ship. Its methods may be called from any thread.
+ */
+public final class StandbyAgent implements AutoCloseable {
+  public static final int ENDPOINT = 1100;
+
+  private static final long PATIENCE_MS = 2500;
+  private static final long ROUND_MS = 1000;
+
+  /** With the shipper's own wait, it makes about 50 spans a second, each a round of the guest's. */
+  private static final long GATHER_MS = 10;
+
+  private record Shipment(LedGroup group, long term, LeadersLog log, Shipper shipper) {
+    void close() {
+      shipper.close();
+      log.close();
+    }
+  }
+
+  private final Loop loop;
+  private final Network network;
+  private final GuestDesk desk;
+  private final HolderClient holders;
+  private final ExecutorService reader =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("tern-standby-fill").daemon().factory());
+  private final Map<Integer, Shipment> shipments = new TreeMap<>();
+  private final Map<Integer, Long> keepFrom = new ConcurrentHashMap<>();
+  private final AtomicBoolean gathering = new AtomicBoolean();
+  private List<LedGroup> led = List.of();
+  private Topology topology = Topology.EMPTY;
+  private int region;
+  private volatile Standby plan = Standby.NEVER;
+  private volatile Map<Integer, ShippingProgress> progress = Map.of();
+  private volatile Runnable onPlan = () -> {};
+
+  /** Takes over the STANDBY protocol of the loop, which is that of {@link #ENDPOINT}. */
+  public StandbyAgent(Loop loop, Network network, GuestDesk desk) {
+    this.loop = loop;
+    this.network = network;
+    this.desk = desk;
+    holders = new HolderClient(loop, network, PATIENCE_MS);
+    network.listen(Protocol.STANDBY, this::receive);
+    loop.execute(this::round);
+  }
+
+  /**
+   * Gives it the latest topology.
+   *
+   * @param own this node's region
+   * @param siteTerm that of this node's disks. An old site ships nothing.
+   */
+  public void follow(Topology latest, int own, int siteTerm) {
+    loop.execute(
+        () -> {
+          topology = latest;
+          region = own;
+          plan = latest.standby(own).siteTerm() == siteTerm ? latest.standby(own) : Standby.NEVER;
+          renew();
+          onPlan.run();
+        });
+  }
+
+  /** The plan for this node's region. */
+  public Standby plan() {
+    return plan;
+  }
+
+  /** Sets who hears that the plan may have changed. */
+  public void onPlan(Runnable listener) {
+    onPlan = listener;
+  }
+
+  /** Says which groups this node leads. */
+  public void lead(List<LedGroup> groups) {
+    loop.execute(
+        () -> {
+          led = groups;
+          renew();
+        });
+  }
+
+  /** Says that a log has grown. */
+  public void grew() {
+    if (plan.region() != 0 && gathering.compareAndSet(false, true)) {
+      loop.scheduleMs(
+          GATHER_MS,
+          () -> {
+            gathering.set(false);
+            shipments.values().forEach(it -> it.shipper().grew());
+          });
+    }
+  }
+
+  /**
+   * As {@link Shipper#progress}. The answer is null if the group is not being shipped from here.
+   */
+  public void progress(int group, LogVector known, Consumer<@Nullable ShippingProgress> answer) {
+    loop.execute(
+        () -> {
+          if (shipments.get(group) instanceof Shipment it) {
+            it.shipper().progress(known, answer);
+          } else {
+            answer.accept(null);
+          }
+        });
+  }
+
+  /** Of each group that this node leads, as of a second ago. */
+  public Map<Integer, ShippingProgress> progress() {
+    return progress;
+  }
+
+  /** The first entry of a group that its standby may still need. */
+  public long neededFrom(int group) {
+    return plan.region() == 0 ? Long.MAX_VALUE : keepFrom.getOrDefault(group, 0L);
+  }
+
+  /** Call it once the loop has ended. */
+  @Override
+  public void close() {
+    reader.shutdown();
+  }
+
+  private void renew() {
+    Map<Integer, Shipment> former = new HashMap<>(shipments);
+    shipments.clear();
+    for (LedGroup group : plan.phase() == Standby.Phase.OFF ? List.<LedGroup>of() : led) {
+      if (former.get(group.group()) instanceof Shipment it
+          && it.term() == plan.term()
+          && it.group().log().term() == group.log().term()
+          && it.group().machine().equals(group.machine())) {
+        shipments.put(group.group(), it);
+        former.remove(group.group());
+      } else {
+        HolderLink link = holders.link(() -> topology, region);
+        LeadersLog log = new LeadersLog(loop, group, link, reader);
+        Shipper shipper = new Shipper(loop, group.group(), plan, log, link);
+        shipments.put(group.group(), new Shipment(group, plan.term(), log, shipper));
+      }
+    }
+    former.values().forEach(Shipment::close);
+  }
+
+  private void round() {
+    loop.scheduleMs(ROUND_MS, this::round);
+    Map<Integer, ShippingProgress> latest = new TreeMap<>();
+    for (LedGroup group : led) {
+      if (shipments.get(group.group()) instanceof Shipment it) {
+        latest.put(group.group(), it.shipper().progress());
+        long needed = Math.max(it.log().neededByFill(), it.shipper().neededAfter());
+        if (needed > 0) {
+          HolderMessage keep = new HolderMessage.KeepLog(group.group(), needed);
+          group.members().forEach(member -> network.peer(member.withEndpoint(ENDPOINT)).send(keep));
+        }
+      }
+    }
+    progress = latest;
+  }
+
+  private void receive(Peer from, Input message) {
+    switch (HolderMessage.read(message)) {
+      case HolderMessage.Arrived it ->
+          desk.log(
+              it.guest(),
+              it.group(),
+              it.id(),
+              it.entry(),
+              (reply, others) ->
+                  loop.execute(() -> from.send(new HolderMessage.Logged(reply, others))));
+      case HolderMessage.Logged it -> holders.receive(it);
+      case HolderMessage.KeepLog it -> keepFrom.put(it.group(), it.fromIndex());
+      case HolderMessage.ToLog _ -> {} // It is read as Arrived.
+    }
+  }
+}

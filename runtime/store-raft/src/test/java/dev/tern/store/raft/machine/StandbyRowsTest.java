@@ -1,0 +1,233 @@
+package dev.tern.store.raft.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
+import dev.tern.core.standby.LogPoint;
+import dev.tern.core.standby.LogSpan;
+import dev.tern.core.standby.ShippedEntry;
+import dev.tern.core.standby.StandbyGroup;
+import dev.tern.core.standby.StandbyHeader;
+import dev.tern.core.standby.StandbyHeader.Role;
+import dev.tern.core.standby.StandbyReply;
+import dev.tern.core.standby.StandbyRequest;
+import dev.tern.core.store.LogVector;
+import dev.tern.core.store.Store;
+import dev.tern.store.raft.table.BlockCache;
+import dev.tern.store.raft.table.BufferedTables;
+import dev.tern.store.raft.table.Compaction;
+import dev.tern.store.raft.table.ShardState;
+import dev.tern.testkit.contract.Batch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A guest store's group, fed from the log of a real machine. */
+class StandbyRowsTest {
+  private static final RegionRules RULES = new RegionRules(0, 2);
+  private static final List<Integer> SHARDS = List.of(0, 1, 7, 300, Store.SYSTEM_SHARD);
+
+  @TempDir Path folder;
+  private final List<AutoCloseable> opened = new ArrayList<>();
+  private final Random random = new Random(1);
+  private BlockCache cache;
+  private TableMachine guest;
+
+  /** A region's group, which makes random entries. */
+  private final class Source {
+    final TableMachine machine = open();
+
+    Source(int fences) throws IOException {
+      for (int i = 0; i < fences; i++) {
+        Output entry = RegionRequests.fences();
+        SHARDS.forEach(shard -> RegionRequests.addFence(entry, shard, 5));
+        log(entry.toBytes());
+      }
+    }
+
+    LogPoint end() {
+      return new LogPoint(machine.appliedIndex(), 1);
+    }
+
+    LogSpan grow(int entries, LogVector needs) throws IOException {
+      long after = machine.appliedIndex();
+      List<ShippedEntry> logged = new ArrayList<>();
+      for (int i = 0; i < entries; i++) {
+        int shard = SHARDS.get(random.nextInt(SHARDS.size()));
+        ShardState state = statesOf(machine).get(shard);
+        Batch batch = new Batch(shard, state.epoch(), state.sequence() + 1);
+        String key = (random.nextBoolean() ? "a" : "z") + random.nextInt(40);
+        String value = (i + ".").repeat(random.nextInt(3000));
+        switch (random.nextInt(6)) {
+          case 0 -> batch.delete(key);
+          case 1 -> batch.put(key, value);
+          case 2 -> batch.put("s", value);
+          case 3 -> batch.putStaged(key, "head");
+          default -> batch.append(key, value);
+        }
+        logged.add(log(RegionRequests.commit(Batch.commitOf(batch), needs)));
+      }
+      return new LogSpan(after, end(), logged);
+    }
+
+    private ShippedEntry log(byte[] entry) throws IOException {
+      apply(machine, entry);
+      return Objects.requireNonNull(
+          StandbyEntries.shipped(machine.appliedIndex(), 1, new Input(entry)));
+    }
+  }
+
+  @BeforeEach
+  void openGuest() throws IOException {
+    cache = new BlockCache(1 << 20, folder);
+    opened.add(cache);
+    guest = open();
+  }
+
+  @AfterEach
+  void close() throws Exception {
+    for (AutoCloseable it : opened.reversed()) {
+      it.close();
+    }
+  }
+
+  @Test
+  void aFillUnderWritesEndsWithTheSameShards() throws IOException {
+    Source source = new Source(1);
+    source.grow(1500, LogVector.NONE);
+
+    assertThat(fill(source, 1)).as("pages").isGreaterThan(SHARDS.size());
+
+    assertSameRows(source.machine);
+    assertThat(statesOf(guest)).isEqualTo(statesOf(source.machine));
+  }
+
+  @Test
+  void aSecondFillLeavesNothingOfTheFirstEvenFromAStoreThatWentBack() throws IOException {
+    Source first = new Source(3);
+    first.grow(1000, LogVector.NONE);
+    fill(first, 1);
+    Source second = new Source(1);
+    second.grow(100, LogVector.NONE);
+
+    fill(second, 2);
+
+    assertSameRows(second.machine);
+  }
+
+  @Test
+  void aColdStartOfTheGuestStoreEndsNoneOfTheRegionsEpochs() throws IOException {
+    Source source = new Source(1);
+    fill(source, 1);
+
+    apply(guest, guest.coldStart(77));
+    ask(new StandbyRequest.Ship(LogVector.startOf(1), source.grow(50, LogVector.startOf(1))));
+
+    assertSameRows(source.machine);
+  }
+
+  @Test
+  void aPromotionAppliesWhatWasHeldOnlyAsFarAsItsNeedsAreMet() throws IOException {
+    Source source = new Source(1);
+    fill(source, 1);
+    LogVector start = LogVector.startOf(1);
+    ask(new StandbyRequest.Ship(start, source.grow(600, start.raised(1, 10))));
+    Map<String, String> inTheCut = rowsOf(source.machine);
+    ask(new StandbyRequest.Ship(start, source.grow(50, start.raised(1, 11))));
+
+    ask(new StandbyRequest.Seal());
+    StandbyHeader header = ask(new StandbyRequest.TakeOver(start.raised(1, 10)));
+
+    assertThat(header.role()).isEqualTo(Role.PROMOTED);
+    assertThat(rowsOf(guest).equals(inTheCut)).as("the rows are those of the cut").isTrue();
+    assertThat(statesOf(guest).getFirst())
+        .isEqualTo(new ShardState(1 + StandbyGroup.EPOCHS_SKIPPED, 0, 0).ended());
+  }
+
+  @Test
+  void aRegionsGroupAndAGuestsRefuseEachOthersEntries() {
+    Output seal = new Output();
+    StandbyEntries.write(new StandbyRequest.Seal(), seal);
+
+    assertThatThrownBy(() -> RULES.validate(new Input(seal.toBytes())))
+        .isInstanceOf(Malformed.class);
+    assertThatThrownBy(() -> toGuest(RegionRequests.fences())).isInstanceOf(Malformed.class);
+  }
+
+  /** Each step is sent twice, and the log grows between the pages. Returns how many there were. */
+  private int fill(Source source, long term) throws IOException {
+    FillState state = take(new FillStep.Begin(term, source.end(), statesOf(source.machine)));
+    int pages = 0;
+    for (; !state.next().isEnd(); pages++) {
+      LogSpan span = source.grow(15, LogVector.NONE);
+      FillStep step = new FillStep.Advance(term, span, FillPage.of(source.machine, state.next()));
+      take(step);
+      state = take(step);
+    }
+    assertThat(ask(new StandbyRequest.Ask()).role()).isEqualTo(Role.STANDBY);
+    return pages;
+  }
+
+  private FillState take(FillStep step) throws IOException {
+    Output entry = new Output();
+    StandbyEntries.write(step, entry);
+    return FillState.read(toGuest(entry));
+  }
+
+  private StandbyHeader ask(StandbyRequest request) throws IOException {
+    Output entry = new Output();
+    StandbyEntries.write(request, entry);
+    return StandbyReply.read(toGuest(entry)).header();
+  }
+
+  private Input toGuest(Output entry) throws IOException {
+    StandbyEntries.validate(new Input(entry.toBytes()), RULES);
+    return apply(guest, entry.toBytes());
+  }
+
+  private static Input apply(TableMachine machine, byte[] entry) throws IOException {
+    return new Input(machine.apply(machine.appliedIndex() + 1, 1, new Input(entry)));
+  }
+
+  /** They are too large to print. */
+  private void assertSameRows(TableMachine source) throws IOException {
+    assertThat(rowsOf(guest).keySet()).isNotEmpty().isEqualTo(rowsOf(source).keySet());
+    assertThat(rowsOf(guest).equals(rowsOf(source))).as("the values are the same").isTrue();
+  }
+
+  private static Map<String, String> rowsOf(TableMachine machine) throws IOException {
+    Map<String, String> rows = new TreeMap<>();
+    for (int shard : SHARDS) {
+      machine
+          .entries(shard)
+          .forEach(it -> rows.put(shard + "/" + Batch.text(it.key()), Batch.text(it.value())));
+    }
+    return rows;
+  }
+
+  private static List<ShardState> statesOf(TableMachine machine) throws IOException {
+    return FillStep.Start.of(machine).shards();
+  }
+
+  private TableMachine open() throws IOException {
+    TableMachine machine =
+        new TableMachine(
+            folder.resolve("machine-" + opened.size()),
+            RULES,
+            it -> new BufferedTables(it, cache, 4 << 20, Compaction.LEVELED));
+    opened.add(machine);
+    return machine;
+  }
+}
