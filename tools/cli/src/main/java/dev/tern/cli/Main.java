@@ -6,7 +6,9 @@ import dev.tern.cli.demo.DemoCommand;
 import dev.tern.cli.project.NewCommand;
 import dev.tern.cli.recovery.BackupCommand;
 import dev.tern.cli.recovery.LoseCommand;
+import dev.tern.cli.recovery.PromoteCommand;
 import dev.tern.cli.recovery.RestoreCommand;
+import dev.tern.cli.recovery.StandbyCommand;
 import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.RecoveryFailed;
 import dev.tern.server.config.BadConfig;
@@ -43,6 +45,8 @@ import picocli.CommandLine.ScopeType;
       UpgradeCommand.class,
       MigrateCommand.class,
       BackupCommand.class,
+      StandbyCommand.class,
+      PromoteCommand.class,
       LoseCommand.class,
       RestoreCommand.class,
       RestoreActorCommand.class,

@@ -85,7 +85,9 @@ final class StatusCommand implements Callable<Integer> {
   /** Completes the commands that a problem names, so that they can be pasted. */
   private String withPlace(String line) {
     String place = where.dir == null ? " --url " + where.url : " --dir " + where.dir;
-    return line.replace("tern gone ", "tern gone" + place + " ");
+    String entrance = where.dir == null ? " --config FILE" : place;
+    return line.replace("tern gone ", "tern gone" + place + " ")
+        .replace("tern standby on", "tern standby" + entrance + " on");
   }
 
   static byte[] fetch(NodeHttp http, String path) throws InterruptedException {

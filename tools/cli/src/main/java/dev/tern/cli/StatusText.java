@@ -1,6 +1,7 @@
 package dev.tern.cli;
 
 import dev.tern.server.sight.ClusterOverview;
+import dev.tern.server.sight.StandbySummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +23,11 @@ final class StatusText {
             .toList();
     List<String> lines = new ArrayList<>(align(rows));
     lines.add("");
+    List<String> standbys = StandbySummary.describe(overview.regions());
+    if (!standbys.isEmpty()) {
+      lines.addAll(standbys);
+      lines.add("");
+    }
     overview
         .problems()
         .forEach(

@@ -71,6 +71,12 @@ final class UpCommand extends ClusterCommand implements Runnable {
   @Nullable Integer loops;
 
   @Option(
+      names = "--groups",
+      paramLabel = "N",
+      description = "Store groups in each region (default: 1).")
+  @Nullable Integer groups;
+
+  @Option(
       names = "--heap-mib",
       paramLabel = "MIB",
       description = "The heap of each node (default: by the memory here).")
@@ -83,6 +89,12 @@ final class UpCommand extends ClusterCommand implements Runnable {
       names = "--fault-shim",
       description = "Allow faults of power, disk, clock and isolation. Needs Linux and gcc.")
   boolean faultShim;
+
+  @Option(
+      names = "--standby",
+      negatable = true,
+      description = "Keep a standby of each region in another, for 'tern promote'.")
+  @Nullable Boolean standby;
 
   @Mixin SecureOptions security = new SecureOptions();
 
@@ -219,6 +231,12 @@ final class UpCommand extends ClusterCommand implements Runnable {
     }
     if (!origins.isEmpty()) {
       settings.put("network.allowed_origins", origins);
+    }
+    if (groups != null) {
+      settings.put("store.groups", groups);
+    }
+    if (standby != null) {
+      settings.put("standby.at_founding", standby);
     }
     if (postgresUrl != null) {
       settings.put("store.postgres_url", postgresUrl);

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where everything lies in a cluster's folder, and the one way to change its ledger. */
@@ -78,6 +79,21 @@ record ClusterFolder(Path root) {
         : null;
   }
 
+  private LocalNode describe(ClusterState ledger, ClusterState.GuestSeat guest) {
+    LocalNode machine = describe(ledger, ledger.seat(guest.machine()));
+    return new LocalNode(
+        guest.name(),
+        guest.region(),
+        machine.zone(),
+        machine.port(),
+        ledger.ports().httpOf(guest.ordinal()),
+        machine.dataDir(),
+        machine.log(),
+        machine.pid(),
+        machine.state(),
+        machine.credentials());
+  }
+
   LocalNode describe(ClusterState ledger, Seat seat) {
     Ports ports = ledger.ports();
     return new LocalNode(
@@ -91,6 +107,13 @@ record ClusterFolder(Path root) {
         seat.process.pid(),
         seat.state(),
         credentials(ledger));
+  }
+
+  /** Every node of every region. A promoted one's have the process and the disk of another. */
+  Stream<LocalNode> describeAll(ClusterState ledger) {
+    return Stream.concat(
+        ledger.seats.stream().map(it -> describe(ledger, it)),
+        ledger.servingGuests().map(it -> describe(ledger, it)));
   }
 
   /** Needs no lock, since the file is only ever replaced whole. */
@@ -148,8 +171,8 @@ record ClusterFolder(Path root) {
   private ListedRegion list(ClusterState ledger, String region) {
     return new ListedRegion(
         region,
-        ledger.seatsOf(region).stream()
-            .map(seat -> describe(ledger, seat))
+        describeAll(ledger)
+            .filter(node -> node.region().equals(region))
             .map(
                 node ->
                     new ListedNode(

@@ -142,6 +142,12 @@ public final class ClusterResizer {
     ledger.lost.remove(region);
     ledger.unfounded.remove(region);
     ledger.departed.add(region);
+    ledger.sites.remove(region);
+    List<Seat> retired = ledger.retired.stream().filter(it -> it.region.equals(region)).toList();
+    if (!retired.isEmpty()) {
+      keepAside(ledger, retired);
+      remove(ledger, retired);
+    }
     remove(ledger, seats);
   }
 
@@ -182,6 +188,7 @@ public final class ClusterResizer {
         folder.changeAndGet(
             ledger -> {
               ledger.requireUp();
+              ledger.requireOwnMachines(region);
               Seat seat = ledger.addNode(region);
               provision(ledger, seat);
               // A group may wait to move onto a node until its members' store.seeds name it.
@@ -197,6 +204,7 @@ public final class ClusterResizer {
    * Has the node hand over its shards and replicas, and only then stops it and deletes its disk.
    */
   public void drainNode(String node, Consumer<String> progress) {
+    folder.read().requireOwnMachines(cluster.node(node).region());
     if (cluster.nodes(cluster.node(node).region()).size() == 1) {
       throw new LocalClusterException(
           node + " is the last node of its region. Use 'tern region leave' instead.");
@@ -239,6 +247,8 @@ public final class ClusterResizer {
   private void remove(ClusterState ledger, List<Seat> seats) {
     launcher.kill(ledger, seats);
     ledger.seats.removeAll(seats);
+    ledger.retired.removeAll(seats);
+    ledger.guests.removeIf(guest -> seats.stream().anyMatch(it -> it.name.equals(guest.machine())));
     folder.save(ledger);
     seats.forEach(seat -> FileTrees.delete(folder.data(seat)));
   }

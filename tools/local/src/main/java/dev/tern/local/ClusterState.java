@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.tern.server.config.NodeConfig;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -54,6 +55,15 @@ final class ClusterState {
    */
   record Founding(List<Seat> founders, List<Seat> directory, boolean joined) {}
 
+  /**
+   * It shares the process of the seat named {@code machine}, and its ordinal picks its HTTP port.
+   */
+  record GuestSeat(String region, String machine, int ordinal) {
+    String name() {
+      return NodeConfig.guestName(region, machine);
+    }
+  }
+
   record Severed(Route route, long sinceEpochMs, long flapMs, boolean noDetour) {}
 
   record Degraded(Route route, Degradation degradation) {}
@@ -81,6 +91,15 @@ final class ClusterState {
   /** The regions that were declared lost, and whose nodes are kept for their disks. */
   final Set<String> lost = new TreeSet<>();
 
+  /** For each promoted region, the region on whose machines it runs. */
+  final Map<String, String> sites = new TreeMap<>();
+
+  /** The nodes that promoted regions had before. They are kept for their disks. */
+  final List<Seat> retired = new ArrayList<>();
+
+  /** The nodes that regions have, or would have if promoted, on the machines of others. */
+  final List<GuestSeat> guests = new ArrayList<>();
+
   final Set<String> departed = new TreeSet<>();
   final List<Severed> cuts = new ArrayList<>();
   final List<Degraded> degraded = new ArrayList<>();
@@ -104,7 +123,40 @@ final class ClusterState {
   }
 
   List<String> regions() {
-    return seats.stream().map(seat -> seat.region).distinct().toList();
+    return Stream.concat(seats.stream().map(seat -> seat.region), sites.keySet().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Those that are retired too. */
+  Stream<Seat> machines() {
+    return Stream.concat(seats.stream(), retired.stream());
+  }
+
+  /** The nodes of promoted regions. */
+  Stream<GuestSeat> servingGuests() {
+    return guests.stream().filter(it -> seat(it.machine()).region.equals(sites.get(it.region())));
+  }
+
+  void reserveGuestPort(String region, Seat machine) {
+    if (guests.stream()
+        .noneMatch(it -> it.region().equals(region) && it.machine().equals(machine.name))) {
+      guests.add(new GuestSeat(region, machine.name, nextOrdinal++));
+    }
+  }
+
+  /** The link that carries a route, since a promoted region is where its site is. */
+  Route linkOf(Route route) {
+    return new Route(
+        sites.getOrDefault(route.from(), route.from()), sites.getOrDefault(route.to(), route.to()));
+  }
+
+  void requireOwnMachines(String region) {
+    if (sites.get(region) instanceof String site) {
+      throw new LocalClusterException(
+          "%s runs on the machines of %s, so add or drain nodes there. To give it its own again, have it leave and join anew."
+              .formatted(region, site));
+    }
   }
 
   List<Seat> seatsOf(String region) {
@@ -126,13 +178,23 @@ final class ClusterState {
     }
   }
 
+  /** For the node of a promoted region, it is the one whose process that shares. */
   Seat seat(String name) {
+    String machine =
+        guests.stream()
+            .filter(it -> it.name().equals(name))
+            .map(GuestSeat::machine)
+            .findAny()
+            .orElse(name);
     List<String> names = seats.stream().map(seat -> seat.name).toList();
-    if (!names.contains(name)) {
-      throw new LocalClusterException(
-          "There is no node '%s'. The nodes are: %s.".formatted(name, String.join(", ", names)));
-    }
-    return seats.get(names.indexOf(name));
+    return machines()
+        .filter(it -> it.name.equals(machine))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new LocalClusterException(
+                    "There is no node '%s'. The nodes are: %s."
+                        .formatted(name, String.join(", ", names))));
   }
 
   Founding founding(String region) {
@@ -171,7 +233,11 @@ final class ClusterState {
             .mapToInt(seat -> Integer.parseInt(seat.name.substring(region.length() + 1)))
             .max()
             .orElseThrow();
-    return add(region, highest + 1);
+    Seat added = add(region, highest + 1);
+    sites.keySet().stream()
+        .filter(it -> region.equals(sites.get(it)))
+        .forEach(it -> reserveGuestPort(it, added));
+    return added;
   }
 
   private Seat add(String region, int number) {
@@ -181,7 +247,7 @@ final class ClusterState {
   }
 
   List<OsProcess> processes() {
-    var all = new ArrayList<>(seats.stream().map(seat -> seat.process).toList());
+    var all = new ArrayList<>(machines().map(seat -> seat.process).toList());
     all.add(emulator);
     return all;
   }

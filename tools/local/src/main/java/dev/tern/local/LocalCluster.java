@@ -2,6 +2,7 @@ package dev.tern.local;
 
 import dev.tern.core.port.Address;
 import dev.tern.local.ClusterState.Seat;
+import dev.tern.server.config.StandbyConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster {
   private static final Duration STOP_LIMIT = Duration.ofSeconds(60);
+  private static final Duration STANDBYS_LIMIT = Duration.ofSeconds(60);
   private static final Duration CATCH_UP_LIMIT = Duration.ofSeconds(20);
 
   /**
@@ -98,6 +100,16 @@ public final class LocalCluster {
         });
     foundNewRegions(regions());
     awaitServing();
+    Map<String, Object> settings = spec().settings();
+    if (settings
+            .getOrDefault("standby.at_founding", StandbyConfig.isUsualFor(regions().size()))
+            .equals(true)
+        && !settings.containsKey("store.postgres_url")
+        && regions().size() > 1) {
+      // A large one takes longer, and the cluster serves meanwhile.
+      Polling.until(
+          STANDBYS_LIMIT, new NodeAdmin(node(expectedToRun().getFirst()))::seesStandbysSettled);
+    }
   }
 
   /**
@@ -283,18 +295,22 @@ public final class LocalCluster {
   }
 
   private List<LocalNode> describeNodes() {
-    ClusterState ledger = folder.read();
-    return ledger.seats.stream().map(seat -> folder.describe(ledger, seat)).toList();
+    return folder.describeAll(folder.read()).toList();
   }
 
   public List<LocalNode> nodes(String region) {
     ClusterState ledger = folder.read();
-    return ledger.seatsOf(region).stream().map(seat -> folder.describe(ledger, seat)).toList();
+    ledger.requireRegion(region);
+    return folder.describeAll(ledger).filter(node -> node.region().equals(region)).toList();
   }
 
   public LocalNode node(String name) {
     ClusterState ledger = folder.read();
-    return folder.describe(ledger, ledger.seat(name));
+    return folder
+        .describeAll(ledger)
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseGet(() -> folder.describe(ledger, ledger.seat(name)));
   }
 
   /** The nodes that should be running, and are not. */
@@ -327,6 +343,10 @@ public final class LocalCluster {
 
   public LocalLinks links() {
     return links;
+  }
+
+  public LocalPromotions promotions() {
+    return new LocalPromotions(this, folder);
   }
 
   public Rollout rollout() {

@@ -131,15 +131,19 @@ public final class LocalLinks {
 
   private static LinkPlan plan(ClusterState ledger, Route route) {
     ClusterSpec spec = ledger.spec;
+    Route link = ledger.linkOf(route);
+    if (link.from().equals(link.to())) {
+      return new LinkPlan(route.from(), route.to(), 0, 0, 0, spec.mbitS(), null);
+    }
     Degradation worse =
         ledger.degraded.stream()
-            .filter(degraded -> degraded.route().equals(route))
+            .filter(degraded -> ledger.linkOf(degraded.route()).equals(link))
             .map(Degraded::degradation)
             .findFirst()
             .orElse(new Degradation(0, spec.lossPct(), 0));
     LinkPlan.Outage outage =
         ledger.cuts.stream()
-            .filter(severed -> severed.route().equals(route))
+            .filter(severed -> ledger.linkOf(severed.route()).equals(link))
             .map(
                 severed ->
                     new LinkPlan.Outage(
@@ -149,7 +153,7 @@ public final class LocalLinks {
     return new LinkPlan(
         route.from(),
         route.to(),
-        (spec.rttMs(route.from(), route.to()) + worse.extraRttMs()) / 2,
+        (spec.rttMs(link.from(), link.to()) + worse.extraRttMs()) / 2,
         spec.jitterMs() / 2,
         worse.lossPct(),
         worse.mbitS() > 0 ? worse.mbitS() : spec.mbitS(),

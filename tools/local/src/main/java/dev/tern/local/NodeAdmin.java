@@ -3,6 +3,9 @@ package dev.tern.local;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tern.core.access.Role;
+import dev.tern.core.directory.Standby;
+import dev.tern.server.sight.ClusterOverview;
+import dev.tern.server.sight.StatusJson;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -50,7 +53,26 @@ record NodeAdmin(LocalNode node) {
 
   /** The body of {@code GET /v1/status}. */
   Optional<byte[]> report() {
-    try (InputStream body = open("GET", "/v1/status").getInputStream()) {
+    return fetch("/v1/status");
+  }
+
+  /** Whether, as far as it can see, no standby is being filled and no node waits for anything. */
+  boolean seesStandbysSettled() {
+    return fetch("/v1/cluster")
+        .map(json -> StatusJson.read(json, ClusterOverview.class))
+        .filter(cluster -> cluster.regions().stream().allMatch(NodeAdmin::isSettled))
+        .isPresent();
+  }
+
+  private static boolean isSettled(ClusterOverview.Region region) {
+    return region.standing().gone()
+        || (region.standby().phase() != Standby.Phase.FILLING
+            && region.report() instanceof ClusterOverview.Report report
+            && report.nodes().stream().allMatch(it -> it.waitingFor().isEmpty()));
+  }
+
+  private Optional<byte[]> fetch(String path) {
+    try (InputStream body = open("GET", path).getInputStream()) {
       return Optional.of(body.readAllBytes());
     } catch (IOException silent) {
       return Optional.empty();

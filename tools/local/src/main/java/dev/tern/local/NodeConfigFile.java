@@ -60,6 +60,17 @@ final class NodeConfigFile {
             .map(other -> folder.describe(ledger, other).http().toString())
             .flatMap(origin -> Stream.of(origin, origin.replace(Ports.HOST, "localhost")))
             .toList());
+    List<Map<String, Object>> guestPorts =
+        ledger.guests.stream()
+            .filter(it -> it.machine().equals(seat.name))
+            .map(
+                it ->
+                    Map.<String, Object>of(
+                        "region", it.region(), "port", ports.httpOf(it.ordinal())))
+            .toList();
+    if (!guestPorts.isEmpty()) {
+      settings.put("standby.http_ports", guestPorts);
+    }
     if (folder.credentials(ledger) instanceof Credentials credentials) {
       settings.putAll(credentials.issue(seat.name));
     }

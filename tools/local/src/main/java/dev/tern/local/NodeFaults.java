@@ -35,7 +35,7 @@ public final class NodeFaults {
     folder.change(
         ledger ->
             launcher.kill(
-                ledger, ledger.seats.stream().filter(it -> it.region.equals(region)).toList()));
+                ledger, ledger.machines().filter(it -> it.region.equals(region)).toList()));
   }
 
   /** Kills the node and empties its disk. */

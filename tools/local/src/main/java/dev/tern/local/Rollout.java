@@ -3,7 +3,6 @@ package dev.tern.local;
 import dev.tern.server.BuildCheck;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Gives a running cluster another build of its actors, one node at a time, as an operator would.
@@ -28,10 +27,17 @@ public final class Rollout {
             .toList());
   }
 
-  /** The nodes to upgrade: all but those of a lost region, which stay down. */
+  /**
+   * The nodes to upgrade: all but those of a lost region, which stay down, and of a promoted one,
+   * which restart with their machines.
+   */
   public List<LocalNode> nodes() {
-    Set<String> lost = folder.read().lost;
-    return cluster.nodes().stream().filter(node -> !lost.contains(node.region())).toList();
+    ClusterState ledger = folder.read();
+    return cluster.nodes().stream()
+        .filter(
+            node ->
+                !ledger.lost.contains(node.region()) && !ledger.sites.containsKey(node.region()))
+        .toList();
   }
 
   /** Every node that starts from now on hosts these jars. Those that run keep theirs. */

@@ -33,14 +33,19 @@ final class ClusterConnection {
   @Option(names = "--dir", paramLabel = "D", description = "Instead, a local cluster's folder.")
   @Nullable Path dir;
 
+  /** A job that fences a region. It runs on the loop. */
+  interface FencingJob<T> {
+    CompletableFuture<T> start(Endpoint loop, RecoveryClient envoy, RegionFence fence);
+  }
+
   /** Runs a job, which is given the cluster's name and an envoy, on the envoy's loop. */
   <T> T run(BiFunction<String, RecoveryClient, CompletableFuture<T>> job) {
-    return run(ConfigFile.read(configFile("")), job);
+    NodeConfig node = ConfigFile.read(configFile(""));
+    return run(node, (_, envoy) -> job.apply(node.cluster(), envoy));
   }
 
   /** The same for a job that fences a region, which it therefore does not enter by. */
-  <T> T runFencing(
-      String region, BiFunction<RecoveryClient, RegionFence, CompletableFuture<T>> job) {
+  <T> T runFencing(String region, FencingJob<T> job) {
     NodeConfig node = ConfigFile.read(configFile(region));
     if (node.region().equals(region)) {
       throw new RecoveryFailed(
@@ -49,7 +54,7 @@ final class ClusterConnection {
     }
     RegionFence fence =
         dir == null ? new CommandFence(node.cluster(), node.fence()) : this::killLocalNodes;
-    return run(node, (_, envoy) -> job.apply(envoy, fence));
+    return run(node, (loop, envoy) -> job.start(loop, envoy, fence));
   }
 
   /** A local cluster must know, or it would start the region's nodes again. */
@@ -66,7 +71,7 @@ final class ClusterConnection {
   }
 
   private static <T> T run(
-      NodeConfig node, BiFunction<String, RecoveryClient, CompletableFuture<T>> job) {
+      NodeConfig node, BiFunction<Endpoint, RecoveryClient, CompletableFuture<T>> job) {
     try (NodeAuthentication access = new NodeAuthentication(node, new Catalog(List.of()));
         Transport transport =
             Transport.client(
@@ -74,8 +79,7 @@ final class ClusterConnection {
                     .withProxy(node.network().regionProxy())
                     .withTls(access.nodeTls()))) {
       Endpoint loop = transport.endpoint(0);
-      return loop.submit(
-              () -> job.apply(node.cluster(), new RecoveryClient(loop, loop, node.seeds())))
+      return loop.submit(() -> job.apply(loop, new RecoveryClient(loop, loop, node.seeds())))
           .thenCompose(outcome -> outcome)
           .join();
     } catch (CompletionException e) {

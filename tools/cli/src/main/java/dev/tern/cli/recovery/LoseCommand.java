@@ -36,7 +36,7 @@ public final class LoseCommand implements Runnable {
   @Override
   public void run() {
     Topology after =
-        entrance.runFencing(region, (envoy, fence) -> LostRegions.declare(envoy, region, fence));
+        entrance.runFencing(region, (_, envoy, fence) -> LostRegions.declare(envoy, region, fence));
     entrance.noteLost(after);
     command
         .commandLine()

@@ -1,0 +1,65 @@
+package dev.tern.cli.recovery;
+
+import dev.tern.core.directory.Standby;
+import dev.tern.core.directory.Topology;
+import dev.tern.local.LocalCluster;
+import dev.tern.local.LocalPromotions;
+import dev.tern.recovery.Promotion;
+import java.util.Objects;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code tern promote}. */
+@Command(
+    name = "promote",
+    description = {
+      "Power a region off, and have its actors served from its standby. This cannot be undone.",
+      "It runs the configuration's fence.command. In a local cluster it kills the region's nodes.",
+      "What the region had confirmed and not yet shipped is lost. It is safe to interrupt and to repeat."
+    })
+public final class PromoteCommand implements Runnable {
+  @ArgGroup(multiplicity = "1")
+  ClusterConnection entrance;
+
+  @Parameters(paramLabel = "REGION")
+  String region;
+
+  @Option(
+      names = "--wait-out-lease",
+      description = "Power nothing off, and wait until the region's lease has run out instead.")
+  boolean byLease;
+
+  @Spec CommandSpec command;
+
+  @Override
+  public void run() {
+    LocalPromotions local =
+        entrance.dir == null ? null : LocalCluster.open(entrance.dir).promotions();
+    Topology after =
+        entrance.runFencing(
+            region,
+            (loop, envoy, fence) ->
+                Promotion.run(envoy, region, byLease ? null : fence, new GuestSites(loop, local)));
+    Standby plan =
+        after.regions().stream()
+            .filter(it -> it.name().equals(region))
+            .toList()
+            .getLast()
+            .standby();
+    String site = Objects.requireNonNull(after.region(plan.site())).name();
+    if (local != null) {
+      local.noteMoved(region, site);
+      local.awaitReady(region);
+    }
+    command
+        .commandLine()
+        .getOut()
+        .printf(
+            "%s is served from the machines of %s. Its old nodes will never serve again. 'tern status' shows when it has a new standby.%n",
+            region, site);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.tern.cli.acceptance;
+
+import static dev.tern.cli.acceptance.Patience.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.local.ClusterSpec;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A running, secured cluster is given standbys, and oregon is then promoted from its own. */
+class StandbyIT {
+  private final TestCluster cluster = new TestCluster(StandbyIT.class);
+
+  @AfterEach
+  void destroy() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aPromotedRegionHasItsUpdatesAndItsOldSiteConfirmsNone() {
+    cluster.run(
+        "up --regions 3 --nodes 1 --groups 2 --heap-mib 384 --no-standby --secure --base-port "
+            + ClusterSpec.freeBasePort());
+    JavaEntrance client = cluster.java("oregon");
+    HttpEntrance oldSite = in("oregon");
+    until("an append", () -> client.append("log", "filled"), Reply::served);
+    assertThat(cluster.attempt("status").output()).contains("tern standby --dir");
+    assertThat(cluster.attempt("promote oregon").output()).contains("no standby");
+
+    cluster.run("standby on");
+    until(
+        "a marked append",
+        () -> oldSite.update("SingleLog/log/appendSurviving", "shipped"),
+        Reply::served);
+    // On a starved machine a standby may be given up for a while, and the command then changes
+    // nothing.
+    until("a promotion", this::promoteOrRestart, it -> it.exitCode() == 0);
+
+    assertThat(cluster.run("promote oregon")).contains("oregon is served from the machines of");
+    assertThat(in("oregon").name()).startsWith("oregon-at-");
+    until("the client to find the new site", () -> client.append("log", "moved"), Reply::served);
+    cluster.local().start("oregon-1");
+    cluster.local().awaitListening("oregon-1");
+    until(
+        "the old site to hear",
+        () -> cluster.attempt("vouch oregon-1 --wait-s 3").output(),
+        it -> it.contains("promoted"));
+    assertThat(oldSite.append("log", "forked")).matches(it -> !it.served(), "not served");
+
+    cluster.run("down");
+    cluster.run("up");
+    for (String region : List.of("oregon", "frankfurt")) {
+      assertThat(until("a read", () -> in(region).entries("log"), Reply::served).entries())
+          .containsExactly("filled", "shipped", "moved");
+    }
+  }
+
+  private TestCluster.Outcome promoteOrRestart() {
+    TestCluster.Outcome outcome = cluster.attempt("promote oregon");
+    if (outcome.output().contains("no standby")) {
+      cluster.mend();
+    }
+    return outcome;
+  }
+
+  private HttpEntrance in(String region) {
+    return cluster.http(region).getFirst();
+  }
+}
