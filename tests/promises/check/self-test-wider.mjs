@@ -170,4 +170,33 @@ const DUTY_FLAWS = [
   ["R92", "a group that lacks a replica is called well", (r) => r.status.problems.pop()],
 ];
 
-export const WIDER_RECORDS = [[clientsRecord, CLIENT_FLAWS], [ordealsRecord, ORDEAL_FLAWS], [backupRecord, BACKUP_FLAWS], [lossRecord, LOSS_FLAWS], [dutiesRecord, DUTY_FLAWS]];
+function promotionRecord() {
+  const [vault, purse, other] = [{ type: "Ledger", key: "vault" }, { type: "Purse", key: "p" }, { type: "Purse", key: "q" }];
+  const due = (start, number, line, ...before) => at(start, "west", append(ledger, number, { due: { line, by: start + 100 }, ...confirmed(...before, number) }));
+  return {
+    spared: due(100, 1, "R104"),
+    tail: at(1800, "west", append(ledger, 2, confirmed(1, 2))),
+    marked: at(1900, "west", append(vault, 3, { method: "appendSurviving", ...confirmed(3) })),
+    abroad: at(1900, "east", append(board, 4, confirmed(4))),
+    destroyed: { event: "destroyed", region: "west", from: 2000, until: 2010 },
+    loss: { event: "fault", kind: "loss", nodes: [], regions: ["west"], from: 2000, on: 2010, off: 9000, until: 9000 },
+    served: due(9000, 5, "R103", 1),
+    lastLedger: last(ledger, [1, 5]),
+    lastVault: last(vault, [3]),
+    lastBoard: last(board, [4]),
+    sender: last(purse, [{ what: "sent", id: 6, other: "q" }], "diary"),
+    receiver: last(other, [{ what: "received", id: 6, other: "Purse/p" }], "diary"),
+    finished,
+  };
+}
+
+const PROMOTION_FLAWS = [
+  ["R101", "an update from two seconds before is lost", (r) => endsAs(r.lastLedger, [5])],
+  ["R101", "a marked update is lost", (r) => endsAs(r.lastVault, [])],
+  ["R102", "an order that another region saw is taken back", (r) => endsAs(r.lastBoard, [])],
+  ["R102", "a letter arrived that was never sent", (r) => endsAs(r.sender, [])],
+  ["R103", "the promoted region confirms late", (r) => (r.served.end += 150)],
+  ["R104", "a call waits for a lost standby", (r) => (r.spared.end += 150)],
+];
+
+export const WIDER_RECORDS = [[promotionRecord, PROMOTION_FLAWS], [clientsRecord, CLIENT_FLAWS], [ordealsRecord, ORDEAL_FLAWS], [backupRecord, BACKUP_FLAWS], [lossRecord, LOSS_FLAWS], [dutiesRecord, DUTY_FLAWS]];

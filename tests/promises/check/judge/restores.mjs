@@ -40,12 +40,7 @@ function checkNewCluster(history, restored, tally, backup) {
   }
   const letters = new Tally();
   checkLetters(restored, letters);
-  for (const [id, { cases, broken, groups }] of letters.lines) {
-    const line = tally.line("R73");
-    line.cases += cases;
-    line.broken += broken;
-    for (const [name, group] of groups) line.groups.set(`${id} in the new cluster: ${name}`, group);
-  }
+  tally.absorb("R73", letters, "in the new cluster");
 }
 
 function checkLoss(history, tally, backup, loss) {

@@ -106,7 +106,17 @@ export class Cluster {
     const count = (this.#joins.get(name) ?? 0) + 1;
     this.#joins.set(name, count);
     const label = count === 1 ? name : `${name}#${count}`;
-    const nodes = this.#described().find((region) => region.name === name).nodes.map((node) => ({
+    this.regions.push({ name, label, nodes: this.#nodesOf(name, label) });
+    return this.regions.at(-1);
+  }
+
+  /** Finds a region's nodes anew, after it has been promoted. */
+  follow(region) {
+    region.nodes.splice(0, Infinity, ...this.#nodesOf(region.name, region.label));
+  }
+
+  #nodesOf(name, label) {
+    return this.#described().find((region) => region.name === name).nodes.map((node) => ({
       name: node.name,
       region: label,
       port: Number(new URL(node.http).port),
@@ -116,8 +126,6 @@ export class Cluster {
       tokens: this.tokens,
       open: 0,
     }));
-    this.regions.push({ name, label, nodes });
-    return this.regions.at(-1);
   }
 
   retire(region, heir) {

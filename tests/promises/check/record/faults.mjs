@@ -21,7 +21,7 @@ export class Faults {
   }
 
   /** Gives a handle, whose `end()` ends the fault, and whose `last(seconds)` waits first. */
-  async begin(kind, { nodes = [], regions, ...more }, start, finish = () => {}) {
+  async begin(kind, { nodes = /** @type {string[]} */ ([]), regions, ...more }, start, finish = () => {}) {
     regions ??= [...new Set(nodes.map((name) => this.cluster.node(name).region))];
     const fault = { event: "fault", kind, nodes, regions, ...more, from: this.recorder.now() };
     const handle = {

@@ -23,12 +23,12 @@ const MINUTE_MS = 60_000;
 
 /**
  * Makes an update of each ledger, and retries it. `line` is broken unless it is confirmed in so many seconds.
- * @type {(stage: Stage, line: string, seconds: number, region: Region, keys: string[]) => Promise<unknown>}
+ * @type {(stage: Stage, line: string, seconds: number, region: Region, keys: string[], options?: object) => Promise<unknown>}
  */
-export function demand({ recorder, ordeals, updates }, line, seconds, region, keys) {
+export function demand({ recorder, ordeals, updates }, line, seconds, region, keys, options = {}) {
   const due = { line, by: recorder.now() + seconds * 1000 };
   return Promise.all(keys.map((key) => {
-    const update = ordeals.update(region, "Ledger", key, "append", [], { keyed: true, due });
+    const update = ordeals.update(region, "Ledger", key, "append", [], { ...options, keyed: true, due });
     return until(seconds, async () => decided(await updates.attempt(update, region)));
   }));
 }

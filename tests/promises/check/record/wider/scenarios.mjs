@@ -1,7 +1,7 @@
 // The scenarios that add other kinds of request to the load. They run on the wider build of the actors.
 //
 // Each has `during`, which is run under the load. `prepare` is run before its cluster starts, and `afterwards` once all is read back.
-// `secure` asks for TLS and tokens, `regions` for more than three, and `scale` multiplies the load. `goesBack` says that a restore undoes updates, so that some doubts and letters never end.
+// `secure` asks for TLS and tokens, `regions` for more than three, `options` are more for `tern up`, and `scale` multiplies the load. `goesBack` says that a restore undoes updates, so that some doubts and letters never end.
 
 import { backlogs, large } from "./backlogs.mjs";
 import { backup, lost } from "./backups.mjs";
@@ -9,5 +9,6 @@ import { clients } from "./clients.mjs";
 import { abandoned, alone, five, replaced } from "./duties.mjs";
 import { away, detour, gone, zone } from "./pairs.mjs";
 import { players, runaway } from "./players.mjs";
+import { destroyed, spared } from "./standbys.mjs";
 
-export const WIDER_SCENARIOS = { clients, backup, lost, players, runaway, backlogs, large, abandoned, alone, replaced, five, zone, away, detour, gone };
+export const WIDER_SCENARIOS = { clients, backup, lost, players, runaway, backlogs, large, abandoned, alone, replaced, five, zone, away, detour, gone, destroyed, spared };
