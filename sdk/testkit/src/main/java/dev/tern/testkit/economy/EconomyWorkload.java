@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class EconomyWorkload {
   public static final List<ActorType<?>> TYPES =
       List.of(
-          PurseType.INSTANCE,
+          CoinJarType.INSTANCE,
           NoticeBoardType.INSTANCE,
           StrongboxType.INSTANCE,
           LandRegistryType.INSTANCE);
@@ -57,7 +57,7 @@ public final class EconomyWorkload {
         IntStream.range(0, 6 << world.random().nextInt(3)).mapToObj(i -> "purse" + i).toList();
     this.gapMs = 15L << world.random().nextInt(3);
     this.moveShare = world.random().nextDouble(0.5);
-    purses.forEach(it -> queries.add(PurseRef.Requests.tags(it)));
+    purses.forEach(it -> queries.add(CoinJarRef.Requests.tags(it)));
     BOXES.forEach(it -> queries.add(StrongboxRef.Requests.tags(it)));
     BOARDS.forEach(it -> queries.add(NoticeBoardRef.Requests.tags(it)));
     queries.add(LandRegistryRef.Requests.tags(REGISTRY));
@@ -124,16 +124,16 @@ public final class EconomyWorkload {
     String purse = pick(purses);
     String other = pick(purses.stream().filter(it -> !it.equals(purse)).toList());
     switch (world.random().nextInt(14)) {
-      case 0 -> update(client, PurseRef.Requests.note(purse, tag), AtRisk.OF_ANY_REGION);
-      case 1 -> update(client, PurseRef.Requests.buy(purse, tag), AtRisk.OF_NONE);
+      case 0 -> update(client, CoinJarRef.Requests.note(purse, tag), AtRisk.OF_ANY_REGION);
+      case 1 -> update(client, CoinJarRef.Requests.buy(purse, tag), AtRisk.OF_NONE);
       case 2 -> update(client, StrongboxRef.Requests.note(pick(BOXES), tag), AtRisk.OF_NONE);
       case 3 -> update(client, LandRegistryRef.Requests.note(REGISTRY, tag), AtRisk.OF_NONE);
       case 4 ->
           update(client, NoticeBoardRef.Requests.note(pick(BOARDS), tag), AtRisk.OF_OWN_REGION);
-      case 5, 6, 7 -> transfer(client, PurseRef.Requests.give(purse, tag, other));
-      case 8 -> transfer(client, PurseRef.Requests.pay(pick(purses), tag, purse, other));
-      case 9 -> transfer(client, PurseRef.Requests.trade(purse, tag, other));
-      case 10 -> transfer(client, PurseRef.Requests.donate(purse, tag, pick(BOARDS)));
+      case 5, 6, 7 -> transfer(client, CoinJarRef.Requests.give(purse, tag, other));
+      case 8 -> transfer(client, CoinJarRef.Requests.pay(pick(purses), tag, purse, other));
+      case 9 -> transfer(client, CoinJarRef.Requests.trade(purse, tag, other));
+      case 10 -> transfer(client, CoinJarRef.Requests.donate(purse, tag, pick(BOARDS)));
       default -> read(client);
     }
   }
@@ -239,7 +239,7 @@ public final class EconomyWorkload {
 
   private static @Nullable List<Integer> tagsIn(Answer answer) {
     return answer instanceof Answer.Confirmed it
-        ? PurseType.TAGS.decode(Objects.requireNonNull(it.result()))
+        ? CoinJarType.TAGS.decode(Objects.requireNonNull(it.result()))
         : null;
   }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.Refused;
 import dev.tern.api.Tentative;
-import dev.tern.testkit.economy.PurseRef;
+import dev.tern.testkit.economy.CoinJarRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +37,7 @@ final class SimulatedTernTest {
 
   @TernTest(nodes = 1)
   void aMarkedUpdateIsConfirmedOnceThereAreStandbys(SimulatedTern tern) {
-    PurseRef purse = PurseRef.of(tern.in("virginia"), "p");
+    CoinJarRef purse = CoinJarRef.of(tern.in("virginia"), "p");
     assertThatThrownBy(purse.buy(1)::join).hasMessageContaining("has no standby");
 
     tern.startStandbys();

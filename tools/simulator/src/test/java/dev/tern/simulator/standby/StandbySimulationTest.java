@@ -11,9 +11,9 @@ final class StandbySimulationTest {
 
   private static final List<String> WANTED =
       List.of(
-          "economy: Purse.buy confirmed",
-          "economy: Purse.trade confirmed",
-          "economy: Purse.donate confirmed",
+          "economy: CoinJar.buy confirmed",
+          "economy: CoinJar.trade confirmed",
+          "economy: CoinJar.donate confirmed",
           "economy: Strongbox.note confirmed",
           "economy: LandRegistry.note confirmed",
           "economy: a confirmed update went with its region",

@@ -17,9 +17,9 @@ import dev.tern.recovery.Standbys;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.economy.CoinJarRef;
+import dev.tern.testkit.economy.CoinJarType;
 import dev.tern.testkit.economy.LandRegistryRef;
-import dev.tern.testkit.economy.PurseRef;
-import dev.tern.testkit.economy.PurseType;
 import dev.tern.testkit.economy.StrongboxRef;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimStore;
@@ -85,7 +85,7 @@ class StandbyTest {
     found(3);
     msToConfirm(spare(), note());
     sites.sites().forEach(site -> site.store().logs().forEach(it -> it.delayShippingMs(2000)));
-    msToConfirm(spare(), PurseRef.Requests.note(spare().mintedKey("own"), 0));
+    msToConfirm(spare(), CoinJarRef.Requests.note(spare().mintedKey("own"), 0));
 
     assertThat(msToConfirm(spare(), note())).isLessThan(300);
   }
@@ -137,7 +137,8 @@ class StandbyTest {
     links.add(cut);
     SimRegion other = spare();
     List<Answer> watched = new ArrayList<>();
-    var _ = home.clients().getFirst().caller().watch(PurseRef.Requests.tags(purse()), watched::add);
+    var _ =
+        home.clients().getFirst().caller().watch(CoinJarRef.Requests.tags(purse()), watched::add);
     msToConfirm(home, note());
     world.runForMs(500);
     home.destroyServers();
@@ -164,7 +165,7 @@ class StandbyTest {
         keyWhere(
             shard -> Store.groupOf(shard, 2) == 1 && !hostOf(shard).equals(hostOf(shardOf(giver))));
     home.store().logs().getFirst().delayShippingMs(10_000);
-    msToConfirm(home, PurseRef.Requests.give(giver, 7, taker));
+    msToConfirm(home, CoinJarRef.Requests.give(giver, 7, taker));
     world.runForMs(400);
     assertThat(tags(home, taker)).containsExactly(7);
     home.destroyServers();
@@ -179,7 +180,7 @@ class StandbyTest {
   void anActorThatIsAskedBackOnItsWayOutStaysIfTheMoveIsLost() {
     found(3);
     SimRegion other = spare();
-    Request fetch = PurseRef.Requests.tags(purse()).withMoveHere();
+    Request fetch = CoinJarRef.Requests.tags(purse()).withMoveHere();
     msToConfirm(home, buy());
     home.store().logs().forEach(it -> it.delayShippingMs(10_000));
     other.clients().getFirst().caller().call(fetch, _ -> {});
@@ -250,7 +251,7 @@ class StandbyTest {
 
     assertThat(ask(other, note())).isInstanceOf(Answer.Confirmed.class);
     assertThat(ask(home, note())).isNotInstanceOf(Answer.Confirmed.class);
-    assertThat(ask(home, PurseRef.Requests.tags(purse()))).isInstanceOf(Answer.Refused.class);
+    assertThat(ask(home, CoinJarRef.Requests.tags(purse()))).isInstanceOf(Answer.Refused.class);
   }
 
   private SimRegion start(String name) {
@@ -294,7 +295,7 @@ class StandbyTest {
   }
 
   private static int shardOf(String purse) {
-    return ActorId.of(PurseType.INSTANCE.id(), purse).shard();
+    return ActorId.of(CoinJarType.INSTANCE.id(), purse).shard();
   }
 
   private Address hostOf(int shard) {
@@ -302,17 +303,17 @@ class StandbyTest {
   }
 
   private Request note() {
-    return PurseRef.Requests.note(purse(), ++lastTag);
+    return CoinJarRef.Requests.note(purse(), ++lastTag);
   }
 
   private Request buy() {
-    return PurseRef.Requests.buy(purse(), ++lastTag);
+    return CoinJarRef.Requests.buy(purse(), ++lastTag);
   }
 
   private long msToGive(SimRegion to) {
     long startMs = world.millis();
     String receiver = to.mintedKey("purse");
-    msToConfirm(home, PurseRef.Requests.give(purse(), ++lastTag, receiver));
+    msToConfirm(home, CoinJarRef.Requests.give(purse(), ++lastTag, receiver));
     sites.await(() -> tags(to, receiver).contains(lastTag), "a gift to arrive");
     return world.millis() - startMs;
   }
@@ -328,8 +329,8 @@ class StandbyTest {
   }
 
   private List<Integer> tags(SimRegion through, String key) {
-    Answer.Confirmed answer = (Answer.Confirmed) ask(through, PurseRef.Requests.tags(key));
-    return PurseType.TAGS.decode(Objects.requireNonNull(answer.result()));
+    Answer.Confirmed answer = (Answer.Confirmed) ask(through, CoinJarRef.Requests.tags(key));
+    return CoinJarType.TAGS.decode(Objects.requireNonNull(answer.result()));
   }
 
   private Answer ask(SimRegion through, Request request) {

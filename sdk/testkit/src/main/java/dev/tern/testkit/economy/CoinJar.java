@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Notes a coin that it gains by its tag, and one that it gives by the negative of that. */
 @Actor(Instances.SINGLE)
-public class Purse {
+public class CoinJar {
   private final List<Integer> tags = new ArrayList<>();
 
   @Update
@@ -33,19 +33,19 @@ public class Purse {
   @Update
   public void give(UpdateContext context, int tag, String to) {
     tags.add(-tag);
-    context.send(PurseRef.to(to).note(tag));
+    context.send(CoinJarRef.to(to).note(tag));
   }
 
   @Task
   public static CompletableFuture<Void> pay(TaskContext context, int tag, String from, String to) {
-    return PurseRef.of(context, from)
+    return CoinJarRef.of(context, from)
         .note(-tag)
-        .thenCompose(_ -> PurseRef.of(context, to).note(tag));
+        .thenCompose(_ -> CoinJarRef.of(context, to).note(tag));
   }
 
   @Task
   public static CompletableFuture<Void> donate(TaskContext context, int tag, String board) {
-    return PurseRef.of(context, context.key())
+    return CoinJarRef.of(context, context.key())
         .note(-tag)
         .thenCompose(_ -> post(context, tag, board));
   }
@@ -59,7 +59,7 @@ public class Purse {
 
   @Task
   public static CompletableFuture<Void> trade(TaskContext context, int tag, String with) {
-    return context.together(PurseRef.to(context.key()).note(-tag), PurseRef.to(with).note(tag));
+    return context.together(CoinJarRef.to(context.key()).note(-tag), CoinJarRef.to(with).note(tag));
   }
 
   @Query
