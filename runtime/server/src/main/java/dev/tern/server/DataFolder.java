@@ -172,6 +172,10 @@ final class DataFolder implements AutoCloseable {
     return storeIn(path);
   }
 
+  static Path guestsIn(Path folder) {
+    return folder.resolve("guests");
+  }
+
   static Path storeIn(Path folder) {
     return folder.resolve("store");
   }

@@ -66,7 +66,7 @@ final class GuestStores implements GuestDesk, AutoCloseable {
       @Nullable StoreNode holder,
       Function<NodeConfig, TernNode> startWhole) {
     this.config = config;
-    this.root = config.dataDir().resolve("guests");
+    this.root = DataFolder.guestsIn(config.dataDir());
     this.transport = transport;
     this.holder = holder;
     this.startWhole = startWhole;
@@ -238,12 +238,20 @@ final class GuestStores implements GuestDesk, AutoCloseable {
           && of.standby().term() >= id.since()) {
         if (GuestNode.hasServed(folder) && of.standing() != Topology.Standing.LEFT) {
           lastCopies.add(folder.toString());
-        } else if (!of.standing().lost() || of.standing().succeeded()) {
+        } else if (isSuperseded(id, of)) {
           LOG.info("Deleting {}, which {} no longer needs", folder, of.name());
           AtomicFolders.delete(folder);
         }
       }
     }
     kept = List.copyOf(lastCopies);
+  }
+
+  /** Until a region has a standby again, an earlier one may be the best copy that would be left. */
+  private static boolean isSuperseded(GuestId id, Topology.Region of) {
+    Standby plan = of.standby();
+    return of.standing().gone()
+        ? of.standing().succeeded()
+        : plan.phase() != Standby.Phase.FILLING || id.siteTerm() <= plan.siteTerm();
   }
 }

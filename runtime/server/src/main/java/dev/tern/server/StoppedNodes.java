@@ -1,5 +1,6 @@
 package dev.tern.server;
 
+import dev.tern.core.port.Address;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
@@ -8,6 +9,7 @@ import dev.tern.store.postgres.StoppedDatabase;
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.node.StoppedReplicas;
+import dev.tern.store.raft.wire.GuestId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,13 +25,25 @@ public final class StoppedNodes implements AutoCloseable {
   private @Nullable StoreIdentity store;
   private @Nullable NodeConfig config;
 
-  /** Throws {@link BadConfig} if the node runs, or is of another store than those before it. */
-  public void add(NodeConfig node, Consumer<String> progress) {
+  /**
+   * Throws {@link BadConfig} if the node runs, or is of another store than those before it.
+   *
+   * @param guest the folder of a guest store to read, or null for the node's own store
+   */
+  public void add(NodeConfig node, @Nullable String guest, Consumer<String> progress) {
+    if (guest != null && GuestId.parse(guest).isEmpty()) {
+      throw new BadConfig(
+          "name a folder in %s, such as guest-2-site-1-since-3"
+              .formatted(DataFolder.guestsIn(node.dataDir())));
+    }
     if (!Files.isDirectory(node.dataDir())) {
       throw new BadConfig(node.dataDir() + " is not there; set data_dir to where the disk is now");
     }
     held.add(DataFolder.openToRead(node));
-    Path folder = held.getLast().store();
+    Path folder =
+        guest == null
+            ? held.getLast().store()
+            : DataFolder.storeIn(DataFolder.guestsIn(node.dataDir()).resolve(guest));
     StoreIdentity found = StoreIdentity.onDisk(folder).orElse(null);
     if (found == null) {
       progress.accept(folder + " does not say which store it is of, and is left out.");
@@ -42,7 +56,10 @@ public final class StoppedNodes implements AutoCloseable {
     }
     store = found;
     config = node;
-    nodes.add(new StoppedReplicas.Node(node.address(), folder));
+    nodes.add(
+        new StoppedReplicas.Node(
+            new Address(found.fixed().region(), node.network().host(), node.network().port(), 0),
+            folder));
   }
 
   /**

@@ -29,7 +29,7 @@ class DataFolderTest {
     Files.createFile(path.resolve("format@" + (Formats.DISK.newest() - 1)));
 
     try (StoppedNodes nodes = new StoppedNodes()) {
-      nodes.add(config("c", "n"), _ -> {});
+      nodes.add(config("c", "n"), null, _ -> {});
     }
 
     assertThat(path.resolve("format@" + Formats.DISK.newest())).doesNotExist();

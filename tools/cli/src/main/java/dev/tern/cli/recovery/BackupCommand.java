@@ -99,6 +99,13 @@ public final class BackupCommand implements Callable<Integer> {
         paramLabel = "NAME",
         description = "Only this region (default: all). May be repeated.")
     List<String> regions = new ArrayList<>();
+
+    @Option(
+        names = "--guest",
+        paramLabel = "FOLDER",
+        description =
+            "With --stopped, read this folder of data_dir/guests instead: another region's standby, or one that was promoted.")
+    @Nullable String guest;
   }
 
   @ArgGroup(multiplicity = "1")
@@ -110,6 +117,9 @@ public final class BackupCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     if (!(task.taking instanceof Taking taking)) {
       return once();
+    }
+    if (taking.guest != null && taking.source.entrance != null) {
+      throw new ParameterException(command.commandLine(), "--guest goes only with --stopped.");
     }
     int everyMinutes = Objects.requireNonNullElse(taking.everyMinutes, 1);
     if (taking.keep == null
@@ -204,7 +214,7 @@ public final class BackupCommand implements Callable<Integer> {
     List<NodeConfig> configs = taking.source.stopped.stream().map(ConfigFile::read).toList();
     Path beside = requireNonNull(taking.to.toAbsolutePath().getParent());
     try (StoppedNodes nodes = new StoppedNodes()) {
-      configs.forEach(config -> nodes.add(config, out::println));
+      configs.forEach(config -> nodes.add(config, taking.guest, out::println));
       try (StoppedStore store = nodes.open(beside, out::println)) {
         return StoppedBackup.take(store, configs.getFirst().cluster(), Instant.now(), folder);
       }

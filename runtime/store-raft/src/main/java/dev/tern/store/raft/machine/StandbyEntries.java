@@ -5,6 +5,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.standby.LogSpan;
 import dev.tern.core.standby.ShippedEntry;
+import dev.tern.core.standby.StandbyHeader;
 import dev.tern.core.standby.StandbyRequest;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Store;
@@ -99,5 +100,11 @@ public final class StandbyEntries {
   /** Reads what follows an entry's kind, if it bears needs. */
   static LogVector needs(Kind kind, Input entry) {
     return kind == Kind.COMMIT_WITH_NEEDS ? LogVector.read(entry) : LogVector.NONE;
+  }
+
+  /** False for a spare's group, and for one that is half filled, whose rows may never have been. */
+  public static boolean holdsWholeShards(TableMachine machine) throws IOException {
+    StandbyHeader.Role role = machine.read(StandbyRows::roleOf);
+    return role != StandbyHeader.Role.EMPTY && role != StandbyHeader.Role.SPARE;
   }
 }

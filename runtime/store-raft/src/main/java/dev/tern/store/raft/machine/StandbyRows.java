@@ -54,8 +54,14 @@ final class StandbyRows implements StandbyGroup.Rows {
 
   /** Whether the shards follow another store's log. */
   static boolean isMirror(Tables tables) throws IOException {
+    return roleOf(tables) instanceof StandbyHeader.Role role && role != StandbyHeader.Role.PROMOTED;
+  }
+
+  /** Null if nothing was ever shipped to the group. */
+  static StandbyHeader.@Nullable Role roleOf(Tables tables) throws IOException {
     return PrivateRows.read(HEADER, tables) instanceof Input row
-        && StandbyHeader.read(row).role() != StandbyHeader.Role.PROMOTED;
+        ? StandbyHeader.read(row).role()
+        : null;
   }
 
   /** Applies the entry, and returns its answer. */

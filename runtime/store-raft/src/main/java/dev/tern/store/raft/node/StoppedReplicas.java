@@ -11,6 +11,7 @@ import dev.tern.store.raft.group.log.BackgroundJobs;
 import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.machine.RegionRules;
+import dev.tern.store.raft.machine.StandbyEntries;
 import dev.tern.store.raft.machine.TableMachine;
 import dev.tern.store.raft.wire.GroupView;
 import java.io.IOException;
@@ -108,6 +109,9 @@ public final class StoppedReplicas implements StoppedStore {
     List<TableMachine> replayed = new ArrayList<>();
     for (StoppedReplica replica : histories) {
       replayed.add((TableMachine) replica.replay());
+      if (!StandbyEntries.holdsWholeShards(replayed.getLast())) {
+        throw new IOException(GroupView.nameOf(group) + " is a spare's, or was still being filled");
+      }
     }
     return replayed;
   }

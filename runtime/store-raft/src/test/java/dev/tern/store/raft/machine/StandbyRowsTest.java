@@ -173,6 +173,7 @@ class StandbyRowsTest {
     for (; !state.next().isEnd(); pages++) {
       LogSpan span = source.grow(15, LogVector.NONE);
       FillStep step = new FillStep.Advance(term, span, FillPage.of(source.machine, state.next()));
+      assertThat(StandbyEntries.holdsWholeShards(guest)).isFalse();
       take(step);
       state = take(step);
     }
