@@ -76,6 +76,7 @@ It is off by default, since a region that is only cut off then stops, and since 
 | A `Pull` only asks, so it need not wait. | A region asked for an actor back while it was giving it up. The receiver learned of the move from the generation, the move was lost, and the actor was out of reach for good (1 seed of 300). Such a pull now waits. |
 | An old site that knows itself replaced is harmless. | It answered pings, so two promoted regions never looked for each other (1 of 300). It now falls silent. |
 | Regions can be promoted one at a time. | Two that shared machines each waited for the other's answer (10 of 300). One command now promotes both. |
+| A site that is not trusted confirms nothing. | Its copy repeated a saved verdict of the lost tail, to a client that had been in doubt (1 of about 2,000). It now withholds verdicts until its fence is safe. |
 
 | planted bug | seeds that fail, of the first 40 |
 | --- | --- |

@@ -99,6 +99,10 @@ final class VerdictDelivery {
 
   private void deliver(Unsent it) {
     shard.tracking().take(-RUN_BYTES - it.run().payloads().length);
+    if (shard.exit().mayBeFenced()) {
+      it.run().forEach((call, _) -> takeWatchers(call)); // Their callers will ask again.
+      return;
+    }
     if (it.account() instanceof ClientVerdicts account && account.peer != null) {
       account.peer.send(new CallMessage.Verdicts(id, it.run()));
     }
@@ -108,14 +112,16 @@ final class VerdictDelivery {
   }
 
   private void tellWatchers(CallId call, Answer verdict) {
-    List<Peer> peers = watchers.remove(call);
-    if (peers != null) {
-      numberedWatchers -= call.named() ? 0 : 1;
-      for (Peer peer : peers) {
-        peer.send(new CallMessage.Verdict(id, call, verdict));
-        unheard.sent(peer, id, call, verdict);
-      }
+    for (Peer peer : takeWatchers(call)) {
+      peer.send(new CallMessage.Verdict(id, call, verdict));
+      unheard.sent(peer, id, call, verdict);
     }
+  }
+
+  private List<Peer> takeWatchers(CallId call) {
+    List<Peer> peers = watchers.remove(call);
+    numberedWatchers -= peers == null || call.named() ? 0 : 1;
+    return peers == null ? List.of() : peers;
   }
 
   private static int weightBytes(VerdictRun run) {

@@ -33,6 +33,10 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
   private static final int OVERHEAD_BYTES = 300;
   private static final int LARGE_RESULT_BYTES = 1024;
 
+  private static final Answer MAY_BE_PROMOTED =
+      new Answer.InDoubt(
+          "this region cannot reach its standby, which may have taken over; ask again");
+
   private CallMessage.Call call;
   private final ActorMethod method;
   private final Peer from;
@@ -241,8 +245,10 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
 
   /** As {@link #answer(Answer)}, for a tentative update, whose receipt bears the time of issue. */
   public void answer(Answer answer, long issuedAtS) {
-    if (mustSurvive && (answer instanceof Answer.Confirmed || answer instanceof Answer.Rejected)) {
+    if (mustSurvive && isOutcome(answer)) {
       answerOnceSurviving(answer);
+    } else if (isWithheld(answer)) {
+      answer(MAY_BE_PROMOTED, 0);
     } else if (close(answer)) {
       send(reply(call.ticket(), answer, issuedAtS, forwardedIn), answer);
     }
@@ -254,6 +260,19 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
       next.answer(answer, issuedAtS);
       next = rest;
     }
+  }
+
+  private static boolean isOutcome(Answer answer) {
+    return answer instanceof Answer.Confirmed || answer instanceof Answer.Rejected;
+  }
+
+  /** Any other actor's outcome has just passed the store, at a shard that is trusted. */
+  private boolean isWithheld(Answer answer) {
+    return method.type().instances() == Instances.MULTI
+        && isOutcome(answer)
+        && !isQuery()
+        && shard != null
+        && shard.exit().mayBeFenced();
   }
 
   private void answerOnceSurviving(Answer answer) {

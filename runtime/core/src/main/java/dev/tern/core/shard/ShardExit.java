@@ -58,6 +58,14 @@ public final class ShardExit {
     return true;
   }
 
+  /**
+   * Whether this may be a site that has been fenced for a promotion. Its copies still serve, but
+   * must keep to themselves even the verdicts that it saved before.
+   */
+  public boolean mayBeFenced() {
+    return (!gate.isSafe(fenced) && !shard.witnesses().trusted()) || standby.lease().hasRunOut();
+  }
+
   /** The mark for a message that rests on no commit of this epoch, and so need not wait. */
   CommitStamp stampAtOnce() {
     CommitStamp latest = shard.witnesses().postmark();

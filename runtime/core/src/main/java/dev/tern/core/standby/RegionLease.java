@@ -36,12 +36,16 @@ public final class RegionLease {
     }
   }
 
+  public boolean hasRunOut() {
+    long termMs = 1000L * gate.plan().lease().seconds();
+    return termMs != 0 && loop.millis() - renewedAtMs >= termMs;
+  }
+
   /** The store's answer to a commit or a fence check, which counts only while the lease lasts. */
   public Result<int[]> admit(Result<int[]> answer) {
-    long termMs = 1000L * gate.plan().lease().seconds();
-    return termMs == 0 || answer instanceof Result.Failed || loop.millis() - renewedAtMs < termMs
-        ? answer
-        : new Result.Failed<>("the region's lease has run out");
+    return answer instanceof Result.Ok && hasRunOut()
+        ? new Result.Failed<>("the region's lease has run out")
+        : answer;
   }
 
   private void renew() {

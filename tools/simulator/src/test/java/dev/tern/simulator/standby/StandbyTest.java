@@ -20,6 +20,7 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.economy.CoinJarRef;
 import dev.tern.testkit.economy.CoinJarType;
 import dev.tern.testkit.economy.LandRegistryRef;
+import dev.tern.testkit.economy.NoticeBoardRef;
 import dev.tern.testkit.economy.StrongboxRef;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimStore;
@@ -197,6 +198,7 @@ class StandbyTest {
   void anOldSiteThatStartsAgainAtOnceConfirmsNothingBesideItsSuccessor() {
     found(3);
     SimRegion other = spare();
+    Request post = NoticeBoardRef.Requests.note(home.mintedKey("board"), 1).withIdempotencyKey("k");
     List<Runnable> restarts = new ArrayList<>();
     RegionFence fence =
         name -> {
@@ -210,6 +212,7 @@ class StandbyTest {
     StandbyCluster.Command promotion = sites.promote(other, "home", fence);
     sites.await(() -> !restarts.isEmpty(), "the first fence");
     links.add(StandbyCluster.cutOff("home"));
+    ask(home, post);
     sites.await(
         () -> {
           restarts.forEach(Runnable::run);
@@ -219,6 +222,7 @@ class StandbyTest {
 
     assertThat(ask(other, note())).isInstanceOf(Answer.Confirmed.class);
     assertThat(ask(home, note())).isInstanceOf(Answer.Refused.class);
+    assertThat(ask(home, post)).isInstanceOf(Answer.InDoubt.class);
   }
 
   @Test
