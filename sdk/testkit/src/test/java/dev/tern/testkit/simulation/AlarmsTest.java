@@ -175,7 +175,10 @@ final class AlarmsTest {
     scenario.world.runForMs(15_000);
     assertThat(version.getAsLong()).isEqualTo(1);
 
+    // The older build has put it off by a random time, of 5 s at most.
+    long dueByMs = scenario.world.millis() + 5000;
     scenario.deploy(new Catalog(Market.TYPES));
+    scenario.world.runForMs(Math.max(0, dueByMs - scenario.world.millis()));
     assertThat(version.getAsLong()).isEqualTo(2);
   }
 
