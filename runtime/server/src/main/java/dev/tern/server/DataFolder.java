@@ -169,7 +169,15 @@ final class DataFolder implements AutoCloseable {
   }
 
   Path store() {
-    return path.resolve("store");
+    return storeIn(path);
+  }
+
+  static Path guestsIn(Path folder) {
+    return folder.resolve("guests");
+  }
+
+  static Path storeIn(Path folder) {
+    return folder.resolve("store");
   }
 
   @Override

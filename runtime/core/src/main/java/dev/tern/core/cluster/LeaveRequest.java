@@ -65,6 +65,11 @@ record LeaveRequest(
           "Region "
               + leaving.name()
               + " is leaving, and only one may at a time. Wait until it has left.");
+    } else if (!latest.guestsOf(own.id()).isEmpty()) {
+      fail(
+          "Region "
+              + latest.guestsOf(own.id()).getFirst().name()
+              + " runs on this region's machines. Have it leave first.");
     } else if (heir == null && heirName == null) {
       fail("This is the last region, so its actors would have nowhere to go. Join another first.");
     } else if (heir == null) {
@@ -75,11 +80,7 @@ record LeaveRequest(
     } else if (attemptsLeft == 0) {
       fail("The topology kept changing. Ask again.");
     } else {
-      propose(
-          latest.with(
-              new Region(
-                  own.id(), own.name(), Standing.LEAVING, heir.id(), own.seeds(), own.token())),
-          attemptsLeft - 1);
+      propose(latest.with(own.with(Standing.LEAVING, heir.id())), attemptsLeft - 1);
     }
   }
 

@@ -50,7 +50,8 @@ public final class Membership extends ViewRoutes implements Cluster {
     this.self =
         new Member(settings.self(), loop.random().nextLong(), settings.node(), settings.zone());
     this.clock = new RegionClock(loop, self.address());
-    this.abroad = new RemoteRegions(loop, network, self, chart, clock, this::tellListeners);
+    this.abroad =
+        new RemoteRegions(loop, network, self, chart, clock, this::tellListeners, this::retired);
     this.watchers = new ViewSubscribers(loop);
     this.storeTrust =
         new RollbackState(
@@ -137,7 +138,16 @@ public final class Membership extends ViewRoutes implements Cluster {
         && !running.attendance().draining()
         && !outOfTouch()
         && !storeTrust.stopped()
-        && !topology().lost(region());
+        && !givenUp();
+  }
+
+  /** Whether the region is lost, or is to go on without this site. */
+  private boolean givenUp() {
+    return topology().lost(region()) || retired();
+  }
+
+  private boolean retired() {
+    return topology().standby(region()).retires(parts.siteTerm());
   }
 
   public MembershipStatus status() {
@@ -149,7 +159,7 @@ public final class Membership extends ViewRoutes implements Cluster {
         chart.assignment().number(),
         office == null ? null : office.holder(),
         hosts(),
-        abroad.others().map(this::link).toList(),
+        links(),
         ready(),
         running != null && running.attendance().draining(),
         outOfTouch(),
@@ -191,6 +201,16 @@ public final class Membership extends ViewRoutes implements Cluster {
               member.address(), member.node(), member.zone(), shards[hosts.size()]));
     }
     return List.copyOf(hosts);
+  }
+
+  @Override
+  public List<MembershipStatus.Link> links() {
+    return abroad.others().map(this::link).toList();
+  }
+
+  @Override
+  public void learn(Topology installed) {
+    chart.learn(installed);
   }
 
   private MembershipStatus.Link link(RemoteRegion far) {
@@ -399,7 +419,7 @@ public final class Membership extends ViewRoutes implements Cluster {
       watchers.tell(report);
       abroad.chartChanged();
       boolean wasAdmitted = gate.admitted();
-      boolean lost = topology().lost(region());
+      boolean lost = givenUp();
       if (!lost) {
         gate.judge();
       }

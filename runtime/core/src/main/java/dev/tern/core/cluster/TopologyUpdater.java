@@ -4,6 +4,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.directory.CheckAnswer;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.DirectoryCheck;
+import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Region;
 import dev.tern.core.directory.Topology.Standing;
@@ -46,6 +47,7 @@ final class TopologyUpdater {
   private final ClusterView chart;
   private final FailureDetector roll;
   private final BuildGate gate;
+  private final int siteTerm;
   private final BitSet emptied = new BitSet();
   private boolean busy;
   private boolean answering;
@@ -57,6 +59,7 @@ final class TopologyUpdater {
   TopologyUpdater(
       PauseAwareClock clock, MembershipContext parts, FailureDetector roll, BuildGate gate) {
     this.gate = gate;
+    this.siteTerm = parts.siteTerm();
     this.clock = clock;
     this.directory = parts.directory();
     this.checks = parts.directoryCheck();
@@ -98,13 +101,18 @@ final class TopologyUpdater {
   void tick(long token) {
     Topology topology = chart.topology();
     Region own = entryOf(topology, token);
-    if (own != null && checks.latest().awaits(own.id(), DirectoryCheck.TOPOLOGY)) {
+    boolean bystander = own != null && !isSiteOf(own);
+    if (own != null && !bystander && checks.latest().awaits(own.id(), DirectoryCheck.TOPOLOGY)) {
       answerCheck(own.id());
     }
     if (busy || clock.nowMs() < nextAtMs) {
       return;
     }
     busy = true;
+    if (bystander) {
+      directory.topology(result -> answered(result, POLL_MS));
+      return;
+    }
     if (topology.version() == 0 && settings.formerRegions() > 0) {
       directory.propose(
           Topology.afterFormer(settings.formerRegions()), result -> answered(result, RETRY_MS));
@@ -124,6 +132,16 @@ final class TopologyUpdater {
       directory.propose(
           next, result -> answered(result, result instanceof Result.Ok ? 0 : RETRY_MS));
     }
+  }
+
+  /** An old site has its successor's token, and must change nothing in its name. */
+  private boolean isSiteOf(Region own) {
+    if (own.standby().retires(siteTerm)) {
+      report(
+          "This region has been promoted, and runs on other machines. These nodes will never serve it again, so stop them. What they confirmed last may be on their disks alone, which 'tern backup --stopped' reads.");
+      return false;
+    }
+    return own.standby().siteTerm() == siteTerm;
   }
 
   /** The next topology, if this one is wrong about whether the region runs the last build. */
@@ -185,7 +203,8 @@ final class TopologyUpdater {
     if (topology.regions().stream()
         .noneMatch(region -> region.name().equals(name) && !region.standing().gone())) {
       problem = "";
-      return new Region(topology.regions().size() + 1, name, Standing.ACTIVE, 0, seeds(), token);
+      return new Region(topology.regions().size() + 1, name, Standing.ACTIVE, 0, seeds(), token)
+          .with(wantsStandby(topology) ? Standby.NEVER.wanted() : Standby.NEVER);
     }
     report(
         "A region named "
@@ -193,6 +212,13 @@ final class TopologyUpdater {
             + " is already a member, and these disks are not the ones it joined with."
             + " Put its data folders back, declare it lost, or start these nodes as a region of another name.");
     return null;
+  }
+
+  private boolean wantsStandby(Topology topology) {
+    List<Region> members = topology.regions().stream().filter(it -> !it.standing().gone()).toList();
+    return members.isEmpty()
+        ? settings.standby()
+        : members.stream().anyMatch(it -> it.standby().phase() != Standby.Phase.OFF);
   }
 
   private void report(String found) {
@@ -212,12 +238,12 @@ final class TopologyUpdater {
     } else if (problem.equals(AWAITS_RESTORE)) {
       problem = "";
     } else if (own.standing() == Standing.LEAVING && emptiedShards() == Limits.SHARDS) {
-      return new Region(own.id(), own.name(), Standing.LEFT, own.heir(), own.seeds(), own.token());
+      return own.with(Standing.LEFT, own.heir());
     }
     if (!own.standing().gone() && roll.steadyMs() >= RESEED_AFTER_MS) {
       long live = own.seeds().stream().filter(roll::answered).count();
       if (live < Math.min(LIVE_SEEDS, liveSeeds().count())) {
-        return new Region(own.id(), own.name(), own.standing(), own.heir(), seeds(), own.token());
+        return own.withSeeds(seeds());
       }
     }
     return null;

@@ -8,12 +8,14 @@ import dev.tern.core.access.AuthorizedConnection;
 import dev.tern.core.access.SubjectQuotas;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.standby.NeedsNetwork;
 import dev.tern.testkit.history.LinkStall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -276,10 +278,11 @@ public final class SimNetwork {
       if (connection.broken) {
         return false;
       }
-      if (message.protocol() == lostProtocol) {
+      Message plain = message instanceof NeedsNetwork.WithNeeds it ? it.message() : message;
+      if (plain.protocol() == lostProtocol) {
         return true;
       }
-      for (Message each : message instanceof CallMessage it ? it.unpacked() : List.of(message)) {
+      for (Message each : plain instanceof CallMessage it ? it.unpacked() : List.of(plain)) {
         revivals.sent(to.address, each);
         sendListener.accept(from.process, each);
         if (each instanceof CallMessage.Call call) {
@@ -298,7 +301,9 @@ public final class SimNetwork {
                   + " -> "
                   + to.address
                   + (links.passes(from.process, to.process) ? " " : " (cut) ")
-                  + message);
+                  + (packet.protocol == Protocol.SHARD
+                      ? ShardEnvelope.read(new Input(packet.bytes))
+                      : message));
       from.messagesSent++;
       from.bytesSent += packet.bytes.length;
       from.sentTo.add(to.address);
