@@ -6,6 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tern.api.Ranking;
 import dev.tern.api.Rejected;
 import dev.tern.api.Tern;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.Field;
+import dev.tern.api.spi.codec.Shape;
+import dev.tern.api.spi.codec.Sizes;
 import dev.tern.testkit.junit.SimulatedTern;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -111,6 +116,17 @@ final class CookbookTest {
         .containsExactly("p19", "p0", "p18");
     assertThat(LeaderboardType.INSTANCE.onlyReads(LeaderboardType.BEST.id())).isTrue();
     assertThat(LeaderboardType.INSTANCE.alwaysReadsBack()).isTrue();
+  }
+
+  @Test
+  void aStoredLevelBecomesATier() {
+    Output stored = new Output();
+    Sizes.write(1, stored);
+    Field.of("Duelist", "level", Shape.Primitive.INT).writeHeader(stored);
+    stored.writeInt(12);
+
+    assertThat(DuelistType.INSTANCE.readState(new Input(stored.toBytes())).show())
+        .isEqualTo("silver-12");
   }
 
   private void powerCut() {
