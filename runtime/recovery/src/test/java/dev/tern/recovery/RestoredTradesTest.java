@@ -174,7 +174,11 @@ final class RestoredTradesTest {
     }
 
     lose(drill, "south");
-    drill.restore("west", hasBackup ? new BackupFolder[] {backup} : new BackupFolder[0]);
+    BackupFolder[] backups = hasBackup ? new BackupFolder[] {backup} : new BackupFolder[0];
+    CompletableFuture<?> overtaken = drill.beginRestore("west", backups);
+    drill.world.runUntil(() -> drill.restoreProgress.contains("512 of 1024 shards"), 60_000);
+    assertThat(overtaken).isNotDone();
+    drill.restore("west", backups);
 
     Map<Long, Long> partsByDeal =
         IntStream.range(0, merchants)
