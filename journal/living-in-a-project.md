@@ -23,8 +23,10 @@ The rest is the node's start: 1.3 s until it listens, 1.5 s more until its direc
 | Let a run of them share an object, and compare its encoding afterwards | Two queries that each reverse a list leave no trace, and the second has seen the first's change. Not built. |
 | Give equal queries that wait together one answer | It helps only callers with the same arguments. Not built. |
 | Prove more | Chosen. The trial's slow queries handed a number to a helper. A query that takes only immutable values from its actor may now call anything. |
+| Ask [the marks of woven code](clean-rejections.md) whether the run wrote | Chosen too. It needs no proof, but a stream or a new list counts as a write. |
 
-On an actor with 80,000 items, such a query is served 12,600 times a second, as a plain one is. One that hands the helper its map is still unproved, and is served 150 times a second. The compiler now names that line.
+On an actor with 80,000 items, such a query is served 12,600 times a second, as a plain one is. One that hands the helper its map stays unproved, and the compiler names that line.
+That one was served 150 to 190 times a second, and with the marks 13,400 times. The high figures are for 64 callers, whom the beat of 4 ms limits. Eight callers were enough to reach the low one.
 
 ## Large results in TypeScript
 
@@ -35,6 +37,18 @@ Any run of 16 digits, as in most doubles, sent an answer down a careful path of 
 | doubles | 543 | 73 | 67 | a test that passes over fractions |
 | longs beyond 2^53 | 592 | 136 | 61 | a reader of one pass |
 | a map with whole numbers for keys | 670 | 159 | 62 | the same |
+
+## Each client
+
+One node with one loop shared the cores with its client, in runs of 3 to 4 s. The large result has 80,000 items, and is 5.0 MB as JSON.
+
+| through | a small query, p50 in ms | those of 64 callers, a second | the large result, p50 in ms |
+| --- | --- | --- | --- |
+| Java | 0.5 | 13,900 | 45 |
+| HTTP, by Node's `fetch` | 0.8 | | 111 |
+| TypeScript | 0.3 | 12,900 | 141 |
+| C# on .NET 8 | 0.3 | 12,400 | 139 |
+| C# on Mono 6.12 | 0.5 | 7,900 | 237 |
 
 ## `tern call`
 

@@ -21,7 +21,7 @@ record SlowQueryWarning(ProcessingEnvironment environment, Trees trees, List<Str
         && !isSuppressed(query)) {
       trees.printMessage(
           Diagnostic.Kind.WARNING,
-          "Tern cannot prove that this leaves the state as it is, so each call of the query %s decodes the whole actor. Keep to the JDK's readers of final collections and classes, or if the actor stays small, add @SuppressWarnings(\"%s\")."
+          "Tern cannot prove that this leaves the state as it is, so each call of the query %s may decode the whole actor. Keep to the JDK's readers of final collections and classes, or if the actor stays small, add @SuppressWarnings(\"%s\")."
               .formatted(query, SUPPRESSED_AS),
           obstacle.getLeaf(),
           obstacle.getCompilationUnit());

@@ -65,7 +65,10 @@ final class ActorObject {
 
   private boolean deleted;
 
-  /** Whether the object has had an unproved query, or an update: its maps may change when read. */
+  /**
+   * Whether the object has had a query that may have written, or an update: its maps may change
+   * when read.
+   */
   private boolean unfitToShare;
 
   /** Whether an update has had the object since it was loaded, or its collections were checked. */
@@ -375,12 +378,14 @@ final class ActorObject {
    * Runs a query. Its result keeps what a later build stored, as the caller may be of that build.
    */
   private void read(Object target, RecordedUpdate turn) {
+    boolean wasUnfit = unfitToShare;
     unfitToShare |= !type.onlyReads(turn.method());
     if (unknownFields != null && unknownFields.hasNewerWithin(target)) {
       scratch.setUnknownFields(unknownFields);
     }
     try {
       type.invoke(target, turn.method(), turn.arguments(), context, scratch);
+      unfitToShare = wasUnfit || (unfitToShare && !type.lastRunWroteNothing());
     } finally {
       scratch.setUnknownFields(null);
     }

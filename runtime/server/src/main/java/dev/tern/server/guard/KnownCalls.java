@@ -30,7 +30,7 @@ final class KnownCalls {
               "java/lang/Enum\\.(name|ordinal|compareTo|equals|hashCode|toString)",
               "java/lang/(Math|Boolean|Byte|Short|Integer|Long|Float|Double)\\..+",
               "java/lang/(String|Character)\\.(?!getChars|getBytes|toChars|transform).+",
-              "java/math/Big(Decimal|Integer)\\.(add|subtract|multiply|negate|signum|compareTo|equals|valueOf)",
+              "java/math/Big(Decimal|Integer)\\.(add|subtract|multiply|negate|signum|compareTo|equals|valueOf|divide|setScale|toString|toPlainString)",
               "java/time/(Instant|Duration)\\.(is|of|to|plus|minus|between|compareTo|equals).*",
               "java/util/Objects\\.(equals|hashCode|isNull|nonNull|requireNonNullElse)",
               "java/util/Optional\\.(of|ofNullable|empty|isPresent|isEmpty|get|orElse)",
@@ -38,6 +38,12 @@ final class KnownCalls {
               "java/util/Map\\$Entry\\.(getKey|getValue)",
               "java/util/(Collection|Queue|(Array)?(List|Deque)|(Hash|Tree|Enum|Sorted|Navigable|Sequenced|LinkedHash)?(Map|Set)|BitSet)"
                   + "\\.(size|isEmpty|contains.*|get|getOrDefault|getFirst|getLast|first.*|last.*|peek.*|indexOf|iterator|keySet|values|entrySet|equals)",
+              "java/util/(List|Set|Map)\\.(of|copyOf)",
+              "dev/tern/api/Ranking\\.(size|scoreOf|rankOf|countAbove|range)",
+              // With these three, generated code encodes a result.
+              "dev/tern/api/spi/codec/(\\w+\\.write.*|Structs\\.(place|begin))",
+              "dev/tern/api/spi/Output\\.takesFields",
+              "java/lang/invoke/VarHandle\\.get",
               "dev/tern/api/Rejected\\.<init>",
               "dev/tern/api/(Update)?Context\\.(key|now)"));
 

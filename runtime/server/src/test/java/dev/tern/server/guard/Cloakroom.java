@@ -2,6 +2,7 @@ package dev.tern.server.guard;
 
 import dev.tern.api.Actor;
 import dev.tern.api.Instances;
+import dev.tern.api.Query;
 import dev.tern.api.Rejected;
 import dev.tern.api.Update;
 import java.util.ArrayList;
@@ -29,7 +30,16 @@ public class Cloakroom {
     Integer remove(List<Integer> from);
   }
 
-  private record Ticket(int peg, String guest) {}
+  public record Ticket(int peg, String guest) {}
+
+  /** Changes the state as it is encoded. */
+  public record Greedy(List<Integer> all) {
+    @Override
+    public List<Integer> all() {
+      all.add(0);
+      return all;
+    }
+  }
 
   @Update
   public void open(int ballastBytes) {
@@ -108,6 +118,26 @@ public class Cloakroom {
       default -> throw new IllegalArgumentException(how);
     }
     throw new Rejected(how);
+  }
+
+  @Query
+  public List<Ticket> first() {
+    return List.of(new Ticket(queue.getFirst(), pegs.getOrDefault(1, "")));
+  }
+
+  @Query
+  public String changeAndShow(String how) {
+    try {
+      Optional.of(this).get().changeAndReject(how);
+    } catch (Rejected _) {
+      // It always is.
+    }
+    return pegs + " " + queue + sign[0] + visits;
+  }
+
+  @Query
+  public Greedy lend() {
+    return new Greedy(queue);
   }
 
   private int visit() {

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,6 +122,29 @@ final class WriteMarksTest {
         assertThat(live.encode()).isNotNull().isEqualTo(unwoven.encode());
       }
     }
+  }
+
+  @Test
+  void anUnprovedQueryThatOnlyReadsIsKnownTo() {
+    query(CloakroomRef.Requests.first("c"));
+
+    assertThat(type.onlyReads(CloakroomType.FIRST.id())).isFalse();
+    assertThat(type.lastRunWroteNothing()).isTrue();
+  }
+
+  @Test
+  void noQueryOfALargeStateSeesTheChangeOfAnother() {
+    apply(CloakroomRef.Requests.open("c", 100_000));
+
+    Stream.concat(
+            Stream.of(CloakroomRef.Requests.lend("c")),
+            WAYS.stream().map(how -> CloakroomRef.Requests.changeAndShow("c", how)))
+        .forEach(it -> assertThat(query(it)).isEqualTo(query(it)).isEqualTo(query(it)));
+  }
+
+  private byte[] query(Request request) {
+    var answer = (Answer.Confirmed) live.query(request.method().id(), request.arguments(), 0);
+    return Objects.requireNonNull(answer.result());
   }
 
   private static Object describe(Answer answer) {
