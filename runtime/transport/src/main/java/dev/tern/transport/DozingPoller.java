@@ -30,6 +30,9 @@ final class DozingPoller extends ForwardingPoller {
   /** Any more between two dozes might fill a socket's buffer, and so slow its sender. */
   private static final int MOST_READ_BYTES = 60 << 10;
 
+  /** A turn that ends a little late costs less than one that ends early, and must sleep again. */
+  private static final long OVERRUN_NANOS = 600_000;
+
   private static final long ALERT_NANOS = 1_000_000_000;
 
   private final Supplier<IoHandler> sets;
@@ -81,7 +84,7 @@ final class DozingPoller extends ForwardingPoller {
       return dozing;
     }
     catchUpNanos -= catchUpNanos / 8;
-    long lengthNanos = nanos - catchUpNanos * 3 / 2;
+    long lengthNanos = nanos - Math.max(0, catchUpNanos * 3 / 2 - OVERRUN_NANOS);
     long nowNanos = System.nanoTime();
     if (readBytes > MOST_READ_BYTES) {
       alertUntilNanos = nowNanos + Math.max(nanos, alertUntilNanos - nowNanos);
