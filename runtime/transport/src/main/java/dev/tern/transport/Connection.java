@@ -83,7 +83,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   void write(FrameWriter frames) {
     try {
       Output out = frames.seal();
-      write(channel.alloc().ioBuffer(out.size()).writeBytes(out.array(), 0, out.size()));
+      write(SpareBuffer.take(out.size(), channel.alloc()).writeBytes(out.array(), 0, out.size()));
     } finally {
       frames.clear();
     }

@@ -1,8 +1,10 @@
 package dev.tern.transport;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
@@ -17,7 +19,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 /** The kind of socket in use, and the one place where a new channel is set up. */
 final class Sockets {
   /** With {@link #READS_PER_TURN}, caps one connection's share of a turn. */
-  private static final int READ_BYTES = 64 << 10;
+  private static final int READ_BYTES = SpareBuffer.BYTES;
 
   private static final int READS_PER_TURN = 4;
 
@@ -53,9 +55,23 @@ final class Sockets {
   void prepare(Channel channel) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setWriteBufferWaterMark(queueBound);
-    channel
-        .config()
-        .setRecvByteBufAllocator(
-            new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(READS_PER_TURN));
+    channel.config().setRecvByteBufAllocator(new ReadBuffers().maxMessagesPerRead(READS_PER_TURN));
+  }
+
+  private static final class ReadBuffers extends DefaultMaxMessagesRecvByteBufAllocator {
+    @Override
+    public ExtendedHandle newHandle() {
+      return new MaxMessageHandle() {
+        @Override
+        public int guess() {
+          return READ_BYTES;
+        }
+
+        @Override
+        public ByteBuf allocate(ByteBufAllocator pool) {
+          return SpareBuffer.take(READ_BYTES, pool);
+        }
+      };
+    }
   }
 }
