@@ -51,6 +51,11 @@ public final class ClusterSizing {
   private static final int BACKLOG_BYTES_AN_UPDATE = 400;
   private static final double LEAST_SPARE_HEAP_MIB = 384;
   private static final double MOST_SPARE_HEAP_MIB = 1536;
+  private static final int GARBAGE_BYTES_A_CALL = 8 << 10;
+
+  /** More room would make collections rarer than is of any use. */
+  private static final int GARBAGE_HELD_S = 16;
+
   private static final double HEAPS_SHARE_OF_MEMORY = 0.45;
   private static final double IDLE_NODE_BYTES = 0.4 * GIB;
   private static final double NODE_LOG_BYTES = 0.3 * GIB;
@@ -206,8 +211,12 @@ public final class ClusterSizing {
   /** Every heap is claimed at the start, so on a small machine each must do with less room. */
   private double spareHeapMib(double neededMib) {
     long machineBytes = UsageMeter.procBytes(Path.of("/proc/meminfo"), "MemTotal:");
+    double nodePerS =
+        scale.rate(workload.ops().stream().mapToDouble(Op::ratePerS).sum()) / allNodes();
     return Math.clamp(
-        HEAPS_SHARE_OF_MEMORY * machineBytes / MIB / allNodes() - neededMib,
+        Math.min(
+            HEAPS_SHARE_OF_MEMORY * machineBytes / MIB / allNodes() - neededMib,
+            nodePerS * GARBAGE_BYTES_A_CALL * GARBAGE_HELD_S / MIB),
         LEAST_SPARE_HEAP_MIB,
         MOST_SPARE_HEAP_MIB);
   }
