@@ -45,7 +45,7 @@ It was 55 to 70%: a load takes 1.1 to 1.4 ms, and the loop woke about 0.5 ms too
 | --- | --- |
 | The commit waits for its loads | Not built. It would miss the round that the other hosts share. |
 | The short beat, or no doze, while actors are cold | Not built. The tail of loads lasts for minutes, and so would the cost. |
-| **Wake earlier, by twice what loads have lately taken** (`LoadLead`) | Kept. It is at most a third of a beat, and 0 below three reads for a hundred shards committed. |
+| **Wake earlier, by twice what loads have lately taken** (`LoadLead`) | Kept. It is at most a third of a beat, and 0 below two loads of single-instance actors for a hundred shards committed. |
 
 Now 12 to 14% miss their commit. Those are mostly calls that came during the lead, and so have not waited before.
 One region of the peak, with 480,000 actors, lost its busiest node from 35 to 43 s. These are one run each, in turn, on five busy cores.

@@ -402,6 +402,13 @@ public final class OwnershipRecord extends Activation {
   }
 
   @Override
+  protected void afterLoad() {
+    if (occupied() && singleInstance()) {
+      site.reads().lead().loaded();
+    }
+  }
+
+  @Override
   protected void restoreEntry(byte[] entry) {
     // The mark of undelivered letters is empty, for they themselves are in the header.
     if (entry.length > 0 && !ownership.tasks().restore(entry)) {

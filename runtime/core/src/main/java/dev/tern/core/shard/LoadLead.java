@@ -4,9 +4,9 @@ package dev.tern.core.shard;
  * How much earlier a dozing host must wake, so that the actors which its calls then load can join
  * that beat's commit. A call that has waited for one beat has no time for a second.
  */
-final class LoadLead {
-  /** With fewer reads for each shard of a commit, under one call in 300 would be late for them. */
-  private static final double LEAST_READS_A_SHARD = 0.03;
+public final class LoadLead {
+  /** With fewer loads for each shard of a commit, under one call in 300 would be late for them. */
+  private static final double LEAST_LOADS_A_SHARD = 0.02;
 
   private static final int BEATS_AVERAGED = 32;
 
@@ -15,14 +15,18 @@ final class LoadLead {
 
   private long beganNanos;
   private long meanWaitNanos;
-  private int reads;
-  private double meanReads;
+  private int loads;
+  private double meanLoads;
   private double meanShards;
 
-  /** Notes a read, and whether it is the only one under way. */
-  void began(boolean alone, long nowNanos) {
-    reads++;
-    beganNanos = alone ? nowNanos : beganNanos;
+  /** Notes a read that is the only one under way. */
+  void firstBegan(long nowNanos) {
+    beganNanos = nowNanos;
+  }
+
+  /** Notes the load of an actor whose calls wait for a commit here, and for nothing slower. */
+  public void loaded() {
+    loads++;
   }
 
   /** Notes that no read is under way any more. */
@@ -32,12 +36,12 @@ final class LoadLead {
 
   /** Notes that a commit of so many shards has left. */
   void sealed(int shards) {
-    meanReads += (reads - meanReads) / BEATS_AVERAGED;
+    meanLoads += (loads - meanLoads) / BEATS_AVERAGED;
     meanShards += (shards - meanShards) / BEATS_AVERAGED;
-    reads = 0;
+    loads = 0;
   }
 
   long nanos() {
-    return meanReads > LEAST_READS_A_SHARD * meanShards ? 2 * meanWaitNanos : 0;
+    return meanLoads > LEAST_LOADS_A_SHARD * meanShards ? 2 * meanWaitNanos : 0;
   }
 }

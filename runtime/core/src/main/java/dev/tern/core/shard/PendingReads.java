@@ -65,12 +65,14 @@ public final class PendingReads {
     afterEach = makeRoom;
   }
 
-  LoadLead lead() {
+  public LoadLead lead() {
     return lead;
   }
 
   void began() {
-    lead.began(outstanding++ == 0, loop.nanos());
+    if (outstanding++ == 0) {
+      lead.firstBegan(loop.nanos());
+    }
   }
 
   /** Runs what waited for a read. */

@@ -10,6 +10,28 @@ final class PendingReadsTest {
   private final PendingReads reads = new PendingReads(loop);
 
   @Test
+  void aHostWakesEarlyOnlyWhileItLoadsActors() {
+    beats(100, false);
+    assertThat(reads.lead().nanos()).isZero();
+
+    beats(100, true);
+    assertThat(reads.lead().nanos()).isBetween(1_500_000L, 2_000_000L);
+
+    beats(100, false);
+    assertThat(reads.lead().nanos()).isZero();
+  }
+
+  /** Each has twenty shards, and one read that takes a millisecond. */
+  private void beats(int count, boolean loadsActor) {
+    for (int i = 0; i < count; i++) {
+      reads.began();
+      loop.nanos += 1_000_000;
+      reads.ended(loadsActor ? reads.lead()::loaded : () -> {});
+      reads.lead().sealed(20);
+    }
+  }
+
+  @Test
   void aLoopThatCannotKeepUpWithItsReadsIsSwampedUntilItHas() {
     begin(2000);
     end(1000, 500, 0);
