@@ -26,7 +26,7 @@ public final class Activations<A extends Activation> {
   private final Shard shard;
   private final StoreKeys.Role role;
   private final Factory<A> factory;
-  private final Map<ActorId, A> active = new HashMap<>();
+  private final ActivationTable<A> active = new ActivationTable<>();
   private final Map<ActorId, DormantCopy> dormant = new HashMap<>();
   private final IdleActorIndex resting;
 
@@ -128,7 +128,7 @@ public final class Activations<A extends Activation> {
   }
 
   public Collection<ActorId> activeIds() {
-    return active.keySet();
+    return active.values().stream().map(Activation::id).toList();
   }
 
   public int restingCount() {

@@ -139,6 +139,10 @@ public final class DateLeaps {
     return mostMs;
   }
 
+  public boolean isEmpty() {
+    return leaps.isEmpty();
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof DateLeaps that && leaps.equals(that.leaps);

@@ -1,6 +1,5 @@
 package dev.tern.core.host;
 
-import dev.tern.core.ActorId;
 import dev.tern.core.activation.Activations;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.port.Loop;
@@ -25,6 +24,7 @@ final class CallPrefetch {
   private final Peer[] senders = new Peer[MOST_CALLS];
   private final CallMessage.Call[] calls = new CallMessage.Call[MOST_CALLS];
   private final @Nullable Activations<?>[] tables = new Activations<?>[MOST_CALLS];
+  private final @Nullable OpenShard[] shards = new OpenShard[MOST_CALLS];
   private final int[] items = new int[MOST_CALLS];
   private int count;
   private int passed;
@@ -87,17 +87,34 @@ final class CallPrefetch {
     count = 0;
   }
 
+  /** Each loop is short, or the processor could not look far enough ahead to overlap its misses. */
   private void prefetch() {
     int sum = 0;
     for (int i = 0; i < count; i++) {
-      ActorId actor = calls[i].actor();
-      tables[i] = slots.serving(actor.shard()) instanceof OpenShard it ? it.calledIn(actor) : null;
+      shards[i] = slots.serving(calls[i].actor().shard());
+    }
+    for (int i = 0; i < count; i++) {
+      sum += shards[i] instanceof OpenShard it ? it.shard().number() : 0;
+    }
+    for (int i = 0; i < count; i++) {
+      tables[i] = shards[i] instanceof OpenShard it ? it.calledIn(calls[i].actor()) : null;
+    }
+    for (int i = 0; i < count; i++) {
+      sum += tables[i] instanceof Activations<?> it ? it.restingCount() : 0;
     }
     for (int i = 0; i < count; i++) {
       sum += tables[i] instanceof Activations<?> it ? it.prefetch(calls[i].actor()) : 0;
     }
     for (int i = 0; i < count; i++) {
-      sum += tables[i] instanceof Activations<?> it ? prefetch(it.shard(), calls[i].actor()) : 0;
+      sum += shards[i] instanceof OpenShard it ? it.prefetch(calls[i].actor()) : 0;
+    }
+    for (int i = 0; i < count; i++) {
+      // Only writes bear a date.
+      sum +=
+          calls[i].bornMs() != 0 && shards[i] instanceof OpenShard it
+              ? prefetchForWrite(it.shard())
+              : 0;
+      shards[i] = null;
     }
     for (int i = 0; i < count; i++) {
       items[i] =
@@ -109,14 +126,8 @@ final class CallPrefetch {
     touched = sum + shelf.prefetch(items, count);
   }
 
-  /** Asks what every call will ask of its shard. Each answer lies in an object of its own. */
-  private static int prefetch(Shard shard, ActorId actor) {
-    return (int)
-            (shard.stoppedRuns().pauseMs(actor, false)
-                + shard.meta().forgottenThroughMs()
-                + shard.clock().receiptTimeS(0)
-                + shard.witnesses().prefetch())
-        + Boolean.hashCode(shard.batchFull())
-        + Boolean.hashCode(shard.tenure().ending());
+  /** Asks what every write will ask of its shard. Each answer lies in an object of its own. */
+  private static int prefetchForWrite(Shard shard) {
+    return (int) shard.meta().forgottenThroughMs() + shard.prefetchBatch();
   }
 }

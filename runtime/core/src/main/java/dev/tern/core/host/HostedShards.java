@@ -81,7 +81,16 @@ final class HostedShards {
     long nowMs = site.loop().millis();
     return doubt.raised()
         || Arrays.stream(lanes).anyMatch(CommitPipeline::stalled)
-        || Arrays.stream(slots).anyMatch(slot -> slot != null && slot.stalled(nowMs));
+        || anyStalled(nowMs);
+  }
+
+  private boolean anyStalled(long nowMs) {
+    for (ShardLifecycle slot : slots) {
+      if (slot != null && slot.stalled(nowMs)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Passes on a message whose sender repeats it if it is dropped. */

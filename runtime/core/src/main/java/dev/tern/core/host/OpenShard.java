@@ -58,6 +58,7 @@ final class OpenShard {
   private final TaskUpdateRelay relays;
   private final TaskFinisher tasks;
   private final Ownership ownership;
+  private final Activations<?> homes;
   private final Activations<Copy> copies;
   private final VerdictArchiveSweep archives;
   private final CopyPages pages;
@@ -66,6 +67,10 @@ final class OpenShard {
   private final Counterparts counterparts;
   private final ShardScans scans;
   private final UnknownRegions unknownRegions;
+
+  /** No call for one of these has ever been held there. */
+  private final int regionsAtOpening;
+
   private final UnjournaledKeyWait earlierKeys;
   private final TailRecovery tails;
   private @Nullable ShardEvacuation departure;
@@ -80,6 +85,7 @@ final class OpenShard {
     this.relays = new TaskUpdateRelay(shard, caller, catalog);
     this.tasks = new TaskFinisher(shard, caller, relays, catalog, this::taskStorage);
     this.ownership = new Ownership(shard, catalog, caller, tasks);
+    this.homes = ownership.homes();
     this.archives = new VerdictArchiveSweep(shard, this::tidyCopy);
     this.pages = new CopyPages(shard, archives);
     RecentClients clients = new RecentClients(shard);
@@ -98,6 +104,7 @@ final class OpenShard {
     this.counterparts = new Counterparts(shard);
     this.scans = new ShardScans(shard, counterparts);
     this.unknownRegions = new UnknownRegions(shard);
+    this.regionsAtOpening = shard.site().cluster().topology().regions().size();
     this.earlierKeys = new UnjournaledKeyWait(shard, this::call);
     this.tails = new TailRecovery(shard, catalog, copies);
     for (Outbox.Sender sender : senders) {
@@ -111,7 +118,7 @@ final class OpenShard {
         strangers = true;
       }
     }
-    shard.lapses().owed().open(ownership.homes().activeIds());
+    shard.lapses().owed().open(ownership.homes()::activeIds);
     tails.start();
   }
 
@@ -136,7 +143,14 @@ final class OpenShard {
     return catalog.type(actor.type()) instanceof ActorType<?> it
             && it.instances() == Instances.MULTI
         ? copies
-        : ownership.homes();
+        : homes;
+  }
+
+  /** Reads what every call will. The result means nothing. */
+  int prefetch(ActorId actor) {
+    return (int) (shard.stoppedRuns().pauseMs(actor, false) + shard.clock().receiptTimeS(0))
+        + shard.witnesses().prefetch()
+        + ownership.homes().restingCount();
   }
 
   void call(CallAttempt attempt) {
@@ -162,7 +176,7 @@ final class OpenShard {
     } else if (attempt.method() instanceof StateQuery it && !it.isOfOneActor()) {
       scans.call(attempt);
     } else if (atOwner) {
-      if (attempt.forwarded() || unknownRegions.admits(attempt, this::call)) {
+      if (attempt.forwarded() || admitsRegionOf(attempt)) {
         ownership.call(attempt);
       }
     } else if (attempt.forwarded()) {
@@ -172,7 +186,7 @@ final class OpenShard {
           "this actor is multi-instance in its own region; deploy that build here too");
     } else if (!tails.done()) {
       tails.await(() -> call(attempt));
-    } else if (!unknownRegions.admits(attempt, this::call)) {
+    } else if (!admitsRegionOf(attempt)) {
       // It has been refused, or will come here again.
       return;
     } else if (task) {
@@ -187,6 +201,11 @@ final class OpenShard {
           .activate(Objects.requireNonNull(catalog.type(call.actor().type())), call.actor())
           .enter(attempt);
     }
+  }
+
+  private boolean admitsRegionOf(CallAttempt attempt) {
+    int region = attempt.call().actor().birthRegion();
+    return region <= regionsAtOpening || unknownRegions.admits(attempt, this::call);
   }
 
   private void passTaskToCopy(CallAttempt attempt) {

@@ -13,7 +13,7 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +30,11 @@ final class CallRun {
   private final ClientTable clientele;
   private final List<CallAttempt> attempts;
 
-  /** For each update that ran, its index among the attempts. */
-  private final Map<CallId, Integer> ran;
+  /** By index among the attempts, whether that is an update which ran. */
+  private final boolean[] ran;
+
+  /** The index of each of those. Null for a lone attempt, which can have no twin. */
+  private final @Nullable Map<CallId, Integer> indexes;
 
   CallRun(
       OwnedActor resident,
@@ -44,7 +47,8 @@ final class CallRun {
     this.clientele = clientele;
     this.attempts = attempts;
     this.answers = new Answer[attempts.size()];
-    this.ran = new LinkedHashMap<>(2 * attempts.size());
+    this.ran = new boolean[answers.length];
+    this.indexes = answers.length == 1 ? null : HashMap.newHashMap(answers.length);
     long wallMs = shard.site().regionClock().nowMs();
     long resultBytes = 0;
     for (int i = 0; i < answers.length; i++) {
@@ -70,8 +74,10 @@ final class CallRun {
       shard.site().stats().add(HostStats.Event.CALL_TOO_OLD);
       return CallDates.TOO_OLD;
     }
-    Integer twin = earlier == null ? ran.putIfAbsent(update.id(), index) : null;
+    Integer twin =
+        earlier == null && indexes != null ? indexes.putIfAbsent(update.id(), index) : null;
     if (earlier == null && twin == null) {
+      ran[index] = true;
       if (withheld != null) {
         return withheld;
       }
@@ -95,10 +101,11 @@ final class CallRun {
   /** Records the outcomes of the updates that ran, and returns whether there are any. */
   boolean remember() {
     boolean any = false;
-    long nowS = ran.isEmpty() ? 0 : shard.clockS();
-    for (int index : ran.values()) {
+    long nowS = shard.clockS();
+    for (int index = 0; index < ran.length; index++) {
       CallMessage.Call call = attempts.get(index).call();
-      if (answers[index] instanceof Answer.Refused
+      if (!ran[index]
+          || answers[index] instanceof Answer.Refused
           || AnswerCodec.turnedAway(answers[index])
           || (answers[index] instanceof Answer.Invalid it && it.flaw() == Answer.Flaw.MALFORMED)) {
         continue;

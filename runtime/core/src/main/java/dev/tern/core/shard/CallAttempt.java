@@ -65,6 +65,9 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
   @Nullable CallAttempt newer;
   long deadlineMs;
 
+  /** What it has taken from the budget of its list. */
+  int heldBytes;
+
   public CallAttempt(
       CallMessage.Call call, ActorMethod method, Peer from, @Nullable ShardEnvelope forwardedIn) {
     this.call = call;
@@ -323,7 +326,7 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
         refuse(Answer.Cause.OVERLOADED, "this host holds too many large results; slow down");
         return false;
       }
-      list.hold(bytes);
+      list.hold(this, bytes);
     }
     staged = answer;
     return true;
@@ -337,7 +340,6 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
     if (list == null) {
       return;
     }
-    int bytesBefore = weightBytes();
     call =
         new CallMessage.Call(
             call.ticket(),
@@ -358,7 +360,7 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
             call.bornMs());
     stripped = true;
     staged = answer;
-    list.hold(weightBytes() - bytesBefore);
+    list.hold(this, weightBytes() - heldBytes);
   }
 
   /**

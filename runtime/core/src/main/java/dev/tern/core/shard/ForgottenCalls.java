@@ -49,9 +49,7 @@ public final class ForgottenCalls {
    */
   private boolean heldAfterLeap(long bornMs) {
     DateLeaps leaps = clock().leaps();
-    boolean held =
-        !leaps.equals(DateLeaps.NONE)
-            && leaps.shiftedMs(bornMs) + KEPT_MS - KEY_LASTS_MS <= dateMs();
+    boolean held = !leaps.isEmpty() && leaps.shiftedMs(bornMs) + KEPT_MS - KEY_LASTS_MS <= dateMs();
     if (held) {
       shard.site().stats().add(HostStats.Event.CALL_OLD_BY_CLOCK);
     }

@@ -37,7 +37,7 @@ public final class OpenAttempts {
       newest.newer = attempt;
     }
     newest = attempt;
-    held.take(attempt.weightBytes());
+    hold(attempt, attempt.weightBytes());
     scheduleCheck();
   }
 
@@ -59,9 +59,10 @@ public final class OpenAttempts {
     }
   }
 
-  /** Counts a result that waits at the gate. */
-  void hold(int resultBytes) {
-    held.take(resultBytes);
+  /** Counts more or fewer bytes against an attempt, such as a result that waits at the gate. */
+  void hold(CallAttempt attempt, int bytes) {
+    attempt.heldBytes += bytes;
+    held.take(bytes);
   }
 
   void close(CallAttempt attempt, @Nullable Answer answer) {
@@ -77,7 +78,7 @@ public final class OpenAttempts {
     }
     attempt.older = null;
     attempt.newer = null;
-    held.take(-attempt.weightBytes());
+    held.take(-attempt.heldBytes);
     if (answer instanceof Answer.Refused refused) {
       stats.refused(refused.cause());
     } else if (answer instanceof Answer.InDoubt) {

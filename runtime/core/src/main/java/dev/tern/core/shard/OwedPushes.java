@@ -2,6 +2,7 @@ package dev.tern.core.shard;
 
 import dev.tern.core.ActorId;
 import java.util.Collection;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,7 @@ public final class OwedPushes {
   public static final long ANY_ACTOR = -1;
 
   private final Shard shard;
-  private @Nullable Collection<ActorId> active;
+  private @Nullable Supplier<Collection<ActorId>> active;
   private long owed;
   private boolean allHeard;
 
@@ -24,14 +25,14 @@ public final class OwedPushes {
   }
 
   /** Call this once the sequencers in the outbox are active, with a view of the active homes. */
-  public void open(Collection<ActorId> activeHomes) {
+  public void open(Supplier<Collection<ActorId>> activeHomes) {
     active = activeHomes;
     add(owedFromHere());
   }
 
   /** The actors of which this shard may owe some copy a push. */
   public long owedFromHere() {
-    return active == null ? ANY_ACTOR : setOf(active);
+    return active == null ? ANY_ACTOR : setOf(active.get());
   }
 
   /** Takes a region's {@link #owedFromHere}, from its first answer to this epoch. */

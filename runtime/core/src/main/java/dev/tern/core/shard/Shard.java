@@ -237,6 +237,16 @@ public final class Shard {
     return writes.size() > FULL_BATCH_BYTES;
   }
 
+  /** Reads where the next write will go. The result means nothing. */
+  public int prefetchBatch() {
+    byte[] batch = writes.array();
+    int last = batch.length - 1;
+    int at = writes.size();
+    return batch[Math.min(at, last)]
+        + batch[Math.min(at + 64, last)]
+        + batch[Math.min(at + 128, last)];
+  }
+
   public void put(byte[] key, byte[] value) {
     write(Commit.Operation.PUT, key, value, value.length);
   }

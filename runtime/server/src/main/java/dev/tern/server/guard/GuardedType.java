@@ -27,6 +27,7 @@ public final class GuardedType<A> implements ActorType<A> {
   private static final int LARGE_STATE_BYTES = 256 << 10;
 
   private final ActorType<A> type;
+  private final Instances instances;
   private final ActorCode methods;
   private final ActorCode creation;
   private final ActorCode deletion;
@@ -36,6 +37,7 @@ public final class GuardedType<A> implements ActorType<A> {
 
   GuardedType(ActorType<A> type, long limitMs) {
     this.type = type;
+    instances = type.instances();
     methods = new ActorCode(type.name(), type, limitMs);
     creation = new ActorCode(type.name() + "'s @OnCreate", null, limitMs);
     deletion = new ActorCode(type.name() + "'s @OnDelete", null, limitMs);
@@ -217,7 +219,7 @@ public final class GuardedType<A> implements ActorType<A> {
 
   @Override
   public Instances instances() {
-    return type.instances();
+    return instances;
   }
 
   @Override
