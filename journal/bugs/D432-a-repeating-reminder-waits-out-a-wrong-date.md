@@ -8,4 +8,6 @@ Found by reading.
 
 **Fix** The alarm of an actor with such a reminder holds the time at which it was set, and its shard stores the latest of those. If that lies in the future, `MisdatedAlarms` wakes those actors. A reminder is then pulled back, unless the only time that it skips is the one that fired early.
 
+The first fix acted on a step back at once. A clock that was a month behind for some seconds then made a daily reminder fire an extra time. It now waits until the step is believed.
+
 **Test** `WrongDateTest`.

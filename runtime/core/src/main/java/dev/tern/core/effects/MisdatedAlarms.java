@@ -36,7 +36,7 @@ final class MisdatedAlarms {
     if (nowMs() > latestSetMs + SLACK_MS) {
       storeLatest();
     }
-    return new Output().writeLong(nowMs()).toBytes();
+    return new Output().writeLong(clockInDoubt() ? Long.MAX_VALUE : nowMs()).toBytes();
   }
 
   void foundLatest(byte[] stored) {
@@ -45,7 +45,7 @@ final class MisdatedAlarms {
 
   /** Rings those that were set in what is now the future, if there can be any. */
   void check() {
-    if (!searching && latestSetMs > nowMs() + SLACK_MS) {
+    if (!searching && latestSetMs > nowMs() + SLACK_MS && !clockInDoubt()) {
       searching = true;
       shard.afterCommit(() -> search(StoreKeys.after(LATEST_KEY)));
     }
@@ -80,6 +80,11 @@ final class MisdatedAlarms {
   private void storeLatest() {
     latestSetMs = nowMs();
     shard.put(LATEST_KEY, new Output().writeLong(latestSetMs).toBytes());
+  }
+
+  /** A step back that has yet to last may itself be the mistake. */
+  private boolean clockInDoubt() {
+    return shard.site().regionClock().inDoubt();
   }
 
   private long nowMs() {

@@ -171,6 +171,9 @@ final class Reminders {
    * has just fired early.
    */
   private void pullBackRepeating(long nowMs) {
+    if (shard.site().regionClock().inDoubt()) {
+      return;
+    }
     boolean clockMayHaveGoneBack = nowMs < lookedAtClockMs;
     lookedAtClockMs = nowMs;
     if (!clockMayHaveGoneBack) {

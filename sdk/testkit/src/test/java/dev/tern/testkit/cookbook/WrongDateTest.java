@@ -47,7 +47,7 @@ final class WrongDateTest {
       cluster.nodes().forEach(SimNode::crash);
       cluster.nodes().forEach(SimNode::start);
     }
-    world.runForMs(20_000);
+    world.runForMs(RegionClock.SETTLES_MS + 20_000);
     int before = strokes();
 
     world.runForMs(60_000);
@@ -64,6 +64,19 @@ final class WrongDateTest {
     world.runForMs(120_000);
 
     assertThat(strokes()).isOne();
+  }
+
+  @Test
+  void aBriefStepBackFiresNothing() {
+    call(BelfryRef.Requests.strikeDailyIn("b", Duration.ofHours(5)));
+    long errorMs = Duration.ofDays(30).toMillis();
+    cluster.nodes().forEach(it -> it.process().stepWallClock(-errorMs));
+    world.runForMs(30_000);
+    cluster.nodes().forEach(it -> it.process().stepWallClock(errorMs));
+
+    world.runForMs(RegionClock.SETTLES_MS + 20_000);
+
+    assertThat(strokes()).isZero();
   }
 
   private void beAheadForAWhile(Duration error) {
