@@ -181,7 +181,9 @@ public final class Shipper {
 
   /** A standby takes a term only once the log is seen to follow on. Until then it can be filled. */
   private void ship(LogSpan span, Consumer<Result<StandbyReply>> done) {
-    StandbyRequest ship = new StandbyRequest.Ship(stored, span);
+    // An entry's needs in its own group are met by the order of the log, and must not hold it.
+    StandbyRequest ship =
+        new StandbyRequest.Ship(stored.raised(group, span.through().position()), span);
     if (standby.known()) {
       link.request(plan.region(), group, ship, done);
       return;

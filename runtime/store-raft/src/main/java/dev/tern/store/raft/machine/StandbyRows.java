@@ -13,8 +13,7 @@ import dev.tern.store.raft.table.ShardState;
 import dev.tern.store.raft.table.Tables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -23,17 +22,12 @@ final class StandbyRows implements StandbyGroup.Rows {
   private static final byte[] HEADER = PrivateRows.key('m');
   private static final byte[] FILL = PrivateRows.key('f');
   private static final byte[] HELD = PrivateRows.key('h');
-  private static final int PAGE_BYTES = 1 << 20;
 
   private final RegionRules rules;
   private final long index;
   private final Tables tables;
   private final Tables.Writer writer;
 
-  /** The entries that follow {@link #pageAfter}, as far as one scan reached. */
-  private final Deque<ShippedEntry> page = new ArrayDeque<>();
-
-  private long pageAfter;
   private StandbyHeader header;
 
   StandbyRows(RegionRules rules, long index, Tables tables, Tables.Writer writer)
@@ -123,26 +117,24 @@ final class StandbyRows implements StandbyGroup.Rows {
     PrivateRows.put(keyOf(entry.position()), row, tables, writer);
   }
 
+  /** Nearly every position has an entry, and a scan costs many times what a read does. */
   @Override
   public @Nullable ShippedEntry heldAfter(long position) {
-    while (!page.isEmpty() && (position < pageAfter || page.getFirst().position() <= position)) {
-      page.removeFirst();
-    }
-    pageAfter = position;
-    if (page.isEmpty()) {
-      try {
-        tables
-            .scan(Store.SYSTEM_SHARD, keyOf(position + 1), keyOf(Long.MAX_VALUE), PAGE_BYTES)
-            .entries()
-            .forEach(row -> page.add(ShippedEntry.read(new Input(row.value()))));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+    try {
+      byte[] next = keyOf(position + 1);
+      byte[] row = tables.get(Store.SYSTEM_SHARD, next);
+      if (row == null && position < header.through().position()) {
+        List<Store.Entry> rows =
+            tables.scan(Store.SYSTEM_SHARD, next, keyOf(Long.MAX_VALUE), 1).entries();
+        row = rows.isEmpty() ? null : rows.getFirst().value();
       }
+      return row == null ? null : ShippedEntry.read(new Input(row));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return page.peekFirst();
   }
 
-  /** Nearly every position has an entry, and to find out which would mean reading them all. */
+  /** To find out which positions have entries would mean reading them all. */
   @Override
   public void release(long after, long through) {
     for (long position = after + 1; position <= through; position++) {

@@ -78,6 +78,10 @@ class StandbyRowsTest {
           default -> batch.append(key, value);
         }
         logged.add(log(RegionRequests.commit(Batch.commitOf(batch), needs)));
+        if (i % 100 == 50) {
+          // It leaves a gap in the positions, as a change of members does.
+          log(RegionRequests.commit(Batch.commitOf()));
+        }
       }
       return new LogSpan(after, end(), logged);
     }
