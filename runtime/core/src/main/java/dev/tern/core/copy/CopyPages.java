@@ -168,12 +168,13 @@ public final class CopyPages {
       }
 
       private void take(int page, byte[] value) {
+        long beforeBytes = read.weightBytes();
         read.restore(page, value);
+        memory.take(read.weightBytes() - beforeBytes);
         readNext();
         if (read.stored() == wanted) {
           pages = read;
           loaded.put(name, read);
-          memory.take(read.weightBytes());
           then.run();
         }
       }
