@@ -459,6 +459,9 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   Answer query(CallMessage.Call call, long wallMs) {
     LiveState state = live();
     Answer answer = state.query(call.method(), call.arguments(), wallMs);
+    if (state.readClock()) {
+      home.noteClockRead();
+    }
     return answer instanceof Answer.Rejected it
             && type.instances() == Instances.MULTI
             && state.stop() == null

@@ -47,6 +47,8 @@ public final class Ownership {
   private final ShardClaims claims;
   private final Long2ObjectOpenHashMap<LongConsumer> bequests = new Long2ObjectOpenHashMap<>(2);
 
+  private long clockReads;
+
   public Ownership(Shard shard, Catalog catalog, Tern caller, ResidentTasks tasks) {
     this.tasks = tasks;
     this.shard = shard;
@@ -92,6 +94,15 @@ public final class Ownership {
     OwnershipRecord home =
         homes.activate(Objects.requireNonNull(catalog.type(actor.type())), actor);
     home.submit(attempt.place(), () -> home.call(attempt));
+  }
+
+  /** How many of the shard's queries have asked for the time, and so may change by themselves. */
+  public long clockReads() {
+    return clockReads;
+  }
+
+  void noteClockRead() {
+    clockReads++;
   }
 
   /** Tells the region that is believed to have the actor, or 0 if none is known. */

@@ -508,4 +508,8 @@ public final class OwnershipRecord extends Activation {
     }
     return out.toBytes();
   }
+
+  void noteClockRead() {
+    ownership.noteClockRead();
+  }
 }

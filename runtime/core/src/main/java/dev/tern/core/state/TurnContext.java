@@ -38,6 +38,8 @@ final class TurnContext implements UpdateContext {
   /** Whether the turn, if it failed, may have changed the object first. */
   boolean tainted;
 
+  boolean readClock;
+
   TurnContext(ActorId id, long secret) {
     this.id = id;
     this.secret = secret;
@@ -51,6 +53,7 @@ final class TurnContext implements UpdateContext {
     effectBytes = 0;
     deletes = false;
     tainted = true;
+    readClock = false;
   }
 
   /** Null if the turn asked for nothing. */
@@ -100,6 +103,7 @@ final class TurnContext implements UpdateContext {
 
   @Override
   public Instant now() {
+    readClock = true;
     return Instant.ofEpochMilli(wallMs);
   }
 
