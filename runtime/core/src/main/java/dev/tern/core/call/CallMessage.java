@@ -365,6 +365,16 @@ public sealed interface CallMessage extends Message {
     /** How long a host keeps a watcher that has stopped repeating it. */
     public static final long FORGOTTEN_AFTER_MS = 3 * RENEW_MS;
 
+    private static final long ROUND_MS = 125;
+
+    /**
+     * At most {@link #RENEW_MS}, and so that many watches fall due together. Waking a loop costs
+     * many times more than renewing one.
+     */
+    public static long untilRenewalNanos(long nowNanos) {
+      return RENEW_MS * 1_000_000 - Math.floorMod(nowNanos, ROUND_MS * 1_000_000);
+    }
+
     @Override
     public ActorId actor() {
       return question.actor();

@@ -229,7 +229,7 @@ final class ClientWatches {
     void await() {
       if (!audience.isEmpty()) {
         host = courier.send(shard(), new Await(id, question, seen));
-        awaitAfterMs(host == null ? RETRY_MS : Await.RENEW_MS);
+        awaitAfter(host == null ? RETRY_MS * 1_000_000 : Await.untilRenewalNanos(loop.nanos()));
         checkThoseAhead();
       }
     }
@@ -270,8 +270,12 @@ final class ClientWatches {
     }
 
     void awaitAfterMs(long delayMs) {
+      awaitAfter(delayMs * 1_000_000);
+    }
+
+    private void awaitAfter(long delayNanos) {
       cancelRenewal();
-      renewal = loop.scheduleMs(delayMs, this::await);
+      renewal = loop.schedule(delayNanos, this::await);
     }
 
     void end(Answer failure) {

@@ -37,6 +37,9 @@ final class StandingQuery {
   private static final long RETRY_MS = 200;
   private static final long BIRTH_POLL_MS = 500;
 
+  /** A value that only an update here can change is evaluated anew at every so many refreshes. */
+  private static final int REFRESHES_IF_STEADY = 24;
+
   /** Evaluating all of an actor's topics takes about one part in this many of the loop's time. */
   private static final int REST_FACTOR = 20;
 
@@ -78,6 +81,11 @@ final class StandingQuery {
   private boolean ended;
   private boolean awaitsBirth;
 
+  /** Whether the latest evaluation may have read the clock. */
+  private boolean timed;
+
+  private int quietRefreshes;
+
   /** They are cancelled at the end, or they would keep the question, uncounted, until they ran. */
   private final List<Loop.Timer> timers = new ArrayList<>(2);
 
@@ -95,7 +103,7 @@ final class StandingQuery {
     this.question = question;
     this.ofHome = ofHome;
     this.relayId = loop.random().nextLong();
-    later(Await.RENEW_MS, this::refresh);
+    refreshLater();
   }
 
   boolean knows(long watch) {
@@ -186,7 +194,14 @@ final class StandingQuery {
   private void evaluate() {
     outdated = false;
     long versionBefore = mark.version();
-    ask(question, (answer, spentNanos) -> evaluated(answer, versionBefore, spentNanos));
+    long clockReads = topics.ownership.clockReads();
+    quietRefreshes = 0;
+    ask(
+        question,
+        (answer, spentNanos) -> {
+          timed = topics.ownership.clockReads() != clockReads;
+          evaluated(answer, versionBefore, spentNanos);
+        });
   }
 
   private void ask(WatchKey asked, ObjLongConsumer<Answer> then) {
@@ -330,14 +345,18 @@ final class StandingQuery {
    */
   private void refresh() {
     long nowMs = loop.millis();
-    watchers.values().removeIf(watcher -> nowMs - watcher.heardAtMs > Await.FORGOTTEN_AFTER_MS);
-    waiting = (int) watchers.values().stream().filter(it -> it.waiting != null).count();
+    if (watchers.values().removeIf(it -> nowMs - it.heardAtMs > Await.FORGOTTEN_AFTER_MS)) {
+      waiting = (int) watchers.values().stream().filter(it -> it.waiting != null).count();
+    }
     if (watchers.isEmpty()) {
       end(StandingQueries.NOT_HERE);
     } else {
       charge();
-      outdate();
-      later(Await.RENEW_MS, this::refresh);
+      boolean steady = ofHome && relayRegion == 0 && !awaitsBirth && !timed;
+      if (!steady || ++quietRefreshes >= REFRESHES_IF_STEADY) {
+        outdate();
+      }
+      refreshLater();
     }
   }
 
@@ -366,12 +385,20 @@ final class StandingQuery {
     topics.desk.large.note(this, ended ? 0 : valueBytes() + arrivingBytes);
   }
 
+  private void refreshLater() {
+    schedule(Await.untilRenewalNanos(loop.nanos()), this::refresh);
+  }
+
   private void later(long delayMs, Runnable turn) {
+    schedule(delayMs * 1_000_000, turn);
+  }
+
+  private void schedule(long delayNanos, Runnable turn) {
     if (!ended) {
       Loop.Timer[] timer = new Loop.Timer[1];
       timer[0] =
-          loop.scheduleMs(
-              delayMs,
+          loop.schedule(
+              delayNanos,
               () -> {
                 timers.remove(timer[0]);
                 shard.run(turn);

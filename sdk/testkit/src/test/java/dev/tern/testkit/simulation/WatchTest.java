@@ -8,10 +8,13 @@ import dev.tern.api.Watch;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.Target;
+import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.effects.SundialRef;
+import dev.tern.testkit.effects.SundialType;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.Sight;
 import dev.tern.testkit.probe.SingleProbeRef;
@@ -143,6 +146,23 @@ final class WatchTest {
 
     assertThat(faulty.ended().exceptionNow()).isInstanceOf(AssertionError.class);
     assertThat(logs(seen)).containsExactly(List.of(), List.of(1L));
+  }
+
+  @Test
+  void aQuietQueryIsLeftAloneUnlessItReadsTheClock() {
+    scenario.deploy(new Catalog(List.of(SundialType.INSTANCE)));
+    scenario.settled(west, SundialRef.Requests.seconds("s").withMoveHere());
+    List<Reading<Long>> seen = new ArrayList<>();
+    SundialRef.of(west.caller(), "s").watching().seconds(seen::add);
+    scenario.world.runForMs(60_000);
+    assertThat(count(HostStats.Event.WATCH_EVALUATED)).isOne();
+
+    scenario.call(west, SundialRef.Requests.uncover("s"));
+    scenario.world.runForMs(PROMPT_MS);
+    assertThat(seen).hasSize(2);
+
+    scenario.world.runForMs(60_000);
+    assertThat(seen).hasSizeGreaterThanOrEqualTo(2 + 11);
   }
 
   @Test
