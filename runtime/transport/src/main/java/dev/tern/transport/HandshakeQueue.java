@@ -8,6 +8,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Does the arithmetic of players' handshakes and tokens on a quarter of the cores, so that a crowd
@@ -23,6 +24,9 @@ public final class HandshakeQueue {
 
   private static final int PURGE_EVERY = 1024;
 
+  /** Between the handshakes that a thread begins, since each also brings work for a loop. */
+  private static final long LEAST_GAP_NANOS = 1_000_000;
+
   /** The lowest rank goes first. */
   private record Step(long rank, Channel channel, Runnable work)
       implements Runnable, Comparable<Step> {
@@ -35,7 +39,11 @@ public final class HandshakeQueue {
       if (rank > 0 && channel instanceof DuplexChannel it && it.isInputShutdown()) {
         channel.close();
       } else if (!abandoned()) {
+        long beganNanos = System.nanoTime();
         work.run();
+        if (rank > 0) {
+          LockSupport.parkNanos(beganNanos + LEAST_GAP_NANOS - System.nanoTime());
+        }
       }
     }
 
@@ -48,7 +56,7 @@ public final class HandshakeQueue {
   private final AtomicLong steps = new AtomicLong();
   private final ThreadPoolExecutor threads;
 
-  HandshakeQueue(int count) {
+  public HandshakeQueue(int count) {
     threads =
         new ThreadPoolExecutor(
             count,
@@ -60,7 +68,7 @@ public final class HandshakeQueue {
   }
 
   /** For the steps of one channel's TLS handshake. */
-  Executor handshakeOf(Channel channel) {
+  public Executor handshakeOf(Channel channel) {
     AtomicBoolean begun = new AtomicBoolean();
     return work -> add(begun.getAndSet(true), channel, work);
   }

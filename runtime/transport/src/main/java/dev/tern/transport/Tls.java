@@ -4,9 +4,11 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -70,18 +72,27 @@ public final class Tls {
                 .protocols(VERSION)));
   }
 
-  /** For the HTTP port. It asks for no certificate, or browsers would ask their users for one. */
+  /**
+   * For the HTTP port. It asks for no certificate, or browsers would ask their users for one. It
+   * has BoringSSL where that runs, whose handshakes cost far less.
+   */
   public static Tls ofWeb(Path certificate, Path key) {
     return new Tls(
         null,
         build(
             SslContextBuilder.forServer(certificate.toFile(), key.toFile())
-                .protocols(VERSION, "TLSv1.2")));
+                .protocols(VERSION, "TLSv1.2"),
+            OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK));
   }
 
+  /** The JDK's engine is the cheaper on a connection that lasts and is busy. */
   private static SslContext build(SslContextBuilder builder) {
+    return build(builder, SslProvider.JDK);
+  }
+
+  private static SslContext build(SslContextBuilder builder, SslProvider engine) {
     try {
-      return builder.build();
+      return builder.sslProvider(engine).build();
     } catch (SSLException e) {
       throw new IllegalArgumentException("the certificate or its key is not usable", e);
     }
