@@ -47,6 +47,8 @@ export interface Events {
 /** The id of greetings and pings. Requests are numbered from 1. */
 const OWN_ID = 0;
 const RENEWAL_ID = -1;
+/** A node breaks its silence under this id before a ping is due, which costs it far less. */
+const HEARTBEAT_ID = -2;
 /** An idle socket is pinged after so many `silenceMs`, and before a load balancer would close it. */
 const IDLE_SILENCES = 18;
 const LONGEST_IDLE_MS = 45_000;
@@ -196,7 +198,7 @@ export class Connection {
     }
     this.subject = subject;
     this.unanswered.push(new Asking());
-    socket.send(own({ op: "hello", token }));
+    socket.send(own({ op: "hello", token, heartbeat: HEARTBEAT_ID }));
   }
 
   private async token(): Promise<string | undefined> {
@@ -206,6 +208,10 @@ export class Connection {
 
   private receive(node: string, reply: Reply): void {
     this.heard();
+    if (reply.id === HEARTBEAT_ID) {
+      this.failures = 0;
+      return;
+    }
     if (reply.id === OWN_ID) this.noteTime(reply);
     else this.refreshTime();
     if (this.current) {
@@ -229,14 +235,19 @@ export class Connection {
     }
   }
 
-  /** If no token is taken in time, the node closes the socket, and the next one asks again. */
-  private renewInTime({ expiresInMs = 0 }: Reply): void {
+  /** Tries again and again until a token is taken. Otherwise the node closes the socket. */
+  private renewInTime({ expiresInMs }: Partial<Reply>): void {
+    if (expiresInMs === undefined) return;
+    clearTimeout(this.renewal);
     if (expiresInMs < LEAST_RENEWED_MS || typeof this.options.token !== "function") return;
     const socket = this.socket;
     const present = (token?: string) =>
       this.socket === socket && this.send(withFields(encode({ op: "renew", token }), { id: RENEWAL_ID }));
     const delayMs = Math.min(LONGEST_TIMER_MS, expiresInMs * (0.7 + 0.2 * Math.random()));
-    this.renewal = setTimeout(() => this.token().then(present, () => {}), delayMs);
+    this.renewal = setTimeout(() => {
+      this.renewInTime({ expiresInMs: expiresInMs - delayMs });
+      this.token().then(present, () => {});
+    }, delayMs);
   }
 
   private noteTime({ timeMs }: Reply): void {

@@ -39,6 +39,8 @@ final class ActorRoutes {
   private static final List<String> MOVES = List.of("no", "here");
   private static final Pattern CHARSET = Pattern.compile("(?i)charset=\"?([^\";\\s]*)");
 
+  private static final Pattern VERSION = Pattern.compile("[0-9]{1,18}");
+
   private final AccessPolicy policy;
   private final Catalog catalog;
   private final Gateway gateway;
@@ -248,7 +250,7 @@ final class ActorRoutes {
   }
 
   private static long version(String parameter, String value) {
-    if (!value.matches("[0-9]{1,18}")) {
+    if (!VERSION.matcher(value).matches()) {
       throw BadRequest.malformed(parameter + " cannot be \"" + value + "\"; use a version, from 0");
     }
     return Long.parseLong(value);

@@ -1,40 +1,51 @@
 package dev.tern.server.http;
 
 import dev.tern.core.port.Loop;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One loop's WebSockets. When the node stops, it sends them away a few at a time, so that they do
- * not all arrive at the other nodes at once. Use it only on its loop.
+ * One loop's WebSockets. It looks at each now and then, and at many in one turn, since waking for
+ * one costs more than writing to it. When the node stops, it sends them away a few at a time, so
+ * that they do not all arrive at the other nodes at once. Use it only on its loop.
  */
 final class OpenSockets {
-  static final long SPREAD_MS = 8000;
+  static final long LOOK_EVERY_MS = 20_000;
+
+  private static final long LEAST_GAP_MS = 100;
+  private static final long SPREAD_MS = 8000;
 
   private static final long ROUND_MS = 10;
   private static final int LEAST_A_ROUND = 2;
 
   private final Loop loop;
-  private final Set<SocketConnection> open = new LinkedHashSet<>();
+
+  /** With the time of each one's next look, the earliest first. */
+  private final Object2LongLinkedOpenHashMap<SocketConnection> open =
+      new Object2LongLinkedOpenHashMap<>();
+
   private final CompletableFuture<Void> gone = new CompletableFuture<>();
   private boolean stopping;
+  private boolean looking;
 
   OpenSockets(Loop loop) {
     this.loop = loop;
   }
 
   void add(SocketConnection socket) {
-    open.add(socket);
+    open.put(socket, loop.millis() + LOOK_EVERY_MS);
+    if (!looking) {
+      look();
+    }
     if (stopping) {
       loop.execute(socket::goAway);
     }
   }
 
   void remove(SocketConnection socket) {
-    open.remove(socket);
+    open.removeLong(socket);
     noteIfGone();
   }
 
@@ -45,7 +56,7 @@ final class OpenSockets {
           if (!stopping) {
             stopping = true;
             long aRound = Math.max(LEAST_A_ROUND, Math.ceilDiv(open.size(), SPREAD_MS / ROUND_MS));
-            sendAway(new ArrayDeque<>(open), aRound);
+            sendAway(new ArrayDeque<>(open.keySet()), aRound);
             noteIfGone();
           }
         });
@@ -58,6 +69,19 @@ final class OpenSockets {
     }
     if (!left.isEmpty()) {
       loop.scheduleMs(ROUND_MS, () -> sendAway(left, aRound));
+    }
+  }
+
+  private void look() {
+    long nowMs = loop.millis();
+    while (!open.isEmpty() && open.getLong(open.firstKey()) <= nowMs) {
+      SocketConnection due = open.firstKey();
+      open.putAndMoveToLast(due, nowMs + LOOK_EVERY_MS);
+      due.look();
+    }
+    looking = !open.isEmpty();
+    if (looking) {
+      loop.scheduleMs(Math.max(LEAST_GAP_MS, open.getLong(open.firstKey()) - nowMs), this::look);
     }
   }
 

@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
@@ -25,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,10 +37,12 @@ import org.slf4j.LoggerFactory;
 final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame> {
   private static final Logger LOG = LoggerFactory.getLogger(SocketConnection.class);
 
-  /**
-   * A socket is closed if a whole such period passes with nothing read from it or written to it.
-   */
-  private static final long IDLE_MS = 60_000;
+  /** A socket is closed if so many looks in a row find nothing read from it or pushed to it. */
+  private static final long IDLE_LOOKS = 60_000 / OpenSockets.LOOK_EVERY_MS + 1;
+
+  private static final int UNACKNOWLEDGED_MS = 60_000;
+  private static final byte[] HEARTBEAT =
+      Response.json(200, json -> json.writeStringField("status", "ok")).body();
 
   /**
    * A stopping node waits so long for the client's own close. A call that crossed its close would
@@ -64,7 +68,9 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   /** By the id of their watch. The arrays are shared with all the loop's other watchers. */
   private final SequencedMap<Long, byte[]> unpushed = new LinkedHashMap<>(2);
 
-  private final IdleTimer idle;
+  private @Nullable Long heartbeatId;
+  private int idleLooks;
+  private boolean writtenSinceLook;
 
   private long heardInPeriod;
   private boolean flushDue;
@@ -80,7 +86,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     this.channel = channel;
     this.wire = channel.pipeline().context(WebSocketFrameEncoder.class);
     this.loop = door.gateway().endpoint();
-    this.idle = new IdleTimer(loop, IDLE_MS, channel::close);
+
     this.fanout = door.fanout();
     this.share = share;
     SocketToken token = new SocketToken(channel, loop, door.doorman());
@@ -127,9 +133,28 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     while (!unpushed.isEmpty() && channel.isWritable()) {
       Map.Entry<Long, byte[]> next = unpushed.pollFirstEntry();
       write(next.getKey(), next.getValue());
-      idle.noteUse();
+      idleLooks = 0;
     }
     flush();
+  }
+
+  /** Spares the client its pings. It is then TCP that notices if the client has vanished. */
+  void beatUnder(long id) {
+    heartbeatId = id;
+    if (channel instanceof EpollSocketChannel it) {
+      it.config().setTcpUserTimeout(UNACKNOWLEDGED_MS);
+    }
+  }
+
+  /** Gives a silent socket its heartbeat, or closes it in the end. */
+  void look() {
+    boolean silent = !writtenSinceLook;
+    writtenSinceLook = false;
+    if (heartbeatId == null && ++idleLooks >= IDLE_LOOKS) {
+      channel.close();
+    } else if (heartbeatId != null && silent) {
+      send(heartbeatId, HEARTBEAT);
+    }
   }
 
   /** Closes the socket because the node is stopping, once its calls have their first answers. */
@@ -147,7 +172,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    idle.start();
+
     among.add(this);
   }
 
@@ -159,7 +184,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
       }
       return;
     }
-    idle.noteUse();
+    idleLooks = 0;
     heardInPeriod = loop.heardFromPlayer(heardInPeriod);
     unparsed.parsed(frame);
     switch (frame) {
@@ -194,7 +219,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   public void channelInactive(ChannelHandlerContext context) {
     closing = true;
     session.end();
-    idle.cancel();
+
     among.remove(this);
   }
 
@@ -214,6 +239,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
       ByteBuf frame = textFrame(start.length + object.length - 1);
       frame.writeBytes(start).writeBytes(object, 1, object.length - 1);
       wire.write(frame, wire.voidPromise());
+      writtenSinceLook = true;
     }
   }
 

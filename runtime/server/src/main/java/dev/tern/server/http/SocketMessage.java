@@ -8,6 +8,7 @@ import dev.tern.server.json.JsonCalls;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,17 @@ record SocketMessage(long id, JsonNode fields) {
       throw BadRequest.malformed("the field \"" + name + "\" must be a string of whole characters");
     }
     return value.textValue();
+  }
+
+  OptionalLong number(String name) {
+    JsonNode value = fields.path(name);
+    if (value.isMissingNode() || value.isNull()) {
+      return OptionalLong.empty();
+    }
+    if (!value.isIntegralNumber() || !value.canConvertToLong()) {
+      throw BadRequest.malformed("the field \"" + name + "\" must be a whole number");
+    }
+    return OptionalLong.of(value.longValue());
   }
 
   boolean flag(String name) {

@@ -16,6 +16,7 @@ import dev.tern.core.directory.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -124,7 +125,7 @@ final class SocketSession {
       return;
     }
     if (guarded == null) {
-      greet(id, op, message.textOrNull("token"));
+      greet(id, op, message);
       return;
     }
     GuardedCaller caller = guarded.holding(bytes);
@@ -169,11 +170,12 @@ final class SocketSession {
     }
   }
 
-  private void greet(long id, String op, @Nullable String presented) {
+  private void greet(long id, String op, SocketMessage message) {
     if (!op.equals("hello")) {
       throw BadRequest.malformed("the first message must have the op \"hello\", and any token");
     }
-    check(id, presented, it -> welcome(id, it));
+    OptionalLong heartbeatId = message.number("heartbeat");
+    check(id, message.textOrNull("token"), it -> welcome(id, it, heartbeatId));
   }
 
   private void check(long id, @Nullable String presented, Consumer<VerifiedToken> then) {
@@ -192,7 +194,7 @@ final class SocketSession {
   /**
    * The region is named with its id, as a retry is safe only in the incarnation that was called.
    */
-  private void welcome(long id, VerifiedToken first) {
+  private void welcome(long id, VerifiedToken first, OptionalLong heartbeatId) {
     Routes routes = door.gateway().routes();
     Topology.Region region = routes.topology().region(routes.region());
     if (region == null || routes.topology().gone(routes.region())) {
@@ -208,6 +210,7 @@ final class SocketSession {
       socket.closeAsFull();
       return;
     }
+    heartbeatId.ifPresent(socket::beatUnder);
     take(
         id,
         first,

@@ -230,6 +230,14 @@ class SocketTest {
     assertThat(multiEntries("numbered")).containsExactly("a");
   }
 
+  @Test
+  void aSilentSocketIsSentTheHeartbeatThatItAskedFor() throws Exception {
+    Client client = new Client();
+    client.ask("{'id':0,'op':'hello','heartbeat':-7}");
+
+    assertThat(client.next().toString()).isEqualTo("{\"id\":-7,\"status\":\"ok\"}");
+  }
+
   private static String multiAppend(int id, String key, String entry, boolean keyed) {
     return "{'id':%d,'op':'call','actor':'MultiLog','key':'%s','method':'append','args':['%s']%s}"
         .formatted(id, key, entry, keyed ? ",'idempotencyKey':'" + entry + "'" : "");
