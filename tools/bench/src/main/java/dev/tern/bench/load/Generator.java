@@ -5,6 +5,7 @@ import dev.tern.bench.check.HighestSeenVersions;
 import dev.tern.bench.score.RuleSchedule;
 import dev.tern.bench.score.Tally;
 import dev.tern.bench.score.TallyKind;
+import dev.tern.bench.workload.Fault;
 import dev.tern.bench.world.WorkloadModel;
 import dev.tern.client.TernClient;
 import dev.tern.core.caller.CallerSettings;
@@ -12,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -27,6 +29,11 @@ public final class Generator implements AutoCloseable {
   private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(3);
   private static final int REDIAL_MS = 500;
   private static final int LAST_PUSH_MS = 1000;
+
+  /** Calls to a failed node's actors are late at first, whoever makes them. */
+  private static final int FAILOVER_S = 2;
+
+  private static final int STORM_S = 10;
 
   private final GeneratorContext stage;
   private final ClusterEntry site;
@@ -98,6 +105,28 @@ public final class Generator implements AutoCloseable {
     return world.workload().sockets() == null
         ? Duration.ZERO
         : Duration.ofSeconds(players / SessionSockets.JOINING_A_SECOND + 2);
+  }
+
+  /** For each fault of nodes, how the real players fared who kept their sockets. */
+  public List<String> notesOnStayers() {
+    List<StayedCalls> all = lanes.stream().flatMap(LoadClient::stayers).toList();
+    List<String> notes = new ArrayList<>();
+    for (Fault fault : stage.world().workload().faults()) {
+      int fromS = fault.startMs() / 1000 + FAILOVER_S;
+      long made = all.stream().mapToLong(it -> it.made(fromS, STORM_S)).sum();
+      long onTime = all.stream().mapToLong(it -> it.onTime(fromS, STORM_S)).sum();
+      if (made > 0 && fault instanceof Fault.OnNodes) {
+        notes.add(
+            String.format(
+                Locale.ROOT,
+                "from %d to %d s, players who kept their sockets were %.2f%% on time, in %,d calls",
+                fromS,
+                fromS + STORM_S,
+                100.0 * onTime / made,
+                made));
+      }
+    }
+    return notes;
   }
 
   /** How many real players are connected and watching. */

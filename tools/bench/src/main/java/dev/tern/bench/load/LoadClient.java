@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +124,10 @@ final class LoadClient {
     return ownSessions.test(session);
   }
 
+  Stream<StayedCalls> stayers() {
+    return Stream.ofNullable(sockets).map(SessionSockets::stayers);
+  }
+
   int playersWatching() {
     return sockets instanceof SessionSockets it ? it.watching() : 0;
   }
@@ -162,7 +167,7 @@ final class LoadClient {
     scorecard.offered(entry, clock.nowMs() - entry.scheduledMs());
     opened();
     if (sockets instanceof SessionSockets it) {
-      it.call(session, request, call);
+      it.call(entry, session, request, call);
     } else {
       Objects.requireNonNull(client).caller().call(request, call);
     }

@@ -6,6 +6,7 @@ import dev.tern.bench.actors.BenchSingleRef;
 import dev.tern.bench.actors.Stamp;
 import dev.tern.bench.check.Observation;
 import dev.tern.bench.players.PlayerClient;
+import dev.tern.bench.score.TallyRecorder;
 import dev.tern.bench.world.Sessions;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
@@ -24,6 +25,12 @@ final class SessionSockets {
   private static final int SWEEP_MS = 500;
   private static final int WATCHED_BYTES = 16;
 
+  /** A socket that is younger may not have had its first value yet. */
+  private static final int CATCH_UP_MS = 5000;
+
+  /** A socket that is older was there before the fault that is being looked at. */
+  private static final int STAYED_MS = 15_000;
+
   /** A watch shows a single-instance actor, so it is held to the rule for those. */
   private static final int WATCH_RULE = 1;
 
@@ -32,10 +39,12 @@ final class SessionSockets {
   private final PlayerClient.Surroundings around;
   private final Int2ObjectOpenHashMap<Seat> seats = new Int2ObjectOpenHashMap<>();
   private volatile int watching;
+  private final StayedCalls stayers;
 
   SessionSockets(LoadClient lane, PlayerClient.Surroundings around, IntPredicate isOwn) {
     this.lane = lane;
     this.around = around;
+    this.stayers = new StayedCalls(lane);
     this.sessions = lane.stage().world().sessions();
     IntStream.range(0, sessions.size())
         .filter(it -> sessions.region(it) == lane.region() && sessions.isCalling(it, 0))
@@ -44,8 +53,14 @@ final class SessionSockets {
     sweep();
   }
 
-  void call(int session, Request request, Consumer<Answer> listener) {
-    seatOf(session).client.call(request, listener);
+  void call(TallyRecorder.Entry entry, int session, Request request, Consumer<Answer> listener) {
+    Seat seat = seatOf(session);
+    boolean stayed = seat.client.connectedForMs() > STAYED_MS;
+    seat.client.call(request, stayed ? stayers.counting(entry, listener) : listener);
+  }
+
+  StayedCalls stayers() {
+    return stayers;
   }
 
   /** How many were connected at the last look, and had a value. Any thread may ask. */
@@ -61,7 +76,7 @@ final class SessionSockets {
   /** Judges the watches, and closes every socket. */
   void close() {
     for (Seat seat : List.copyOf(seats.values())) {
-      if (seat.behind()) {
+      if (seat.behind() && seat.client.connectedForMs() > CATCH_UP_MS) {
         seat.wrong("a watch stayed at version " + seat.version + " until the end of the drain");
       }
       seat.client.close();
@@ -86,6 +101,7 @@ final class SessionSockets {
     for (var each = seats.values().iterator(); each.hasNext(); ) {
       Seat seat = each.next();
       seat.client.expire(nowMs);
+
       count += seat.version >= 0 && seat.client.connected() ? 1 : 0;
       if (sessions.hasEnded(seat.session, endedMs) && !seat.client.calling()) {
         seat.client.close();

@@ -3,6 +3,7 @@ package dev.tern.bench.players;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tern.transport.Endpoint;
+import dev.tern.transport.HandshakeQueue;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -24,13 +25,16 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** One WebSocket over TLS, from its dial to its end. Use it only on its loop. */
 final class PlayerChannel extends SimpleChannelInboundHandler<Object> {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int LARGEST_MESSAGE_BYTES = 16 << 20;
+
+  /** Real players do their handshakes side by side, each on its own device. */
+  private static final HandshakeQueue HANDSHAKES =
+      new HandshakeQueue(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
 
   /** As the peer's port, it keeps one player from resuming another's TLS session. */
   private static final int NO_RESUMPTION = -1;
@@ -57,12 +61,12 @@ final class PlayerChannel extends SimpleChannelInboundHandler<Object> {
   }
 
   /** {@code closed} runs once, in a turn of its own, however far the socket came. */
-  void dial(Endpoint loop, SslContext tls, Executor handshakes, Runnable closed) {
+  void dial(Endpoint loop, SslContext tls, Runnable closed) {
     String host = port.node().host();
     channel
         .pipeline()
         .addLast(
-            tls.newHandler(channel.alloc(), host, NO_RESUMPTION, handshakes),
+            tls.newHandler(channel.alloc(), host, NO_RESUMPTION, HANDSHAKES.handshakeOf(channel)),
             new HttpClientCodec(),
             new HttpObjectAggregator(8192),
             this);

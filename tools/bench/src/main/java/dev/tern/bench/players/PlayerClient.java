@@ -48,6 +48,7 @@ public final class PlayerClient {
 
   private final OpenWatch watch;
   private long lastId;
+  private long connectedAtMs;
 
   /** Starts to connect. The watcher gets each value, and last of all any other answer. */
   public PlayerClient(
@@ -73,6 +74,11 @@ public final class PlayerClient {
 
   public boolean connected() {
     return connection.regionId() != 0;
+  }
+
+  /** 0 while it has no socket. */
+  public long connectedForMs() {
+    return connected() ? loop.millis() - connectedAtMs : 0;
   }
 
   public boolean calling() {
@@ -102,6 +108,7 @@ public final class PlayerClient {
   private final class Carrier implements PlayerConnection.Listener {
     @Override
     public void opened() {
+      connectedAtMs = loop.millis();
       watch.attempt();
       calls.values().forEach(OpenCall::attempt);
     }

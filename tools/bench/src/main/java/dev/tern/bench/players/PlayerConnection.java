@@ -19,11 +19,9 @@ final class PlayerConnection {
   private static final long IDLE_MS = 45_000;
   private static final long LONGEST_PAUSE_MS = 5000;
 
-  /** Signing and handshakes would hold up the calls of all the loop's other players. */
-  private static final Executor ARITHMETIC =
-      Executors.newFixedThreadPool(
-          Math.max(2, Runtime.getRuntime().availableProcessors() / 4),
-          Thread.ofPlatform().name("player-keys-", 0).daemon().factory());
+  /** Signing would hold up the calls of all the loop's other players. */
+  private static final Executor SIGNING =
+      Executors.newFixedThreadPool(2, Thread.ofPlatform().name("login-", 0).daemon().factory());
 
   /** What a connection tells its client. */
   interface Listener {
@@ -96,8 +94,10 @@ final class PlayerConnection {
     } else {
       channel =
           new PlayerChannel(
-              nodes.get(turn++ % nodes.size()), () -> present("hello"), this::receive);
-      channel.dial(loop, entry.tls(), ARITHMETIC, this::ended);
+              nodes.get(turn++ % nodes.size()),
+              () -> present("\"hello\",\"heartbeat\":0"),
+              this::receive);
+      channel.dial(loop, entry.tls(), this::ended);
       quietSinceMs = loop.millis();
       pinged = false;
       lookIn(SILENCE_MS);
@@ -129,7 +129,7 @@ final class PlayerConnection {
 
   private void fetchToken(Runnable then) {
     renewAtMs = Long.MAX_VALUE;
-    ARITHMETIC.execute(
+    SIGNING.execute(
         () -> {
           String signed = entry.tokens().apply(subject);
           loop.execute(
@@ -141,7 +141,7 @@ final class PlayerConnection {
   }
 
   private void present(String op) {
-    send("{\"id\":0,\"op\":\"" + op + "\",\"token\":\"" + token + "\"}");
+    send("{\"id\":0,\"op\":" + op + ",\"token\":\"" + token + "\"}");
   }
 
   private void receive(JsonNode reply) {
@@ -173,7 +173,7 @@ final class PlayerConnection {
       fetchToken(
           () -> {
             if (regionId != 0) {
-              present("renew");
+              present("\"renew\"");
             }
           });
     }

@@ -218,6 +218,7 @@ public final class LocalRun {
         new LocalControl(world.workload(), clock, world.timeline().seconds(), cluster.dir())) {
       saboteur.start();
       List<Tally> tallies = drive.run(clock, options.lanes(), clues);
+      notes.addAll(drive.notes());
       metering.join();
       saboteur.await();
       try {

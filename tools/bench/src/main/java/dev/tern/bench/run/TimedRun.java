@@ -118,6 +118,10 @@ final class TimedRun implements AutoCloseable {
     return generator.finish();
   }
 
+  List<String> notes() {
+    return generator.notesOnStayers();
+  }
+
   @Override
   public void close() {
     generator.close();
