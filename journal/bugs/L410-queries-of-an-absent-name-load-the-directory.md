@@ -1,12 +1,11 @@
 # L410. Every query of an absent name is written to the directory's log
 
-**Open.** Found by reading, and not measured. No answer is wrong.
+Found by reading. No answer was wrong.
 
-**Shows** Each query of a plain name that has had no update adds a peek to the log that all regions share for their claims. Queries of one name do not share a peek, as updates share a claim.
-So a much-read actor that nobody has updated, such as a set of default settings, can slow the creation of names everywhere. A watched query of such a name also asks the nearest replica twice a second.
+**Showed** Each query of a plain name that had had no update added a peek to the log that all regions share for their claims.
+So a much-read actor that nobody had updated, such as a set of default settings, could slow the creation of names everywhere.
 
-**Bounds** A loop packs 2 ms of peeks into one entry, and has at most 8,192 entries open. A player's rate and open calls are limited, and he could always cause a claim with each name that he may call.
+**Fix** Queries that arrive while a peek is under way share the next (`SharedPeeks`). They must not share the present one, which may have been answered before they began.
+The next leaves when the present one ends, or after 50 ms: from a distant region, two round trips in a row would take most of a call's time. Many different absent names still cost a peek each, as their claims would.
 
-**Until then** Update such an actor once.
-
-**A fix** Keep one peek in flight for each name, and let the queries that arrive meanwhile share the next. They must not share the present one, which may have been answered before they began.
+**Test** `StoredStatesTest.queriesOfOneAbsentNameShareTheirPeeks`: 1,000 queries in a second take at most 50 peeks.

@@ -14,7 +14,7 @@ import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.CircuitBreaker;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Finds an actor that is not here, or claims it if it is nowhere, for those who wait on it. */
 final class ActorLocator {
@@ -31,6 +31,7 @@ final class ActorLocator {
   private final ShardClaims claims;
   private final ActorId id;
   private final LocatorQueue waiting;
+  private @Nullable SharedPeeks peeks;
   private boolean asking;
   private boolean lookedUp;
 
@@ -90,9 +91,8 @@ final class ActorLocator {
     if (id.birthRegion() != 0) {
       home.queryAbsent(query);
     } else if (lookedUp) {
-      Consumer<Result<Claim>> then = home.<Result<Claim>>pinned(it -> peeked(query, it));
-      int region = shard.site().cluster().region();
-      shard.site().directory().peek(id, region, shard.site().ofClaims().watch(then));
+      peeks = peeks != null ? peeks : new SharedPeeks(home, shard, this::peeked);
+      peeks.add(query);
     } else {
       waiting.add(() -> home.call(query));
       lookUp();

@@ -195,6 +195,7 @@ public final class SimDirectory {
 
     @Override
     public void peek(ActorId actor, int region, Consumer<Result<Claim>> done) {
+      world.count("peek at the directory");
       change(() -> "peek " + actor, () -> state.peek(actor, region).asResult(), done);
     }
 

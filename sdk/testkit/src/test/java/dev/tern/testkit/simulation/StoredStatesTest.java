@@ -94,6 +94,19 @@ final class StoredStatesTest {
   }
 
   @Test
+  void queriesOfOneAbsentNameShareTheirPeeks() {
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      scenario.inEast.caller().call(SingleProbeRef.Requests.look("a"), answers::add);
+      scenario.world.runForMs(1);
+    }
+    scenario.world.runForMs(1000);
+
+    assertThat(answers).hasSize(1000).allMatch(Answer.Confirmed.class::isInstance);
+    assertThat(scenario.world.counters().get("peek at the directory")).isBetween(5L, 50L);
+  }
+
+  @Test
   void aQueryThatIsSentBehindTheFirstUpdateSeesIt() {
     scenario.inWest.caller().call(append("a", 0), _ -> {});
 
