@@ -5,6 +5,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.ErasureStep;
 import dev.tern.core.data.FeedBatch;
 import dev.tern.core.data.FeedStep;
 import dev.tern.core.data.MigrationCount;
@@ -127,6 +128,15 @@ public final class StoredActors<A> {
     return whole(cursor -> MigrationStep.take(reader, type, dryRun, cursor), MigrationStep::cursor)
         .map(MigrationStep::count)
         .reduce(MigrationCount.NONE, MigrationCount::plus);
+  }
+
+  /**
+   * Deletes an actor without running its hooks, and says what the stores' rows still hold of it.
+   * Ask again until that is nothing. Only {@code tern erase} and HTTP go on to purge the nodes'
+   * files.
+   */
+  public CompletableFuture<List<String>> eraseRows(String key) {
+    return ErasureStep.take(reader, type, key).thenApply(ErasureStep::left);
   }
 
   /**

@@ -115,6 +115,20 @@ final class ShardBackup {
     return under(StoreKeys.outbox(role, actor)).map(Store.Entry::value).filter(it -> it.length > 0);
   }
 
+  boolean holdsDataOf(ActorId actor) {
+    return Stream.of(
+                StoreKeys.memories(actor),
+                StoreKeys.archives(actor),
+                StoreKeys.outbox(StoreKeys.Role.HOME, actor),
+                StoreKeys.outbox(StoreKeys.Role.COPY, actor),
+                StoreKeys.image(StoreKeys.Role.COPY, actor))
+            .flatMap(this::under)
+            .findAny()
+            .isPresent()
+        || under(StoreKeys.image(StoreKeys.Role.HOME, actor))
+            .anyMatch(it -> LiveState.isIn(it.value()));
+  }
+
   boolean anyHasAffairs() {
     return under(StoreKeys.images(StoreKeys.Role.HOME))
         .anyMatch(it -> OwnershipHeader.hasAffairs(it.value()));

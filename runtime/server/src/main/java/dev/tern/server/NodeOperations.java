@@ -13,6 +13,7 @@ import dev.tern.server.http.OperatorApi;
 import dev.tern.server.sight.ClusterStatusService;
 import dev.tern.server.sight.MetricsHistory;
 import dev.tern.server.sight.ObservedNode;
+import dev.tern.server.sight.PurgeBroadcast;
 import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.guard.RejoinGuard;
@@ -82,7 +83,12 @@ final class NodeOperations implements OperatorApi {
             responses);
     this.warmUp =
         new WarmUp(first.endpoint(), () -> first.routes().region() != 0, this::waitingFor);
-    this.lookout = ClusterStatusService.start(transport, subject, this::stopWaitingFor);
+    this.lookout =
+        ClusterStatusService.start(
+            transport,
+            subject,
+            this::stopWaitingFor,
+            new NodePurge(config, parts, subject.disk())::advance);
     first.endpoint().execute(warmUp::begin);
   }
 
@@ -244,6 +250,11 @@ final class NodeOperations implements OperatorApi {
   @Override
   public CompletableFuture<byte[]> deadLetters(String type, String key, DeadLetterOrder order) {
     return new DeadLetterOrders(catalog, parts.gateways().getFirst()).give(type, key, order);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> purge(int shard, Map<Integer, Long> marks) {
+    return lookout.purge(new PurgeBroadcast.PurgeOrder(shard, marks));
   }
 
   @Override

@@ -50,6 +50,7 @@ import picocli.CommandLine.ScopeType;
       LoseCommand.class,
       RestoreCommand.class,
       RestoreActorCommand.class,
+      EraseCommand.class,
       BenchCommand.class,
       BenchSocketsCommand.class,
       NodeCommand.class,

@@ -215,6 +215,11 @@ public abstract class Activation implements PendingWork.Chore {
     changed();
   }
 
+  /** Has the next save replace the stored value, so that no earlier state stays in it. */
+  public final void saveWholeNext() {
+    image = image.withFullTail();
+  }
+
   /** Tells the actor's watchers, if it has any, to look again. */
   public final void changed() {
     shard.changed(id);

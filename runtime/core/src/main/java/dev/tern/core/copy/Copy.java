@@ -207,6 +207,20 @@ public final class Copy extends Activation {
     numbered.track(track, from);
   }
 
+  /** For an erased actor: catches up, and is saved without earlier states or any result. */
+  public void erase() {
+    follow();
+    subscription.renewIfInDoubt(prefix.version());
+    numbered.dropResults();
+    saveWholeNext();
+    saves.soon();
+  }
+
+  /** Whether a stored copy's header has the result of any update. */
+  public static boolean hasResults(byte[] header) {
+    return CopyHeader.read(header).accounts().all().stream().anyMatch(it -> it.payloadBytes() > 0);
+  }
+
   /** Deletes what has expired of the archive. */
   public void tidy() {
     numbered.tidy();

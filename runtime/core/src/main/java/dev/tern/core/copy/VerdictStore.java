@@ -109,6 +109,10 @@ final class VerdictStore {
     }
   }
 
+  void dropResults() {
+    accounts.all().forEach(it -> it.shed(Long.MAX_VALUE));
+  }
+
   /** Earlier builds kept a copy that had an archive awake, by a mark in the outbox. */
   void dropOutboxMark() {
     if (hasArchive) {

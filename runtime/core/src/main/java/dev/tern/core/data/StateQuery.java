@@ -26,9 +26,15 @@ public record StateQuery(ActorType<?> type, int id) implements ActorMethod {
   /** The latest schema. It is refused until every host of every region runs that. */
   public static final int SETTLED_SCHEMA = 22;
 
+  /** Deletes the actor, and saves it without its earlier states and its unkeyed results. */
+  public static final int ERASE = 23;
+
+  /** Has each region drop what it can of an erased actor, and tell its {@link ActorRemains}. */
+  public static final int REMAINS = 24;
+
   /** Null unless the id is one of the above. A method of the type's own comes first. */
   public static @Nullable StateQuery of(@Nullable ActorType<?> type, int id) {
-    return ((id >= GET && id <= ADDED_FIELDS) || (id >= CHANGES && id <= SETTLED_SCHEMA))
+    return ((id >= GET && id <= ADDED_FIELDS) || (id >= CHANGES && id <= REMAINS))
             && type != null
             && type.method(id) == null
         ? new StateQuery(type, id)
@@ -37,7 +43,7 @@ public record StateQuery(ActorType<?> type, int id) implements ActorMethod {
 
   /** If not, a shard answers it. */
   public boolean isOfOneActor() {
-    return id == GET || id == MIGRATE;
+    return id == GET || id == MIGRATE || id == ERASE;
   }
 
   Request request(String key, byte[] arguments) {
@@ -52,6 +58,7 @@ public record StateQuery(ActorType<?> type, int id) implements ActorMethod {
       case CHANGES -> "(changes)";
       case MIGRATE -> "(migrate)";
       case SETTLED_SCHEMA -> "(schema)";
+      case ERASE, REMAINS -> "(erase)";
       default -> "(added fields)";
     };
   }

@@ -233,6 +233,12 @@ public final class ActorEffects {
     want();
   }
 
+  /** For an actor that an operator has deleted. Save its header next. */
+  public void erased() {
+    take(List.of(new Effect.Deletion()), seat.live());
+    dispatch();
+  }
+
   /** For a deleted actor that an operator puts back. Save its header next. */
   public void revived() {
     expiry.revived();

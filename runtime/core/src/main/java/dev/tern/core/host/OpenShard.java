@@ -173,6 +173,9 @@ final class OpenShard {
       attempt.answer(RollbackDetector.UNTRUSTED);
     } else if (attempt.method() instanceof StateQuery it && it.id() == StateQuery.CHANGES) {
       new ShardChanges(shard, ownership, counterparts).call(attempt);
+    } else if (attempt.method() instanceof StateQuery it && it.id() == StateQuery.REMAINS) {
+      new RemainsSearch(shard, counterparts, attempt, () -> visitCopy(call.actor(), Copy::erase))
+          .start();
     } else if (attempt.method() instanceof StateQuery it && !it.isOfOneActor()) {
       scans.call(attempt);
     } else if (atOwner) {

@@ -7,6 +7,7 @@ import dev.tern.api.spi.codec.Migrations;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.data.StateQuery;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.LiveState;
@@ -24,10 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class ActorRepairs {
   private final OwnershipRecord home;
   private final OwnedActor resident;
+  private final ClientTable clients;
   private final Shard shard;
   private @Nullable CallAttempt waiting;
 
-  ActorRepairs(OwnershipRecord home, OwnedActor resident, Shard shard) {
+  ActorRepairs(OwnershipRecord home, OwnedActor resident, ClientTable clients, Shard shard) {
+    this.clients = clients;
     this.home = home;
     this.resident = resident;
     this.shard = shard;
@@ -55,6 +58,8 @@ final class ActorRepairs {
       attempt.answer(StopCause.REFUSAL);
     } else if (attempt.method() instanceof StateRestore) {
       restore(attempt);
+    } else if (attempt.method().id() == StateQuery.ERASE) {
+      attempt.answerAfterCommit(erase());
     } else {
       attempt.answerAfterCommit(migrate(attempt.method().type()));
     }
@@ -62,6 +67,17 @@ final class ActorRepairs {
 
   private static void refuse(CallAttempt attempt) {
     attempt.refuse(Answer.Cause.OVERLOADED, "the actor is busy; try again");
+  }
+
+  private Answer erase() {
+    if (!LiveState.isDeleted(resident.savedState())) {
+      resident.resetLive(LiveState.deletedState(), resident.savedVersion() + 1);
+      resident.openAffairs().erased();
+    }
+    clients.dropResults();
+    home.saveWholeNext();
+    resident.saveAside(LiveState.deletedState());
+    return new Answer.Confirmed(resident.savedVersion(), StoredState.NO_BYTES);
   }
 
   private Answer migrate(ActorType<?> type) {

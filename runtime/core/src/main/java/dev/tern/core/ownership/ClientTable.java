@@ -90,6 +90,11 @@ final class ClientTable {
     inHeader().write(out);
   }
 
+  /** Whether each call was applied is still known afterwards. */
+  void dropResults() {
+    inHeader().shedResults(0);
+  }
+
   /** Whether the store may hold some of this under keys that a handover must take along. */
   boolean hasAnnex() {
     return annex != null;

@@ -417,7 +417,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   }
 
   private void repair(CallAttempt attempt) {
-    repairs = repairs != null ? repairs : new ActorRepairs(home, this, shard);
+    repairs = repairs != null ? repairs : new ActorRepairs(home, this, clientele, shard);
     repairs.add(attempt);
   }
 

@@ -88,6 +88,11 @@ public final class StoreKeys {
     return new byte[] {'n'};
   }
 
+  /** A ticket that shows a replica to have all that came before. A backup leaves it out. */
+  public static byte[] erasureMark() {
+    return new byte[] {'e'};
+  }
+
   /** In one shard, the key of the region's bans. A backup leaves it out. */
   public static byte[] quarantine() {
     return new byte[] {'q'};

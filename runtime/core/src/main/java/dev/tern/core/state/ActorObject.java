@@ -35,7 +35,7 @@ final class ActorObject {
    * The whole state of a deleted actor, which no codec writes. Being a state, it is stored, handed
    * over and pushed to copies like any other.
    */
-  private static final byte[] DELETED = {0, 'g', 'o', 'n', 'e'};
+  static final byte[] DELETED = {0, 'g', 'o', 'n', 'e'};
 
   private final TurnContext context;
   private final KeptEffects effects;

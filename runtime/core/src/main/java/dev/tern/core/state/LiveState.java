@@ -115,6 +115,16 @@ public final class LiveState {
     redo();
   }
 
+  /** Whether a stored value may have a state, be it only an earlier one that a tail builds on. */
+  public static boolean isIn(byte[] stored) {
+    StoredState image = StoredState.load(stored);
+    return image.tailLength() > 0 || (image.state().length > 0 && !isDeleted(image.state()));
+  }
+
+  public static byte[] deletedState() {
+    return ActorObject.DELETED.clone();
+  }
+
   public static boolean isDeleted(byte[] savedState) {
     return ActorObject.isDeleted(savedState);
   }

@@ -26,6 +26,11 @@ public record StoredState(byte[] header, byte[] state, int tailLength, int tailB
     return new StoredState(header, NO_BYTES, MAX_TAIL_LENGTH, 0);
   }
 
+  /** The same, such that no delta may build on it. */
+  public StoredState withFullTail() {
+    return new StoredState(header, state, MAX_TAIL_LENGTH, tailBytes);
+  }
+
   /** Folds a stored value. */
   public static StoredState load(byte[] value) {
     Input in = new Input(value);

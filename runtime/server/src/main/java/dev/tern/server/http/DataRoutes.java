@@ -10,6 +10,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Catalog;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.ErasureStep;
 import dev.tern.core.data.FeedBatch;
 import dev.tern.core.data.FeedRestart;
 import dev.tern.core.data.FeedStep;
@@ -162,12 +163,40 @@ final class DataRoutes {
         pages,
         () ->
             MigrationStep.take(reader, type, dryRun, target.parameters().get("cursor"))
-                .thenApplyAsync(
-                    step ->
-                        new Response(
-                            200,
-                            Response.JSON,
-                            MAPPER.valueToTree(step).toString().getBytes(StandardCharsets.UTF_8))));
+                .thenApplyAsync(DataRoutes::ok));
+  }
+
+  /** Files are purged only once no row is left, and as of the first step that found that. */
+  CompletableFuture<Response> erase(RequestTarget target, OperatorApi node) {
+    ActorType<?> type = typeIn(target);
+    target.allowOnly(List.of("key", "cursor"));
+    if (!(target.keyAt(4) instanceof String key)) {
+      throw BadRequest.malformed("name an actor");
+    }
+    String given = target.parameters().getOrDefault("cursor", "");
+    return within(
+        actors,
+        () ->
+            ErasureStep.take(reader, type, key)
+                .thenCompose(
+                    step -> {
+                      if (!step.left().isEmpty()) {
+                        return CompletableFuture.completedFuture(erasure(step.left(), ""));
+                      }
+                      String cursor = step.marksIn(given).isPresent() ? given : step.cursor();
+                      return node.purge(
+                              step.deletion().actor().shard(), step.marksIn(cursor).orElseThrow())
+                          .thenApply(left -> erasure(left, cursor));
+                    }));
+  }
+
+  private static Response erasure(List<String> left, String cursor) {
+    return ok(Map.of("done", left.isEmpty(), "left", left, "cursor", cursor));
+  }
+
+  private static Response ok(Object body) {
+    return new Response(
+        200, Response.JSON, MAPPER.valueToTree(body).toString().getBytes(StandardCharsets.UTF_8));
   }
 
   private StateJson json(ActorType<?> type, boolean states) {

@@ -3,6 +3,7 @@ package dev.tern.server.http;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.port.Address;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,11 @@ public interface OperatorApi {
 
   /** Prometheus text. */
   CompletableFuture<String> metrics();
+
+  /**
+   * Has all nodes purge a shard's files as of each region's erasure mark, and says what is left.
+   */
+  CompletableFuture<List<String>> purge(int shard, Map<Integer, Long> marks);
 
   CompletableFuture<Progress> leaveRegion(@Nullable String heir);
 

@@ -42,6 +42,10 @@ final class OperatorRoutes {
     this.region = region;
   }
 
+  OperatorApi operations() {
+    return operations;
+  }
+
   void responded(int code) {
     operations.responded(code);
   }

@@ -171,6 +171,9 @@ final class Router {
     if (target.isUnder("admin", 2) && target.path().get(2).equals("migrations")) {
       return data.migrate(target);
     }
+    if (target.isUnder("admin", 2) && target.path().get(2).equals("erasures")) {
+      return data.erase(target, operator.operations());
+    }
     if (target.isUnder("admin", 4) && target.path().get(2).equals("letters")) {
       return switch (target.path().get(5)) {
         case "retry" -> operator.deadLetters(target, DeadLetterOrder.Action.RETRY);

@@ -6,6 +6,8 @@ import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.sight.ActorInspection;
 import dev.tern.server.config.NodeConfig;
+import dev.tern.server.sight.PurgeBroadcast.PurgeOrder;
+import dev.tern.server.sight.PurgeBroadcast.PurgeReport;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Gathers what the console and {@code tern status} show, and answers other nodes that do. */
@@ -40,15 +43,23 @@ public final class ClusterStatusService {
   private final StuckTaskScan tasks;
   private final RegionPoller neighbours;
   private final GoneBroadcast gone;
+  private final PurgeBroadcast purges;
   private final Semaphore seats = new Semaphore(MOST_LOOKING);
 
   public static ClusterStatusService start(
-      Transport transport, ObservedNode subject, Consumer<Address> declareGone) {
+      Transport transport,
+      ObservedNode subject,
+      Consumer<Address> declareGone,
+      Function<PurgeOrder, CompletableFuture<PurgeReport>> purge) {
     Endpoint loop = transport.endpoint(StatusRpc.ENDPOINT);
-    return loop.submit(() -> new ClusterStatusService(loop, subject, declareGone)).join();
+    return loop.submit(() -> new ClusterStatusService(loop, subject, declareGone, purge)).join();
   }
 
-  private ClusterStatusService(Endpoint loop, ObservedNode subject, Consumer<Address> declareGone) {
+  private ClusterStatusService(
+      Endpoint loop,
+      ObservedNode subject,
+      Consumer<Address> declareGone,
+      Function<PurgeOrder, CompletableFuture<PurgeReport>> purge) {
     this.loop = loop;
     this.subject = subject;
     this.intercom = new StatusRpc(loop);
@@ -57,6 +68,7 @@ public final class ClusterStatusService {
     this.tasks = new StuckTaskScan(loop, intercom, envoys, subject);
     this.neighbours = new RegionPoller(loop, intercom, subject);
     this.gone = new GoneBroadcast(loop, intercom, neighbours, envoys, subject, declareGone);
+    this.purges = new PurgeBroadcast(loop, intercom, neighbours, envoys, subject, purge);
     intercom.serve(REGION, neighbours::take);
     intercom.serve(ACTOR, this::askHost);
     intercom.serve(ACTOR_HERE, this::inspectHere);
@@ -71,6 +83,11 @@ public final class ClusterStatusService {
   /** See {@link GoneBroadcast#tell}. */
   public CompletableFuture<Integer> declareGone(Address node) {
     return gone.tell(node);
+  }
+
+  /** See {@link PurgeBroadcast}. */
+  public CompletableFuture<List<String>> purge(PurgeOrder order) {
+    return purges.ask(order);
   }
 
   /** Tells the region's nodes not to miss this one. Any thread may. */

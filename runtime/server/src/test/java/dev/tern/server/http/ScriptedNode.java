@@ -191,6 +191,11 @@ final class ScriptedNode implements Routes, OperatorApi, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<List<String>> purge(int shard, Map<Integer, Long> marks) {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  @Override
   public CompletableFuture<Progress> leaveRegion(@Nullable String heir) {
     return CompletableFuture.failedFuture(new IllegalArgumentException("not to " + heir));
   }

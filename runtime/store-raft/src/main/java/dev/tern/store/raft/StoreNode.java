@@ -12,6 +12,7 @@ import dev.tern.store.raft.identity.StampedNetwork;
 import dev.tern.store.raft.node.DiskStatus;
 import dev.tern.store.raft.node.LocalReplicas;
 import dev.tern.store.raft.node.PlacementAgent;
+import dev.tern.store.raft.node.ReplicaPurge;
 import dev.tern.store.raft.node.ReplicaService;
 import dev.tern.store.raft.node.ShippingService;
 import dev.tern.store.raft.node.StorePlatform;
@@ -225,6 +226,16 @@ public final class StoreNode {
             now.holdings().declareGone(node.withEndpoint(StoreSettings.ENDPOINT));
           }
         });
+  }
+
+  /** Takes a step of a {@link ReplicaPurge}. Ask again until nothing is left. */
+  public CompletableFuture<ReplicaPurge.PurgeProgress> purge(int shard, long mark) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            running instanceof Running now
+                ? now.holdings().purge(shard, mark)
+                : ReplicaPurge.PurgeProgress.NOT_READY,
+        loop::execute);
   }
 
   /**

@@ -15,6 +15,7 @@ import dev.tern.core.state.StateRestore;
 import dev.tern.lanternfall.Player;
 import dev.tern.lanternfall.PlayerRef;
 import dev.tern.lanternfall.PlayerType;
+import dev.tern.lanternfall.probe.MultiLogRef;
 import dev.tern.lanternfall.probe.SingleLogRef;
 import dev.tern.lanternfall.probe.SingleLogType;
 import dev.tern.local.ClusterSpec;
@@ -28,6 +29,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -196,6 +198,37 @@ class ExportIT {
     assertFails("follow Player --cursor-file " + cursor, 1, "no cursor");
     assertThat(printed("follow Player --until-caught-up"))
         .contains("{\"key\":\"closed\",\"version\":1,\"deleted\":true}");
+  }
+
+  @Test
+  void anErasedActorIsInNoFileButThoseOfABackup(@TempDir Path backups) throws IOException {
+    String secret = "a secret of some length ".repeat(20);
+    for (String region : cluster.local().regions()) {
+      var client = cluster.client(region);
+      served(() -> SingleLogRef.of(client, "erased").moveHere().append(secret));
+      served(() -> MultiLogRef.of(client, "erased").append(secret));
+    }
+    served(() -> player(0, "first").earn(1));
+    // That leaves the others in tables, snapshots and parity too.
+    cluster.run("erase Player/first --wait 600");
+    cluster.run("backup --to " + backups.resolve("before"));
+    assertThat(filesWith("a secret of")).isNotEmpty();
+    assertFails("erase SingleLog/erased Player/typo", 1, "Nothing was erased");
+
+    assertThat(
+            cluster.run("erase SingleLog/erased MultiLog/erased --wait 600 --backups " + backups))
+        .contains("before still holds MultiLog/erased");
+
+    assertThat(filesWith("a secret of")).isEmpty();
+    assertFails("get MultiLog/erased", 3, "deleted");
+  }
+
+  private List<String> filesWith(String text) throws IOException {
+    List<String> grep = new ArrayList<>(List.of("grep", "-rlsF", text));
+    grep.addAll(cluster.clusterJson().findValuesAsText("dataDir"));
+    try (var found = new ProcessBuilder(grep).start().inputReader(StandardCharsets.UTF_8)) {
+      return found.lines().toList();
+    }
   }
 
   private void append(String log, String entry) {

@@ -138,6 +138,10 @@ final class FileTables implements Tables {
     Files.write(Files.createDirectory(target).resolve(FILE), encode());
   }
 
+  /** Its file never holds two values of a row. */
+  @Override
+  public void compact(int shard) {}
+
   /** None, because the one file is replaced under its name. */
   @Override
   public List<Path> files() {

@@ -1,5 +1,6 @@
 package dev.tern.simulator.store;
 
+import dev.tern.core.Limits;
 import dev.tern.testkit.world.FaultRates;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
@@ -43,6 +44,9 @@ final class StoreNemesis {
     cluster.links.setMishaps(cluster.shape.mishaps());
     storm++;
     cluster.onDelicateStep = world.chance(0.5) ? this::ambush : _ -> {};
+    if (world.chance(0.3)) {
+      purgeLater(storm, 0);
+    }
     if (!kinds.isEmpty()) {
       dealLater(storm, kinds, world.random().nextInt(400, 4_000));
     }
@@ -69,6 +73,26 @@ final class StoreNemesis {
     cuts.add(cut);
     cluster.links.add(cut);
     return cut;
+  }
+
+  /** As erasures do, which have replicas take snapshots and drop their logs at any time. */
+  private void purgeLater(int during, int round) {
+    world.after(
+        200 * World.MS,
+        () -> {
+          if (storm == during) {
+            int shard = round / 10 * 101 % Limits.SHARDS;
+            cluster
+                .everyone()
+                .forEach(
+                    it ->
+                        it.ask(
+                            node -> {
+                              var _ = node.purge(shard, 0);
+                            }));
+            purgeLater(during, round + 1);
+          }
+        });
   }
 
   private void dealLater(int during, List<Kind> kinds, int longestGapMs) {

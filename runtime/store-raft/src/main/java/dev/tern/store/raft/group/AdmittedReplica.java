@@ -6,6 +6,7 @@ import dev.tern.core.Check;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.RaftEnvelope.Kind;
 import dev.tern.store.raft.group.guard.GroupMembers;
+import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.group.guard.RejoinDecision;
 import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.group.log.DurableFolders;
@@ -251,6 +252,14 @@ final class AdmittedReplica {
 
   void snapshotSoon() {
     snapshotWanted = true;
+  }
+
+  /**
+   * The log goes only with the second snapshot after it, which also ends the parity of older ones.
+   */
+  boolean purgeThrough(long index) {
+    snapshotWanted |= disk.log.purgeAwaitsSnapshot() && !logStillNeeded();
+    return disk.log.purgeThrough(index) && disk.damage.lost().equals(LogPosition.NONE);
   }
 
   /** How many in a row the machine has failed to write. */

@@ -380,6 +380,11 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   }
 
   @Override
+  public boolean purgeThrough(long index) {
+    return member() instanceof AdmittedReplica member && member.purgeThrough(index);
+  }
+
+  @Override
   public LogPosition committed() {
     long term = servingTerm();
     return term != 0 && member() instanceof AdmittedReplica member

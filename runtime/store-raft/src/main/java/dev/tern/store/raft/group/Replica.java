@@ -88,6 +88,13 @@ public interface Replica {
    */
   void declareGone(Address member);
 
+  /**
+   * Sets about having no entry up to an index in the log's files, and no snapshot that is not
+   * beyond it. Returns whether that is so. Ask on the loop, again and again, while entries keep
+   * coming.
+   */
+  boolean purgeThrough(long index);
+
   /** Finds out whether a group of these members, who are in several regions, has outgrown it. */
   void compareWith(List<Address> members);
 

@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,12 @@ public final class TableMachine implements ReplicatedStateMachine {
   interface Reading<T> {
     T from(Tables tables) throws IOException;
   }
+  /**
+   * No table has a row that was replaced before an erasure mark.
+   *
+   * @param index the log up to here may have, and so may a snapshot that is not beyond it
+   */
+  public record Compacted(long mark, long index) {}
 
   /** A host's keys all begin with a letter. */
   private static final byte[] BEYOND_EVERY_KEY = {-1};
@@ -47,6 +55,9 @@ public final class TableMachine implements ReplicatedStateMachine {
 
   private volatile @Nullable Tables tables;
   private volatile boolean halfApplied;
+
+  /** By shard, for the present tables. A snapshot from another replica brings its own files. */
+  private final Map<Integer, Compacted> compacted = new ConcurrentHashMap<>();
 
   public TableMachine(Path folder, GroupRules rules, Storage storage) throws IOException {
     this.live = Files.createDirectories(folder).resolve("tables");
@@ -157,6 +168,27 @@ public final class TableMachine implements ReplicatedStateMachine {
     }
   }
 
+  public @Nullable Compacted compacted(int shard) {
+    return compacted.get(shard);
+  }
+
+  /** Compacts a shard, if it has reached the erasure mark. It blocks for long. */
+  public void compact(int shard, long mark) throws IOException {
+    inUse.readLock().lock();
+    try {
+      long reached =
+          open().get(shard, StoreKeys.erasureMark()) instanceof byte[] it
+              ? new Input(it).readLong()
+              : 0;
+      if (reached >= mark) {
+        open().compact(shard);
+        compacted.put(shard, new Compacted(reached, open().appliedIndex()));
+      }
+    } finally {
+      inUse.readLock().unlock();
+    }
+  }
+
   @Override
   public void flush() throws IOException {
     open().flush();
@@ -199,8 +231,10 @@ public final class TableMachine implements ReplicatedStateMachine {
 
   @Override
   public void close() {
+    hurry();
     inUse.writeLock().lock();
     try {
+      compacted.clear();
       Tables open = tables;
       tables = null;
       if (open != null) {

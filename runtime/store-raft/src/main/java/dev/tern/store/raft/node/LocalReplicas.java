@@ -5,6 +5,7 @@ import static dev.tern.store.raft.wire.GroupView.DIRECTORY;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
+import dev.tern.core.store.Store;
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.group.GroupSettings;
 import dev.tern.store.raft.group.ReplicaHealth;
@@ -64,6 +65,7 @@ public final class LocalReplicas implements ReplicaOwner {
   private final IdentityAgent identity;
   private final StoreIdentity store;
   private final DiskMonitor monitor;
+  private final ReplicaPurge purge;
   private final Map<Integer, LocalReplica> held = new ConcurrentHashMap<>();
 
   /** The groups that count on this node already, unlike those that it is only joining. */
@@ -114,6 +116,7 @@ public final class LocalReplicas implements ReplicaOwner {
     keptClaims = new ForkedDirectoryClaims(folder.of(DIRECTORY), self, loop, platform);
     monitor = new DiskMonitor(root, loop, workers, settings.replaceAfterMs());
     memory = platform.tables();
+    purge = new ReplicaPurge(platform.background());
     replicas =
         new Replicas(
             loop, network, self, platform.raft(), platform.background(), platform.memory(), this);
@@ -201,6 +204,17 @@ public final class LocalReplicas implements ReplicaOwner {
   public void declareGone(Address node) {
     // To all, since a replica may wait for a member that only the others' logs name.
     held.values().forEach(group -> group.replica().declareGone(node));
+  }
+
+  /** See {@link ReplicaPurge}. */
+  public ReplicaPurge.PurgeProgress purge(int shard, long mark) {
+    int group = Store.groupOf(shard, settings.groups());
+    if (held.get(group) instanceof LocalReplica replica) {
+      return purge.advance(replica, shard, mark);
+    }
+    return onDisk.contains(group) || closing.contains(group)
+        ? ReplicaPurge.PurgeProgress.NOT_READY
+        : new ReplicaPurge.PurgeProgress("", List.of());
   }
 
   public ReplicaSummary summary() {

@@ -247,6 +247,12 @@ public final class BufferedTables implements Tables {
   }
 
   @Override
+  public void compact(int shard) throws IOException {
+    flush();
+    database.compact(shard);
+  }
+
+  @Override
   public List<Path> files() {
     return database.files();
   }
@@ -264,6 +270,7 @@ public final class BufferedTables implements Tables {
   @Override
   public void hurry() {
     closing = true;
+    database.cancelCompacting();
   }
 
   @Override

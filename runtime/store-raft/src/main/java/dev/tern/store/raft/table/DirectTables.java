@@ -79,6 +79,16 @@ public final class DirectTables implements Tables {
   }
 
   @Override
+  public void compact(int shard) throws IOException {
+    database.compact(shard);
+  }
+
+  @Override
+  public void hurry() {
+    database.cancelCompacting();
+  }
+
+  @Override
   public List<Path> files() {
     return database.files();
   }

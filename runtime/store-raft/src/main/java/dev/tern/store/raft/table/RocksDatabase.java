@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactionPriority;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
@@ -85,6 +86,10 @@ final class RocksDatabase implements AutoCloseable {
   private final RateLimiter merging = new RateLimiter(MERGE_BYTES_A_SECOND, MERGE_REFILL_MICROS);
   private final View latest = new View(null);
   private final SstPartitionerFactory partitioner = new SstPartitionerFixedPrefixFactory(1);
+  private final CompactRangeOptions compacting =
+      new CompactRangeOptions()
+          .setExclusiveManualCompaction(false)
+          .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
   private final boolean byParts;
   private final Options options;
   private final RocksDB rocks;
@@ -279,6 +284,25 @@ final class RocksDatabase implements AutoCloseable {
         .toList();
   }
 
+  void compact(int shard) throws IOException {
+    try {
+      rocks.compactRange(
+          rocks.getDefaultColumnFamily(),
+          rowKey(shard, new byte[0]),
+          rowKey(shard, new byte[] {-1, -1}),
+          compacting);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  /** For good. Any thread may call it, even after {@link #close}. */
+  synchronized void cancelCompacting() {
+    if (compacting.isOwningHandle()) {
+      compacting.setCanceled(true);
+    }
+  }
+
   void checkpoint(Path target) throws IOException {
     try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
       checkpoint.createCheckpoint(target.toString());
@@ -293,7 +317,8 @@ final class RocksDatabase implements AutoCloseable {
     closeOptions();
   }
 
-  private void closeOptions() {
+  private synchronized void closeOptions() {
+    compacting.close();
     options.close();
     latest.options.close();
     unlogged.close();

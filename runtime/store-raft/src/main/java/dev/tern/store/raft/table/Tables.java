@@ -58,6 +58,9 @@ public interface Tables extends AutoCloseable {
   /** Saves all that has been applied in place, unless closing does that. */
   default void flush() throws IOException {}
 
+  /** Rewrites a shard's files, so that none holds a row that has been replaced. Writes go on. */
+  void compact(int shard) throws IOException;
+
   /** The sorted files in use just now. They never change, but may be deleted at any time. */
   List<Path> files();
 

@@ -65,7 +65,15 @@ public final class SegmentLog implements LogStorage, Closeable {
   /** Null when the next append must start a segment. */
   private @Nullable Segment tail;
 
-  private long keepFromIndex;
+  private volatile long keepFromIndex;
+
+  /** The last entry that must go from every file, or -1. */
+  private volatile long unwantedIndex = -1;
+
+  /** The segments from here on lie in files that have never held an earlier entry. */
+  private volatile long freshFromIndex;
+
+  private volatile long purgedBelowIndex;
   private LogPosition notedCommitted = LogPosition.NONE;
   private volatile long nextIndex;
   private volatile long readerIndex = Long.MAX_VALUE;
@@ -338,7 +346,7 @@ public final class SegmentLog implements LogStorage, Closeable {
     }
     syncStartNanos = background.nanos();
     syncing = true;
-    if (tail == null || tail.usedBytes() >= segmentBytes) {
+    if (tail == null || tail.usedBytes() >= segmentBytes || purgeNeedsSegment()) {
       tail = startSegment();
     }
     int usedBefore = tail.usedBytes();
@@ -357,12 +365,52 @@ public final class SegmentLog implements LogStorage, Closeable {
     onSynced.accept(last);
   }
 
+  private boolean mayDrop(Segment oldest) {
+    return oldest.nextIndex() <= keepFromIndex;
+  }
+
+  /**
+   * Sets about having no entry up to an index in any file, and returns whether that is so. It takes
+   * further entries, and snapshots. One thread at a time may ask.
+   */
+  public boolean purgeThrough(long index) {
+    if (index > unwantedIndex) {
+      unwantedIndex = index;
+    }
+    return purgedBelowIndex > index && spares.hasDeletedAll();
+  }
+
+  public boolean purgeAwaitsSnapshot() {
+    return purgedBelowIndex < freshFromIndex && keepFromIndex < freshFromIndex;
+  }
+
+  private boolean purgeNeedsSegment() {
+    return purgedBelowIndex < freshFromIndex
+        ? mayDrop(segments.firstEntry().getValue())
+        : purgeIsDue();
+  }
+
+  private boolean purgeIsDue() {
+    return freshFromIndex <= unwantedIndex && unwantedIndex < nextIndex;
+  }
+
   private Segment startSegment() throws IOException {
     while (!segments.isEmpty() && mayDrop(segments.firstEntry().getValue())) {
       Segment old = segments.pollFirstEntry().getValue();
       rosters.headMap(old.nextIndex()).clear();
       old.close();
-      spares.recycle(old.path);
+      if (old.firstIndex < freshFromIndex) {
+        spares.delete(old.path);
+      } else {
+        spares.recycle(old.path);
+      }
+    }
+    if (getFirstLogIndex() >= freshFromIndex) {
+      purgedBelowIndex = freshFromIndex;
+      if (purgeIsDue()) {
+        spares.empty();
+        freshFromIndex = nextIndex;
+      }
     }
     Path path = folder.resolve(Segment.name(nextIndex, background.random().nextInt()));
     spares.moveTo(path);

@@ -9,7 +9,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +36,7 @@ final class SegmentPool {
   private final int segmentBytes;
   private final BackgroundJobs background;
   private final Queue<Path> ready = new ConcurrentLinkedQueue<>();
+  private final Set<Path> doomed = ConcurrentHashMap.newKeySet();
   private volatile boolean closing;
 
   /** The log gives its old segments up in one go, and needs as many again before the next time. */
@@ -66,7 +69,7 @@ final class SegmentPool {
     }
     // One at a time, because freeing many files together stalls every fsync on the disk.
     if (ready.size() > wanted && ready.poll() instanceof Path surplus) {
-      background.execute(() -> discard(surplus));
+      discardLater(surplus);
     }
     replenish();
   }
@@ -77,10 +80,30 @@ final class SegmentPool {
       ready.add(Files.move(path, freshName()));
       recycledTogether++;
     } else {
-      // A commit is waiting, and deleting a large file takes milliseconds.
-      Path surplus = Files.move(path, freshName());
-      background.execute(() -> discard(surplus));
+      delete(path);
     }
+  }
+
+  void delete(Path segment) throws IOException {
+    discardLater(Files.move(segment, freshName()));
+  }
+
+  /** Gives up the spares, which hold old entries. */
+  void empty() {
+    while (ready.poll() instanceof Path spare) {
+      discardLater(spare);
+    }
+  }
+
+  /** Whether every file that it has given up is gone. Any thread may ask. */
+  boolean hasDeletedAll() {
+    return doomed.isEmpty();
+  }
+
+  /** A commit is waiting, and deleting a large file takes milliseconds. */
+  private void discardLater(Path surplus) {
+    doomed.add(surplus);
+    background.execute(() -> discard(surplus));
   }
 
   void awaitIdle() {
@@ -88,9 +111,10 @@ final class SegmentPool {
     background.await(filling);
   }
 
-  private static void discard(Path surplus) {
+  private void discard(Path surplus) {
     try {
       Files.deleteIfExists(surplus);
+      doomed.remove(surplus);
     } catch (IOException e) {
       LOG.warn("Could not delete {}; it goes at the next start: {}", surplus, e + "");
     }

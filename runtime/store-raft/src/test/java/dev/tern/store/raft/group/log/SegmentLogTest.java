@@ -10,6 +10,7 @@ import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.group.scrub.ReadPacer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -250,6 +251,27 @@ class SegmentLogTest {
       assertThat(log.truncateSuffix(3)).isFalse();
       assertThat(log.last()).isEqualTo(new LogPosition(1, 4));
       assertThat(failures).singleElement().matches(it -> it.getCause() instanceof Check.Failed);
+    }
+  }
+
+  @Test
+  void aPurgeLeavesNoOldEntryInASpareOrAtTheEndOfAFileThatWasUsedAgain() throws IOException {
+    long oldTerm = 0x4142434445L;
+    try (SegmentLog log = open(LogPosition.NONE)) {
+      long index = 1;
+      for (; index <= 95; index++) {
+        append(log, oldTerm, index, index);
+        log.truncatePrefix(index < 70 ? 1 : 70);
+      }
+      for (; !log.purgeThrough(95); index++) {
+        assertThat(index).isLessThan(105);
+        append(log, 2 * oldTerm, index, index);
+        log.truncatePrefix(log.purgeAwaitsSnapshot() ? index - 1 : index);
+      }
+    }
+
+    for (Path file : DurableFolders.list(root.resolve("log"))) {
+      assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)).doesNotContain("ABCDE");
     }
   }
 

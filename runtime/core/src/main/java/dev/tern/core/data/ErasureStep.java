@@ -1,0 +1,72 @@
+package dev.tern.core.data;
+
+import dev.tern.api.Invalid;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Output;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+
+/**
+ * One attempt to have an actor in no row of any store. Files may hold rows that have been replaced.
+ *
+ * @param deletion the actor, which is now deleted
+ */
+public record ErasureStep(ActorRow deletion, List<ActorRemains> regions) {
+  private static final int CURSOR_KIND = 3;
+
+  /** It may be repeated, and must be until nothing is {@link #left}. */
+  public static CompletableFuture<ErasureStep> take(
+      StateReader reader, ActorType<?> type, String key) {
+    IntFunction<CompletableFuture<Answer.Confirmed>> ask =
+        id -> reader.call(new StateQuery(type, id).request(key, new byte[0]));
+    return reader
+        .get(type, key, false)
+        .thenCompose(
+            row -> {
+              if (row.version() == 0) {
+                throw new Invalid(Answer.Flaw.NOT_FOUND, "there is no such actor");
+              }
+              return ask.apply(StateQuery.ERASE);
+            })
+        .thenCompose(_ -> ask.apply(StateQuery.REMAINS))
+        .thenApply(it -> ActorRemains.listIn(Objects.requireNonNull(it.result())))
+        .thenCompose(
+            regions ->
+                reader.get(type, key, false).thenApply(row -> new ErasureStep(row, regions)));
+  }
+
+  /** Names the marks of this step, which must have left nothing. */
+  public String cursor() {
+    return CursorText.of(CURSOR_KIND, scope(), ActorRemains.toResult(regions));
+  }
+
+  /**
+   * By region, the marks in the cursor of an earlier step. Empty if that was of another erasure, or
+   * the actor may have been back since.
+   */
+  public Optional<Map<Integer, Long>> marksIn(String cursor) {
+    return CursorText.parse(
+            cursor, CURSOR_KIND, scope(), in -> ActorRemains.listIn(in.readRaw(in.remaining())))
+        .map(
+            all ->
+                all.stream()
+                    .collect(
+                        Collectors.toMap(ActorRemains::region, ActorRemains::mark, Math::max)));
+  }
+
+  private byte[] scope() {
+    Output scope = deletion.write(new Output());
+    regions.stream().mapToInt(ActorRemains::region).sorted().forEach(scope::writeVarLong);
+    return scope.toBytes();
+  }
+
+  public List<String> left() {
+    return regions.stream().flatMap(it -> it.left().stream()).sorted().toList();
+  }
+}

@@ -1,0 +1,150 @@
+package dev.tern.core.host;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.copy.Copy;
+import dev.tern.core.data.ActorRemains;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.state.StoredState;
+import dev.tern.core.store.Store;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/**
+ * Looks for what is left of an erased actor in this region's rows, and asks the other regions.
+ * Whatever a promise rests on is only reported, and goes when its own time comes.
+ */
+final class RemainsSearch {
+  private static final int PAGE_BYTES = 256 << 10;
+
+  private record RowKind(byte[] prefix, Predicate<byte[]> holdsData, String words) {}
+
+  private final Shard shard;
+  private final Counterparts counterparts;
+  private final CallAttempt attempt;
+  private final Runnable eraseCopy;
+  private final Topology topology;
+  private final RowKind copy;
+  private final ArrayDeque<RowKind> unread = new ArrayDeque<>();
+  private final List<String> left = new ArrayList<>();
+  private final List<ActorRemains> answers = new ArrayList<>();
+  private final List<Topology.Region> others;
+
+  RemainsSearch(Shard shard, Counterparts counterparts, CallAttempt attempt, Runnable eraseCopy) {
+    this.shard = shard;
+    this.counterparts = counterparts;
+    this.attempt = attempt;
+    this.eraseCopy = eraseCopy;
+    this.topology = shard.site().cluster().topology();
+    this.others =
+        topology.regions().stream()
+            .filter(
+                it ->
+                    !attempt.forwarded()
+                        && it.id() != shard.site().cluster().region()
+                        && !it.standing().succeeded())
+            .toList();
+    ActorId actor = attempt.call().actor();
+    this.copy =
+        new RowKind(
+            StoreKeys.image(StoreKeys.Role.COPY, actor),
+            it -> LiveState.isIn(it) || Copy.hasResults(StoredState.load(it).header()),
+            "a copy, which is catching up");
+    // In the order in which data passes from one kind of row to another.
+    for (StoreKeys.Role role : StoreKeys.Role.values()) {
+      unread.add(
+          new RowKind(
+              StoreKeys.outbox(role, actor),
+              _ -> true,
+              "unfinished letters, updates or tasks; if they stay, see 'tern letters' and 'tern tasks'"));
+    }
+    unread.add(
+        new RowKind(StoreKeys.image(StoreKeys.Role.HOME, actor), LiveState::isIn, "its state"));
+    unread.add(copy);
+    unread.add(
+        new RowKind(
+            StoreKeys.archives(actor), _ -> true, "verdicts on recent updates, which expire"));
+    unread.add(
+        new RowKind(
+            StoreKeys.memories(actor),
+            RemainsSearch::holdsResult,
+            "results of recent calls, which expire in half an hour, or at most a week"));
+  }
+
+  void start() {
+    for (Topology.Region region : others) {
+      ActorRemains unknown =
+          new ActorRemains(region.id(), 0, List.of(region.name() + " does not answer"));
+      if (region.standing().gone()) {
+        gather(unknown);
+      } else {
+        counterparts.ask(
+            region.id(),
+            attempt,
+            answer ->
+                gather(
+                    answer instanceof Answer.Confirmed it
+                        ? ActorRemains.listIn(Objects.requireNonNull(it.result())).getFirst()
+                        : unknown));
+      }
+    }
+    shard.afterCommit(this::readNextKind);
+  }
+
+  private static boolean holdsResult(byte[] stored) {
+    Answer answer = StoredOutcome.read(stored).answer();
+    return AnswerCodec.payloadBytes(answer) > 0 && !answer.equals(LiveState.WAS_DELETED);
+  }
+
+  private void readNextKind() {
+    if (unread.poll() instanceof RowKind kind) {
+      read(kind, kind.prefix);
+      return;
+    }
+    long mark = shard.nextTicket();
+    shard.put(StoreKeys.erasureMark(), new Output().writeLong(mark).toBytes());
+    shard.afterCommit(() -> gather(new ActorRemains(shard.site().cluster().region(), mark, left)));
+  }
+
+  private void read(RowKind kind, byte[] from) {
+    shard.scanInTurn(
+        from,
+        StoreKeys.beyond(kind.prefix),
+        PAGE_BYTES,
+        page -> {
+          if (page.entries().stream().map(Store.Entry::value).anyMatch(kind.holdsData)) {
+            found(kind);
+            readNextKind();
+          } else if (page.more()) {
+            read(kind, StoreKeys.after(page.entries().getLast().key()));
+          } else {
+            readNextKind();
+          }
+        });
+  }
+
+  private void found(RowKind kind) {
+    String name = Objects.requireNonNull(topology.region(shard.site().cluster().region())).name();
+    left.add(name + " has " + kind.words);
+    if (kind.equals(copy)) {
+      eraseCopy.run();
+    }
+  }
+
+  private void gather(ActorRemains remains) {
+    answers.add(remains);
+    if (answers.size() > others.size()) {
+      attempt.answer(new Answer.Confirmed(0, ActorRemains.toResult(answers)));
+    }
+  }
+}

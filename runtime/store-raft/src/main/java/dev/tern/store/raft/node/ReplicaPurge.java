@@ -1,0 +1,57 @@
+package dev.tern.store.raft.node;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.machine.TableMachine;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Has this node's replica of a shard rewrite its files, after an erasure. Use it on the loop. */
+public final class ReplicaPurge {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaPurge.class);
+
+  /**
+   * How far it has come.
+   *
+   * @param left what it is doing, or empty once no file has a row from before the mark
+   * @param members those of the shard's group, as far as this node knows
+   */
+  public record PurgeProgress(String left, List<Address> members) {
+    public static final PurgeProgress NOT_READY = new PurgeProgress("has not caught up", List.of());
+  }
+
+  private final Executor background;
+  private final AtomicBoolean compacting = new AtomicBoolean();
+
+  ReplicaPurge(Executor background) {
+    this.background = background;
+  }
+
+  PurgeProgress advance(LocalReplica held, int shard, long mark) {
+    if (!(held.servingMachine() instanceof TableMachine machine)) {
+      return PurgeProgress.NOT_READY;
+    }
+    List<Address> members = held.replica().members();
+    if (machine.compacted(shard) instanceof TableMachine.Compacted it && it.mark() >= mark) {
+      return new PurgeProgress(
+          held.replica().purgeThrough(it.index()) ? "" : "is replacing its log", members);
+    }
+    if (!compacting.getAndSet(true)) {
+      background.execute(() -> compact(machine, shard, mark));
+    }
+    return new PurgeProgress("is rewriting its tables", members);
+  }
+
+  private void compact(TableMachine machine, int shard, long mark) {
+    try {
+      machine.compact(shard, mark);
+    } catch (IOException e) {
+      LOG.warn("The tables of shard {} were not rewritten: {}", shard, e.toString());
+    } finally {
+      compacting.set(false);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package dev.tern.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tern.api.spi.Input;
+import dev.tern.core.ActorId;
+import dev.tern.core.data.ActorRow;
+import dev.tern.local.LocalClusterException;
+import dev.tern.recovery.BackupFolder;
+import dev.tern.recovery.BackupReader;
+import dev.tern.recovery.RecoveryFailed;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "erase",
+    description =
+        "Delete actors for good, and wait until no node's files hold their data. Exits with 3 if that is not so yet.",
+    sortOptions = false)
+final class EraseCommand implements Callable<Integer> {
+  private static final int UNFINISHED = 3;
+  private static final Duration BETWEEN_STEPS = Duration.ofMillis(500);
+
+  @ArgGroup(multiplicity = "1")
+  CallCommand.Where where;
+
+  @Mixin AuthorityOption authority;
+
+  @Option(
+      names = "--backups",
+      paramLabel = "FOLDER",
+      description = "Name those in this folder that still hold an actor.")
+  @Nullable Path backups;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "Give up after so long (default: 2400). It may be repeated.")
+  long waitS = 2400;
+
+  @Parameters(arity = "1..*", paramLabel = "TYPE/KEY", description = "As in Player/ana.")
+  List<String> targets = new ArrayList<>();
+
+  @Spec CommandSpec command;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    List<Path> folders = backupFolders();
+    try (StateRequests requests = new StateRequests(where, authority, Duration.ofMinutes(1))) {
+      // All are looked up first, so that a slip in one name erases none.
+      Map<String, ActorId> actors = new LinkedHashMap<>();
+      for (String target : targets) {
+        var found = requests.get(StateRequests.pathOfActor(target, command) + "&state=stored");
+        if (found.statusCode() != 200) {
+          throw new LocalClusterException("There is no actor " + target + ". Nothing was erased.");
+        }
+        actors.put(target, ActorRow.read(new Input(found.body())).actor());
+      }
+      boolean done = erase(requests);
+      folders.forEach(folder -> search(folder, actors));
+      if (backups == null) {
+        say("Backups from before now may still hold the data. --backups names them.");
+      }
+      return done ? 0 : UNFINISHED;
+    }
+  }
+
+  private boolean erase(StateRequests requests) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    Map<String, String> cursors = new LinkedHashMap<>();
+    targets.forEach(it -> cursors.put(it, ""));
+    Set<String> said = new HashSet<>();
+    while (true) {
+      List<String> left = new ArrayList<>();
+      for (String target : List.copyOf(cursors.keySet())) {
+        String path = StateRequests.pathOfActor(target, command).replaceFirst("actors", "erasures");
+        JsonNode step =
+            StateRequests.json(requests.ask(path + "&cursor=" + cursors.get(target), new byte[0]));
+        cursors.put(target, step.path("cursor").asText());
+        step.path("left").forEach(it -> left.add(target + ": " + it.asText() + "."));
+        if (step.path("done").asBoolean()) {
+          cursors.remove(target);
+          say(target + " is erased from every node.");
+        }
+      }
+      if (cursors.isEmpty()) {
+        return true;
+      }
+      if (TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos) >= waitS) {
+        say("Deleted, but not yet erased. Repeat the command later. What is left:");
+        left.forEach(this::say);
+        return false;
+      }
+      left.stream().filter(said::add).forEach(this::say);
+      Thread.sleep(BETWEEN_STEPS);
+    }
+  }
+
+  private List<Path> backupFolders() {
+    try (Stream<Path> all = backups == null ? Stream.of() : Files.list(backups)) {
+      List<Path> folders = all.filter(Files::isDirectory).sorted().toList();
+      return folders.isEmpty() && backups != null ? List.of(backups) : folders;
+    } catch (IOException e) {
+      throw new LocalClusterException(
+          backups + " cannot be read (" + e + "). Nothing was erased.", e);
+    }
+  }
+
+  private void search(Path path, Map<String, ActorId> actors) {
+    try {
+      BackupFolder folder = new BackupFolder(path);
+      BackupReader backup = new BackupReader(folder, folder.describe());
+      actors.entrySet().stream()
+          .filter(it -> backup.holds(it.getValue()))
+          .forEach(it -> say(path + " still holds " + it.getKey() + "."));
+    } catch (RecoveryFailed e) {
+      say(path + " may hold the data, and cannot be read as a backup.");
+    }
+  }
+
+  private void say(String line) {
+    command.commandLine().getOut().println(LettersCommand.printable(line));
+  }
+}
