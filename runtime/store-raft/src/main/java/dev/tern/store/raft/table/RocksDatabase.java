@@ -57,6 +57,13 @@ final class RocksDatabase implements AutoCloseable {
   static final int PARTS = 8;
 
   private static final int SHARD_BYTES = 2;
+
+  /**
+   * A shard, and the letter that begins a key. A scan passes over the files that have no such row,
+   * where it would read the next block, which may be a whole large actor.
+   */
+  private static final int KIND_BYTES = SHARD_BYTES + 1;
+
   private static final int TIERS = 8;
 
   /**
@@ -136,6 +143,7 @@ final class RocksDatabase implements AutoCloseable {
     return new Options()
         .setCreateIfMissing(true)
         .setTableFormatConfig(format)
+        .useFixedLengthPrefixExtractor(KIND_BYTES)
         .setMergeOperator(append)
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setWriteBufferSize(memtableBytes)
@@ -349,7 +357,7 @@ final class RocksDatabase implements AutoCloseable {
       // With the bound, RocksDB stops at the range's end instead of wading through tombstones past
       // it.
       end = new Slice(to);
-      bounded = new ReadOptions(view.options).setIterateUpperBound(end);
+      bounded = new ReadOptions(view.options).setIterateUpperBound(end).setAutoPrefixMode(true);
       rows = rocks.newIterator(bounded);
       rows.seek(from);
     }
