@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class StateReader {
   private static final int STEP_BYTES = 2 << 20;
 
+  /** Large actors come a few at a time, or the nodes and the reader would only take turns. */
+  private static final int LARGE_STEP_BYTES = 16 << 20;
+
   /** Beyond this, only the first open shard goes on, so that a cursor fits in a URL. */
   private static final int POSITION_BYTES = 3000;
 
@@ -158,7 +161,9 @@ public final class StateReader {
       }
     }
     int mostWidth = Math.min(2 * at.width(), ScanCursor.MOST_WIDTH);
-    int width = Math.clamp((long) at.width() * STEP_BYTES / readBytes, 1, mostWidth);
+    long largest = rows.stream().mapToInt(ActorRow::sizeBytes).max().orElse(0);
+    int stepBytes = Math.clamp(4 * largest, STEP_BYTES, LARGE_STEP_BYTES);
+    int width = Math.clamp((long) at.width() * stepBytes / readBytes, 1, mostWidth);
     ScanCursor after = new ScanCursor(at.begun(), open, width);
     return new ScanStep(
         rows,
