@@ -116,17 +116,10 @@ final class ShardBackup {
   }
 
   boolean holdsDataOf(ActorId actor) {
-    return Stream.of(
-                StoreKeys.memories(actor),
-                StoreKeys.archives(actor),
-                StoreKeys.outbox(StoreKeys.Role.HOME, actor),
-                StoreKeys.outbox(StoreKeys.Role.COPY, actor),
-                StoreKeys.image(StoreKeys.Role.COPY, actor))
-            .flatMap(this::under)
-            .findAny()
-            .isPresent()
-        || under(StoreKeys.image(StoreKeys.Role.HOME, actor))
-            .anyMatch(it -> LiveState.isIn(it.value()));
+    byte[] home = StoreKeys.image(StoreKeys.Role.HOME, actor);
+    return StoreKeys.allOf(actor).stream()
+        .flatMap(this::under)
+        .anyMatch(it -> !Arrays.equals(it.key(), home) || LiveState.isIn(it.value()));
   }
 
   boolean anyHasAffairs() {

@@ -16,6 +16,7 @@ import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -71,9 +72,16 @@ final class RemainsSearch {
     unread.add(
         new RowKind(StoreKeys.image(StoreKeys.Role.HOME, actor), LiveState::isIn, "its state"));
     unread.add(copy);
-    unread.add(
-        new RowKind(
-            StoreKeys.archives(actor), _ -> true, "verdicts on recent updates, which expire"));
+    for (byte[] prefix : StoreKeys.allOf(actor)) {
+      if (!Arrays.equals(prefix, StoreKeys.memories(actor))
+          && unread.stream().noneMatch(it -> it.prefix[0] == prefix[0])) {
+        unread.add(
+            new RowKind(
+                prefix,
+                _ -> true,
+                "records of recent updates or trades, which expire in about a week at most"));
+      }
+    }
     unread.add(
         new RowKind(
             StoreKeys.memories(actor),

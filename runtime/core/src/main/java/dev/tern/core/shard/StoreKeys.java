@@ -5,6 +5,8 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -355,6 +357,13 @@ public final class StoreKeys {
     Input in = new Input(key, 1, key.length - 1);
     in.skip(in.readCount());
     return in;
+  }
+
+  /** The prefixes of all keys that can be one actor's, whatever they hold. */
+  public static List<byte[]> allOf(ActorId actor) {
+    return IntStream.rangeClosed('a', 'z')
+        .mapToObj(it -> start((char) it, actor).toBytes())
+        .toList();
   }
 
   /** The first key that follows this one. */
