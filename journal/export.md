@@ -40,22 +40,25 @@ Clients are not told the values of added fields. Had the Java client decoded sta
 [The figures](../docs/operating/data.md#speed) for small actors pass the aim of 200,000 a second by two to five times, so nothing was tuned.
 In five regions, an export of 100,000 through the kill and restart of a region's only node took 11 s, and gave each actor once.
 
-Large actors are the gap, and it is open: 25 MB a second, where `get` of a loaded actor gives 450. Every interface is as slow, and in a profile the store's readers lead, copying from files.
-The guess, not tested, is that each shard's seek reads whole blocks of 4 MB at several levels, even if the shard is empty. Keeping large values apart from the keys would end that.
+Large actors were first exported at 25 MB a second. With 200 of 4 MB on three nodes, which shared three cores with a Java reader:
+
+| change | seconds | MB a second |
+| --- | --- | --- |
+| None, measured again | 6.5 to 8.8 | 105 |
+| Steps of four times the largest actor. One of 2 MB held a single actor, so the nodes and the reader took turns. | 4.1 to 4.5 | 185 |
+| And a filter on each file's shards and kinds of key. A seek read the next block of every file, which was often another shard's whole actor: 44% of the nodes' time. | 2.3 to 4.1 | 260 |
+
+The last line is of another cluster, whose files lay differently. Why the first measurement was four times slower than the second is not known; the machine was busier.
+Keeping large values in files of their own would end those reads too, but snapshots, parity and the scrubber know only one kind of file, so it was not tried.
 
 ## Putting one actor back
 
 It is a keyed update with `ifVersion`, so retries, moves and failovers need nothing new. Its argument is a delta from the present state and a checksum of the result, since a state may have 8 MiB and an argument 1.
 To send JSON would let an operator edit a state, but would lose the fields that only another build knows, and which objects are shared.
-A multi-instance actor is refused: its update would have to be journaled and run at copies. So is a deleted one, since much rests on its never coming back.
+For a multi-instance actor it goes straight to the sequencer, and runs where letters do, when the running state is the saved one. Copies get it as any other push, so no journal has to know of it.
+Less rested on a deleted actor's never coming back than was feared. The one trap was its last reminder, which tidies up by deleting it again (`revived-actor-is-tidied-away`).
 
 ## What went wrong
 
 Six classes of tests failed, because they placed an actor by a query. Nine more passed with their actors in other regions than they meant.
 Those were found by printing the test's line wherever a query met an absent actor.
-
-## Designs that are not built
-
-**Change feed.** A second index, not a log. For a type with a feed, each save also puts `f/type/ticket -> key` and deletes the actor's previous entry (the ticket is in its header). Tickets rise across epochs, so the cursor is one ticket for each (region, shard), kept in the shard under a consumer's name. A read scans the index and fetches the present states: at least once, coalesced, bounded by the number of actors, so no consumer is ever too far behind. An installed handover is a save, so moves need nothing; order for each actor is by (era, version), and a new era says that versions went back. No gap after an export: take the tickets first. Cost: a put and a delete for each save; save them only for the first change since the last read. ShardScans has the fan-out. For every version rather than the latest, a bounded log is needed.
-
-**Migrate.** `@MigratedFrom("old") static T f(Old)` in StructWriter where AddedValues.lackingFrom fills a field; count the rest by a scan that looks for the tag; visit by StateRestore with the reloaded state; `tern check` asks for that count.

@@ -239,6 +239,7 @@ describe("on two regions of three nodes", () => {
     deaf = true;
     await page.locator(".lantern:enabled").last().press("Enter");
     await eventually("the catch to count", async () => (await festival.scores())["Ana"] === 1);
+    await page.locator("#link:not(.up)").waitFor({ timeout: 60_000 });
     // Longer than a client tries by default.
     await page.waitForTimeout(11_000);
     assert.equal(await page.locator("#hint").innerText(), "Still trying to land a catch…");

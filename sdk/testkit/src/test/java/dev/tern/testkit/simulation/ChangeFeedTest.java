@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.Invalid;
 import dev.tern.api.Refused;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.FeedBatch;
@@ -14,6 +15,7 @@ import dev.tern.core.data.StateReader;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.shard.ChangeLog;
 import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeRef;
@@ -127,6 +129,21 @@ final class ChangeFeedTest {
 
     assertThat(pagesOf("early")).isEqualTo(ChangeLog.KEPT_PAGES);
     assertThat(catchUp()).containsEntry("early", 1L).hasSize(keys.size() + 1);
+    assertThat(restarts).containsExactly(FeedRestart.FELL_BEHIND);
+  }
+
+  @Test
+  void soIsOneThatComesBackAfterTheLogWasGivenUp() {
+    begin(true);
+    scenario.east.nodes().forEach(SimNode::crash);
+    byte[] key = new Output().writeByte('w').writeByte('f').writeInt(TYPE.id()).toBytes();
+    byte[] lapsed = {ChangeLog.PAGE_ENTRIES, ChangeLog.PAGE_ENTRIES, 1};
+    scenario.east.store().poke(ActorId.of(TYPE.id(), "a").shard(), key, lapsed);
+    scenario.deploy(Simulation.PROBES);
+    append(scenario.inEast, "a", 0);
+
+    assertThat(pagesOf("a")).isZero();
+    assertThat(catchUp()).isEqualTo(Map.of("a", 1L));
     assertThat(restarts).containsExactly(FeedRestart.FELL_BEHIND);
   }
 

@@ -1,0 +1,35 @@
+# Erasing an actor
+
+## The problem
+
+In a trial, a deleted account's name was still in the files of five nodes after a restart and three minutes. Nothing could say when it would be gone.
+
+## Options
+
+Only the last was built.
+
+| option | verdict |
+| --- | --- |
+| A key for each actor, which is then destroyed | It would cover backups too. But every save pays for a cipher, deltas no longer apply to stored bytes, and the keys need a store that can itself forget. |
+| Overwrite the bytes in place | Every file has checksums and parity, and a delta does not say whose it is. |
+| Wait until the files have been rewritten anyway | A quiet group never rewrites them. |
+| **Empty the rows, then have each replica rewrite its files** | Nothing is paid until somebody erases. |
+
+## Rows
+
+A deletion left more than was thought. A delta may be appended to the last whole state, so the row of a deleted actor can still hold it. A copy that stopped following keeps its state for ever.
+The header keeps each client's last results until the next save. So an erasure saves the actor and each copy whole, and without results, which callers already had to bear.
+
+Outcomes under keys of their own are only waited for. Tasks, trades and receipts use them as containers, and each would need its own way of being emptied, with a promise at stake in each. They expire within a week.
+The search covers every kind of key that can name the actor, so that a kind which is added later is reported and not overlooked.
+
+## Files
+
+Each search ends by writing a ticket. A replica that has that ticket has the emptied rows, so it needs no word from its leader. It then compacts the shard, and replaces its log.
+
+The log was the awkward part. Old segments are kept as spares, and a segment that is used again has old entries beyond its end. So a purge begins a segment in a fresh file, gives up the spares, and deletes what came before instead of recycling it.
+JRaft drops the log only up to the snapshot before the last, and only takes a snapshot after a new entry. The ticket of each step is that entry, and the second snapshot also ends the parity of the old tables.
+
+A replica remembers a purge only until it closes or is sent a snapshot, since the sender may not have purged.
+
+With 200 actors of 4 MB on three nodes, one actor's text was in six files, and in none after 6 s.
