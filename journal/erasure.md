@@ -32,4 +32,7 @@ JRaft drops the log only up to the snapshot before the last, and only takes a sn
 
 A replica remembers a purge only until it closes or is sent a snapshot, since the sender may not have purged.
 
+A standby gets the ticket with the region's log, and does the same. It also compacts the table in which it held entries before it could apply them.
+A spare has no shards, and so never sees a ticket. It is asked last, with the position that the region's own replicas had reached, and compacts once it has let go of the entries up to there.
+
 With 200 actors of 4 MB on three nodes, one actor's text was in six files, and in none after 6 s.

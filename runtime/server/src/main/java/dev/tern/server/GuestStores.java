@@ -5,10 +5,12 @@ import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.server.config.NodeConfig;
+import dev.tern.server.sight.PurgeBroadcast.PurgeOrder;
 import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.StoreSettings;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.log.DurableFolders;
+import dev.tern.store.raft.node.ReplicaPurge.PurgeProgress;
 import dev.tern.store.raft.standby.GuestDesk;
 import dev.tern.store.raft.table.AtomicFolders;
 import dev.tern.store.raft.wire.GuestId;
@@ -22,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -125,6 +128,37 @@ final class GuestStores implements GuestDesk, AutoCloseable {
   /** The folders of guests that have ended, and that only an operator deletes. */
   List<String> kept() {
     return kept;
+  }
+
+  /** Takes a step of an erasure in each guest store. One that was promoted answers for itself. */
+  List<CompletableFuture<PurgeProgress>> purge(PurgeOrder order) throws IOException {
+    List<CompletableFuture<PurgeProgress>> all = new ArrayList<>();
+    for (Path folder : DurableFolders.list(root)) {
+      if (!(GuestId.parse(folder.getFileName().toString()).orElse(null) instanceof GuestId id
+          && guests.get(id) instanceof GuestNode guest
+          && guest.store() instanceof StoreNode store)) {
+        all.add(
+            CompletableFuture.completedFuture(
+                new PurgeProgress("has " + folder + ", which does not run", List.of(), 0)));
+      } else if (guest.whole() == null) {
+        boolean spare =
+            Objects.requireNonNull(topology.region(id.region())).standby().spare() == region;
+        Map<Integer, Long> marks = spare ? order.positions() : order.marks();
+        if (!marks.isEmpty()) {
+          all.add(
+              store.purge(order.shard(), marks.getOrDefault(id.region(), Long.MAX_VALUE), spare));
+        }
+      }
+    }
+    return all;
+  }
+
+  /** The folders that running guests have kept aside. */
+  Stream<String> keptWithin() {
+    return guests.values().stream()
+        .map(GuestNode::store)
+        .filter(Objects::nonNull)
+        .flatMap(it -> it.disk().kept().stream());
   }
 
   /** The word is kept for a while, since no guest starts before the holder's own store serves. */

@@ -13,7 +13,6 @@ import dev.tern.server.http.OperatorApi;
 import dev.tern.server.sight.ClusterStatusService;
 import dev.tern.server.sight.MetricsHistory;
 import dev.tern.server.sight.ObservedNode;
-import dev.tern.server.sight.PurgeBroadcast;
 import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.guard.RejoinGuard;
@@ -88,7 +87,7 @@ final class NodeOperations implements OperatorApi {
             transport,
             subject,
             this::stopWaitingFor,
-            new NodePurge(config, parts, subject.disk())::advance);
+            new NodePurge(config, parts, guests)::advance);
     first.endpoint().execute(warmUp::begin);
   }
 
@@ -254,7 +253,7 @@ final class NodeOperations implements OperatorApi {
 
   @Override
   public CompletableFuture<List<String>> purge(int shard, Map<Integer, Long> marks) {
-    return lookout.purge(new PurgeBroadcast.PurgeOrder(shard, marks));
+    return lookout.purge(shard, marks);
   }
 
   @Override

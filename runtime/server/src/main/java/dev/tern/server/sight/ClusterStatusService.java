@@ -11,6 +11,7 @@ import dev.tern.server.sight.PurgeBroadcast.PurgeReport;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -86,8 +87,8 @@ public final class ClusterStatusService {
   }
 
   /** See {@link PurgeBroadcast}. */
-  public CompletableFuture<List<String>> purge(PurgeOrder order) {
-    return purges.ask(order);
+  public CompletableFuture<List<String>> purge(int shard, Map<Integer, Long> marks) {
+    return purges.ask(shard, marks);
   }
 
   /** Tells the region's nodes not to miss this one. Any thread may. */

@@ -3,6 +3,7 @@ package dev.tern.server.sight;
 import dev.tern.core.port.Address;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.transport.Endpoint;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,13 +14,17 @@ import java.util.function.Function;
 
 /** Has every node of every region purge its files of an erased actor, and says what is left. */
 public final class PurgeBroadcast {
-  /** {@code marks} has the erasure mark of each region, by its id. */
-  public record PurgeOrder(int shard, Map<Integer, Long> marks) {}
+  /**
+   * @param marks the erasure mark of each region, by its id
+   * @param positions where their logs had passed those marks, or none to leave the spares out
+   */
+  public record PurgeOrder(int shard, Map<Integer, Long> marks, Map<Integer, Long> positions) {}
 
   /** One node's answer. {@code members} are the nodes that must answer too. */
-  public record PurgeReport(Address node, List<String> left, List<Address> members) {}
+  public record PurgeReport(
+      Address node, List<String> left, List<Address> members, Map<Integer, Long> positions) {}
 
-  private record RegionPurge(List<String> left) {}
+  private record RegionPurge(List<String> left, Map<Integer, Long> positions) {}
 
   private static final StatusRpc.Topic<PurgeOrder, RegionPurge> TO_REGION =
       new StatusRpc.Topic<>(60, PurgeOrder.class, RegionPurge.class);
@@ -45,21 +50,33 @@ public final class PurgeBroadcast {
   }
 
   /** Any thread may ask. */
-  CompletableFuture<List<String>> ask(PurgeOrder order) {
+  CompletableFuture<List<String>> ask(int shard, Map<Integer, Long> marks) {
+    return spread(new PurgeOrder(shard, marks, Map.of()))
+        .thenCompose(
+            it ->
+                it.left.isEmpty()
+                    ? spread(new PurgeOrder(shard, marks, it.positions))
+                    : CompletableFuture.completedFuture(it))
+        .thenApply(RegionPurge::left);
+  }
+
+  private CompletableFuture<RegionPurge> spread(PurgeOrder order) {
     return loop.submit(() -> regions.askAll(TO_REGION, order))
         .thenCompose(Function.identity())
         .thenApply(
-            words ->
-                words.stream()
-                    .flatMap(
-                        it ->
-                            it
-                                .answer()
-                                .map(RegionPurge::left)
-                                .orElse(List.of(it.region() + " does not answer"))
-                                .stream())
-                    .sorted()
-                    .toList());
+            words -> {
+              Set<String> left = new TreeSet<>();
+              Map<Integer, Long> positions = new HashMap<>();
+              for (var word : words) {
+                RegionPurge answer =
+                    word.answer()
+                        .orElse(
+                            new RegionPurge(List.of(word.region() + " does not answer"), Map.of()));
+                left.addAll(answer.left);
+                positions.putAll(answer.positions);
+              }
+              return new RegionPurge(List.copyOf(left), positions);
+            });
   }
 
   private static RegionPurge sum(NodeConfig own, List<Optional<PurgeReport>> answers) {
@@ -74,6 +91,9 @@ public final class PurgeBroadcast {
     if (silent.isEmpty() && (unseen || reports.size() < answers.size())) {
       left.add("a node of " + own.region() + " does not answer; see 'tern status'");
     }
-    return new RegionPurge(List.copyOf(left));
+    Map<Integer, Long> positions = new HashMap<>();
+    reports.forEach(
+        it -> it.positions.forEach((region, at) -> positions.merge(region, at, Math::min)));
+    return new RegionPurge(List.copyOf(left), positions);
   }
 }

@@ -228,12 +228,16 @@ public final class StoreNode {
         });
   }
 
-  /** Takes a step of a {@link ReplicaPurge}. Ask again until nothing is left. */
-  public CompletableFuture<ReplicaPurge.PurgeProgress> purge(int shard, long mark) {
+  /**
+   * Takes a step of a {@link ReplicaPurge}. Ask again until nothing is left. A spare has no shards,
+   * so its mark is a position in its region's log.
+   */
+  public CompletableFuture<ReplicaPurge.PurgeProgress> purge(
+      int shard, long mark, boolean asSpare) {
     return CompletableFuture.supplyAsync(
         () ->
             running instanceof Running now
-                ? now.holdings().purge(shard, mark)
+                ? now.holdings().purge(shard, mark, asSpare)
                 : ReplicaPurge.PurgeProgress.NOT_READY,
         loop::execute);
   }

@@ -29,7 +29,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -212,23 +211,15 @@ class ExportIT {
     // That leaves the others in tables, snapshots and parity too.
     cluster.run("erase Player/first --wait 600");
     cluster.run("backup --to " + backups.resolve("before"));
-    assertThat(filesWith("a secret of")).isNotEmpty();
+    assertThat(cluster.filesWith("a secret of")).isNotEmpty();
     assertFails("erase SingleLog/erased Player/typo", 1, "Nothing was erased");
 
     assertThat(
             cluster.run("erase SingleLog/erased MultiLog/erased --wait 600 --backups " + backups))
         .contains("before still holds MultiLog/erased");
 
-    assertThat(filesWith("a secret of")).isEmpty();
+    assertThat(cluster.filesWith("a secret of")).isEmpty();
     assertFails("get MultiLog/erased", 3, "deleted");
-  }
-
-  private List<String> filesWith(String text) throws IOException {
-    List<String> grep = new ArrayList<>(List.of("grep", "-rlsF", text));
-    grep.addAll(cluster.clusterJson().findValuesAsText("dataDir"));
-    try (var found = new ProcessBuilder(grep).start().inputReader(StandardCharsets.UTF_8)) {
-      return found.lines().toList();
-    }
   }
 
   private void append(String log, String entry) {

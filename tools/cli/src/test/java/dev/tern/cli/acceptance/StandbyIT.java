@@ -3,6 +3,7 @@ package dev.tern.cli.acceptance;
 import static dev.tern.cli.acceptance.Patience.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.lanternfall.probe.SingleLogRef;
 import dev.tern.local.ClusterSpec;
 import java.io.IOException;
 import java.util.List;
@@ -19,7 +20,7 @@ class StandbyIT {
   }
 
   @Test
-  void aPromotedRegionHasItsUpdatesAndItsOldSiteConfirmsNone() {
+  void aPromotedRegionHasItsUpdatesAndItsOldSiteConfirmsNone() throws IOException {
     cluster.run(
         "up --regions 3 --nodes 1 --groups 2 --heap-mib 384 --no-standby --secure --base-port "
             + ClusterSpec.freeBasePort());
@@ -34,6 +35,11 @@ class StandbyIT {
         "a marked append",
         () -> oldSite.update("SingleLog/log/appendSurviving", "shipped"),
         Reply::served);
+    // With no key, so that no result has to expire first.
+    SingleLogRef erased = SingleLogRef.of(cluster.client("oregon"), "erased");
+    until("a secret", () -> erased.append("a secret").exceptionally(_ -> 0).join(), it -> it > 0);
+    cluster.run("erase SingleLog/erased --wait 600");
+    assertThat(cluster.filesWith("a secret")).isEmpty();
     // On a starved machine a standby may be given up for a while, and the command then changes
     // nothing.
     until("a promotion", this::promoteOrRestart, it -> it.exitCode() == 0);

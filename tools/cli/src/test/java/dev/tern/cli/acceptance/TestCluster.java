@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -83,6 +84,15 @@ final class TestCluster implements AutoCloseable {
     Outcome outcome = attempt(command);
     assertThat(outcome.exitCode).as("tern %s said: %s", command, outcome.output).isZero();
     return outcome.output;
+  }
+
+  /** Those of the nodes' data folders. */
+  List<String> filesWith(String text) throws IOException {
+    List<String> grep = new ArrayList<>(List.of("grep", "-rlsF", text));
+    grep.addAll(clusterJson().findValuesAsText("dataDir"));
+    try (var found = new ProcessBuilder(grep).start().inputReader(StandardCharsets.UTF_8)) {
+      return found.lines().toList();
+    }
   }
 
   JsonNode clusterJson() {

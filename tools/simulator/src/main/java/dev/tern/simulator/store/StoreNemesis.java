@@ -88,7 +88,7 @@ final class StoreNemesis {
                     it ->
                         it.ask(
                             node -> {
-                              var _ = node.purge(shard, 0);
+                              var _ = node.purge(shard, 0, false);
                             }));
             purgeLater(during, round + 1);
           }

@@ -58,6 +58,15 @@ final class StandbyRows implements StandbyGroup.Rows {
         : null;
   }
 
+  /**
+   * No entry up to this position is held, now or later. It is 0 in a store that was never a guest.
+   */
+  static long settled(Tables tables) throws IOException {
+    return PrivateRows.read(HEADER, tables) instanceof Input row
+        ? StandbyHeader.read(row).settled()
+        : 0;
+  }
+
   /** Applies the entry, and returns its answer. */
   byte[] take(Kind kind, Input entry) throws IOException {
     try {

@@ -34,6 +34,7 @@ public final class TableMachine implements ReplicatedStateMachine {
   interface Reading<T> {
     T from(Tables tables) throws IOException;
   }
+
   /**
    * No table has a row that was replaced before an erasure mark.
    *
@@ -172,17 +173,27 @@ public final class TableMachine implements ReplicatedStateMachine {
     return compacted.get(shard);
   }
 
-  /** Compacts a shard, if it has reached the erasure mark. It blocks for long. */
+  /**
+   * Compacts a shard, if it has reached the erasure mark. It blocks for long. A guest store holds a
+   * region's entries in the system shard, whose mark is the position through which it has let them
+   * go.
+   */
   public void compact(int shard, long mark) throws IOException {
     inUse.readLock().lock();
     try {
+      Tables open = open();
       long reached =
-          open().get(shard, StoreKeys.erasureMark()) instanceof byte[] it
-              ? new Input(it).readLong()
-              : 0;
+          shard == Store.SYSTEM_SHARD
+              ? StandbyRows.settled(open)
+              : open.get(shard, StoreKeys.erasureMark()) instanceof byte[] it
+                  ? new Input(it).readLong()
+                  : 0;
       if (reached >= mark) {
-        open().compact(shard);
-        compacted.put(shard, new Compacted(reached, open().appliedIndex()));
+        open.compact(shard);
+        if (shard != Store.SYSTEM_SHARD && StandbyRows.settled(open) > 0) {
+          open.compact(Store.SYSTEM_SHARD);
+        }
+        compacted.put(shard, new Compacted(reached, open.appliedIndex()));
       }
     } finally {
       inUse.readLock().unlock();

@@ -207,14 +207,14 @@ public final class LocalReplicas implements ReplicaOwner {
   }
 
   /** See {@link ReplicaPurge}. */
-  public ReplicaPurge.PurgeProgress purge(int shard, long mark) {
+  public ReplicaPurge.PurgeProgress purge(int shard, long mark, boolean asSpare) {
     int group = Store.groupOf(shard, settings.groups());
     if (held.get(group) instanceof LocalReplica replica) {
-      return purge.advance(replica, shard, mark);
+      return purge.advance(replica, asSpare ? Store.SYSTEM_SHARD : shard, mark);
     }
     return onDisk.contains(group) || closing.contains(group)
         ? ReplicaPurge.PurgeProgress.NOT_READY
-        : new ReplicaPurge.PurgeProgress("", List.of());
+        : ReplicaPurge.PurgeProgress.NO_REPLICA;
   }
 
   public ReplicaSummary summary() {

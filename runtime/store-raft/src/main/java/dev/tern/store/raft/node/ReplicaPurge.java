@@ -18,9 +18,12 @@ public final class ReplicaPurge {
    *
    * @param left what it is doing, or empty once no file has a row from before the mark
    * @param members those of the shard's group, as far as this node knows
+   * @param position one in the group's log that lies beyond the mark, or 0
    */
-  public record PurgeProgress(String left, List<Address> members) {
-    public static final PurgeProgress NOT_READY = new PurgeProgress("has not caught up", List.of());
+  public record PurgeProgress(String left, List<Address> members, long position) {
+    public static final PurgeProgress NO_REPLICA = new PurgeProgress("", List.of(), 0);
+    public static final PurgeProgress NOT_READY =
+        new PurgeProgress("has not caught up", List.of(), 0);
   }
 
   private final Executor background;
@@ -37,12 +40,14 @@ public final class ReplicaPurge {
     List<Address> members = held.replica().members();
     if (machine.compacted(shard) instanceof TableMachine.Compacted it && it.mark() >= mark) {
       return new PurgeProgress(
-          held.replica().purgeThrough(it.index()) ? "" : "is replacing its log", members);
+          held.replica().purgeThrough(it.index()) ? "" : "is replacing its log",
+          members,
+          it.index());
     }
     if (!compacting.getAndSet(true)) {
       background.execute(() -> compact(machine, shard, mark));
     }
-    return new PurgeProgress("is rewriting its tables", members);
+    return new PurgeProgress("is rewriting its tables", members, 0);
   }
 
   private void compact(TableMachine machine, int shard, long mark) {

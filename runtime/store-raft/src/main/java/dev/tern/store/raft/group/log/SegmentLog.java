@@ -365,10 +365,6 @@ public final class SegmentLog implements LogStorage, Closeable {
     onSynced.accept(last);
   }
 
-  private boolean mayDrop(Segment oldest) {
-    return oldest.nextIndex() <= keepFromIndex;
-  }
-
   /**
    * Sets about having no entry up to an index in any file, and returns whether that is so. It takes
    * further entries, and snapshots. One thread at a time may ask.
