@@ -115,6 +115,13 @@ final class ShardBackup {
     return under(StoreKeys.outbox(role, actor)).map(Store.Entry::value).filter(it -> it.length > 0);
   }
 
+  boolean holdsDataOf(ActorId actor) {
+    byte[] home = StoreKeys.image(StoreKeys.Role.HOME, actor);
+    return StoreKeys.allOf(actor).stream()
+        .flatMap(this::under)
+        .anyMatch(it -> !Arrays.equals(it.key(), home) || LiveState.isIn(it.value()));
+  }
+
   boolean anyHasAffairs() {
     return under(StoreKeys.images(StoreKeys.Role.HOME))
         .anyMatch(it -> OwnershipHeader.hasAffairs(it.value()));

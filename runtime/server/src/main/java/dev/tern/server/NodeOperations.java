@@ -82,7 +82,12 @@ final class NodeOperations implements OperatorApi {
             responses);
     this.warmUp =
         new WarmUp(first.endpoint(), () -> first.routes().region() != 0, this::waitingFor);
-    this.lookout = ClusterStatusService.start(transport, subject, this::stopWaitingFor);
+    this.lookout =
+        ClusterStatusService.start(
+            transport,
+            subject,
+            this::stopWaitingFor,
+            new NodePurge(config, parts, guests)::advance);
     first.endpoint().execute(warmUp::begin);
   }
 
@@ -244,6 +249,11 @@ final class NodeOperations implements OperatorApi {
   @Override
   public CompletableFuture<byte[]> deadLetters(String type, String key, DeadLetterOrder order) {
     return new DeadLetterOrders(catalog, parts.gateways().getFirst()).give(type, key, order);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> purge(int shard, Map<Integer, Long> marks) {
+    return lookout.purge(shard, marks);
   }
 
   @Override

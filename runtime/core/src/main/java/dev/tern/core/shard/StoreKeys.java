@@ -5,6 +5,8 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +88,11 @@ public final class StoreKeys {
   /** Where the directory's log was at the shard's last claim. A backup leaves it out. */
   public static byte[] claimPosition() {
     return new byte[] {'n'};
+  }
+
+  /** A ticket that shows a replica to have all that came before. A backup leaves it out. */
+  public static byte[] erasureMark() {
+    return new byte[] {'e'};
   }
 
   /** In one shard, the key of the region's bans. A backup leaves it out. */
@@ -350,6 +357,13 @@ public final class StoreKeys {
     Input in = new Input(key, 1, key.length - 1);
     in.skip(in.readCount());
     return in;
+  }
+
+  /** The prefixes of all keys that can be one actor's, whatever they hold. */
+  public static List<byte[]> allOf(ActorId actor) {
+    return IntStream.rangeClosed('a', 'z')
+        .mapToObj(it -> start((char) it, actor).toBytes())
+        .toList();
   }
 
   /** The first key that follows this one. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactionPriority;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
@@ -56,6 +57,13 @@ final class RocksDatabase implements AutoCloseable {
   static final int PARTS = 8;
 
   private static final int SHARD_BYTES = 2;
+
+  /**
+   * A shard, and the letter that begins a key. A scan passes over the files that have no such row,
+   * where it would read the next block, which may be a whole large actor.
+   */
+  private static final int KIND_BYTES = SHARD_BYTES + 1;
+
   private static final int TIERS = 8;
 
   /**
@@ -85,6 +93,10 @@ final class RocksDatabase implements AutoCloseable {
   private final RateLimiter merging = new RateLimiter(MERGE_BYTES_A_SECOND, MERGE_REFILL_MICROS);
   private final View latest = new View(null);
   private final SstPartitionerFactory partitioner = new SstPartitionerFixedPrefixFactory(1);
+  private final CompactRangeOptions compacting =
+      new CompactRangeOptions()
+          .setExclusiveManualCompaction(false)
+          .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
   private final boolean byParts;
   private final Options options;
   private final RocksDB rocks;
@@ -131,6 +143,7 @@ final class RocksDatabase implements AutoCloseable {
     return new Options()
         .setCreateIfMissing(true)
         .setTableFormatConfig(format)
+        .useFixedLengthPrefixExtractor(KIND_BYTES)
         .setMergeOperator(append)
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setWriteBufferSize(memtableBytes)
@@ -279,6 +292,25 @@ final class RocksDatabase implements AutoCloseable {
         .toList();
   }
 
+  void compact(int shard) throws IOException {
+    try {
+      rocks.compactRange(
+          rocks.getDefaultColumnFamily(),
+          rowKey(shard, new byte[0]),
+          rowKey(shard, new byte[] {-1, -1}),
+          compacting);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  /** For good. Any thread may call it, even after {@link #close}. */
+  synchronized void cancelCompacting() {
+    if (compacting.isOwningHandle()) {
+      compacting.setCanceled(true);
+    }
+  }
+
   void checkpoint(Path target) throws IOException {
     try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
       checkpoint.createCheckpoint(target.toString());
@@ -293,7 +325,8 @@ final class RocksDatabase implements AutoCloseable {
     closeOptions();
   }
 
-  private void closeOptions() {
+  private synchronized void closeOptions() {
+    compacting.close();
     options.close();
     latest.options.close();
     unlogged.close();
@@ -324,7 +357,7 @@ final class RocksDatabase implements AutoCloseable {
       // With the bound, RocksDB stops at the range's end instead of wading through tombstones past
       // it.
       end = new Slice(to);
-      bounded = new ReadOptions(view.options).setIterateUpperBound(end);
+      bounded = new ReadOptions(view.options).setIterateUpperBound(end).setAutoPrefixMode(true);
       rows = rocks.newIterator(bounded);
       rows.seek(from);
     }
