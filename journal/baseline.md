@@ -18,7 +18,7 @@ of those calls failed. **All three missed rule 7**, which needs 99% on time in e
 
 The load comes from a few clients that each batch for 2 ms. Many separate clients would cost more CPU a call.
 
-Three more runs, beside `be4273b`, are in [the results](../docs/results.md#what-a-call-costs). They missed too.
+Three more runs, beside `be4273b`, are in [the results](earlier-results.md#what-a-call-costs). They missed too.
 
 ## Pekko, on the same machine
 

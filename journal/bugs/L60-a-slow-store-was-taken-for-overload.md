@@ -10,7 +10,7 @@ It came with the fix of [L4](L4-backlogs-grew-on-healthy-links.md).
 The first half second excuses nothing, since an overloaded sequencer can cause as much. The region's own store now counts in the same way, where any commits of over 100 ms had switched the throttle off.
 
 **Test** `CostlyOrderingTest#aRegionRefusesNothingWhileItsSequencersStoreIsSlow`, in which 1,986 of 5,600 updates were refused before. `#aBacklogStaysBoundedThoughItsSequencersStoreStaysSlow` guards the other side.
-At that scale, [rule 8 held in three runs of three](../../docs/results.md#speed). At 0.5, where the hosts are overloaded, it does not.
+At that scale, [rule 8 held in three runs of three](../earlier-results.md#speed). At 0.5, where the hosts are overloaded, it does not.
 
 **Cost** A push has one more field. A region that outruns a sequencer with a slow store builds a backlog of up to 18.5 s before it is slowed.
 

@@ -11,7 +11,7 @@ It came with the fix of [M14](M14-old-view-called-current.md).
 **Fix** A sequencer stays active until every copy has saved what it pushed. A shard that opens already asks each region for its marks, and the answer now names the actors that are active there (`OwedPushes`).
 Once all regions have answered, the copies of all other actors are current, and ask nothing. Any other is treated as before, and so is every copy whose sequencer's era is older than the latest restore.
 
-**Test** `StoreAwayTest#aSuccessorServesACopyThatMissedNothingWithoutAskingItsSequencer`, where the read took 173 ms before. M14's tests pass unchanged. At that scale, [rule 7 held in two runs of three](../../docs/results.md#speed). The third missed one window, by slow syncs.
+**Test** `StoreAwayTest#aSuccessorServesACopyThatMissedNothingWithoutAskingItsSequencer`, where the read took 173 ms before. M14's tests pass unchanged. At that scale, [rule 7 held in two runs of three](../earlier-results.md#speed). The third missed one window, by slow syncs.
 The three fixes were run together, so the lobby does not show which of them mended rule 7.
 
 **Cost** A note of marks has eight more bytes. The set has 64 bits, so in a shard with many active actors some copies still ask.

@@ -2,7 +2,7 @@
 
 These are the bugs that were known in `675720e5`, and those that were found while they were being mended. [Earlier ones](../bugs.md) are in one table.
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) say what to do about those that are open,
-and [the results](../../docs/results.md#what-the-latest-fixes-cost) say what the fixes cost.
+and [the results](../../docs/waits.md) say what the fixes cost.
 
 Of 413 bugs, 374 are fixed, 26 are partly fixed and 5 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
