@@ -3,6 +3,7 @@ package dev.tern.server.guard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.api.Instances;
 import dev.tern.api.TaskContext;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
@@ -112,6 +113,7 @@ class WrappedMemoryErrorTest {
             switch (method) {
               case "name" -> "Glutton";
               case "id" -> 1;
+              case "instances" -> Instances.SINGLE;
               case "hashCode" -> 1;
               case "equals" -> true;
               case "method" ->
