@@ -37,6 +37,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Going round a cut link](detours.md)
 - [Finding actors and taking backups while a region is away](absent-regions.md)
 - [Trades](trades.md)
+- [The standby's protocol](standby.md)
 
 ## Storage
 
@@ -54,6 +55,9 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Two bad disks in one group](two-bad-disks.md)
 - [A restart while a member is away](last-run.md)
 - [Reading and exporting states](export.md)
+- [The change feed](change-feed.md)
+- [Erasing an actor](erasure.md)
+- [Incremental backups](incremental-backups.md)
 
 ## Speed, and speed under faults
 
@@ -86,6 +90,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [A copy with millions of updates queued](long-backlogs.md)
 - [One commit at home](home-commit.md)
 - [The pace of a leave](leave-pace.md)
+- [Results of the builds up to 5bddda89](earlier-results.md)
 
 ## Writing and running actors
 
@@ -108,6 +113,10 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Tying each token key to an issuer and its roles](token-keys.md)
 - [Ordinary Java types](ordinary-types.md)
 - [Ticks, events and presence](matches.md)
+- [The C# client](csharp-client.md)
+- [Leaderboards](leaderboards.md)
+- [Living in a project](living-in-a-project.md)
+- [Migrating a field](migrations.md)
 
 ## Finding out what is wrong
 

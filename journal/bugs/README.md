@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) say what to do about those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 413 bugs, 374 are fixed, 26 are partly fixed and 5 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
+Of 413 bugs, 375 are fixed, 26 are partly fixed and 4 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -425,7 +425,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M200](M200-a-copy-stayed-without-its-store.md) | A copy went on refusing updates for want of a store that was answering. | fixed | |
 | [D370](D370-a-shared-object-with-an-unmodifiable-list.md) | A sound update was rejected if an object that is held twice had an unmodifiable list. | fixed | |
 | [K350](K350-ready-with-no-lease.md) | A host with no lease called itself ready for tentative calls. | fixed | |
-| [L410](L410-queries-of-an-absent-name-load-the-directory.md) | Every query of an absent name is written to the directory's log. | **open, not tried** | None. |
+| [L410](L410-queries-of-an-absent-name-load-the-directory.md) | Every query of an absent name is written to the directory's log. | fixed | |
 | [D431](D431-a-wake-up-mark-is-dropped-before-its-header.md) | A coordinator's wake-up mark can be dropped before its header is saved. | fixed | |
 | [D432](D432-a-repeating-reminder-waits-out-a-wrong-date.md) | A repeating reminder waits out a date that was wrong. | fixed | |
 | [M401](M401-a-stored-view-of-no-journal.md) | A stored view of an empty journal kept its copy from loading. | fixed | |
