@@ -55,6 +55,9 @@ A part is missing if its generation and version are later than those of the rest
 It is run again in the batch that installs the actor, so an interrupted restore cannot run it twice. A first draft ran it after `install`, which had already woken the waiting calls: an `Inquiry` among them would have dropped a committed hold.
 A restored coordinator takes the decision back, so a voter that never heard it follows one that did.
 
+On three regions of one real node, a house made 69,000 trades with 200 players, the last 3,000 after a backup. It then moved to the next region with its full ring, in 2.2 s, and the players' region was lost.
+The restore took 15 s, ran the 3,000 parts again, and named the house. All the gold was there.
+
 ## Measured
 
 The sample's `Player.trade` over HTTP with an idempotency key, one caller, after 15 s of warming. All nodes and the caller shared three cores of a busy machine.
