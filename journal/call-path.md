@@ -46,6 +46,35 @@ fresh memory costs 29 ns a kilobyte, so the 4 to 10 KB that a call allocates are
 - **A task's updates** have their outcomes kept until the task releases them. Each release read the outcome back from the store, through
   the store's loop and a reading thread. A shard now remembers its last four small ones.
 
+## A second pass
+
+With one region of the whole mix, a host loop took 47 µs a call. The workload's busy work was 13% of it, the kernel 21%, and the rest flat.
+We then counted a host's turns by their cause, after [answers were held for the commit](dozing.md#one-write-to-a-client-for-each-beat):
+
+| turn | clients' calls | sealing | the store's answer | marks and releases | tasks' calls | the neighbour | all else |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a second | 185 | 118 | 120 | 42 | 31 | 34 | about 25 |
+| µs each | 425 | 180 | 148 | 74 | 177 | 44 | |
+
+Three changes followed. They were measured only together, in turn, on five busy cores. The applying threads, whose work had not changed, serve as the yardstick.
+
+- **The turn after a doze may run 0.6 ms into the beat,** so the commit mostly leaves in that turn.
+- **A loop reads and writes through one buffer** (`SpareBuffer`). Netty's pool had been 1.5% of the profile.
+- **A plain call touches fewer objects of its shard.** A shard's first two activations need no hash table (`ActivationTable`), and a known region needs no look at `UnknownRegions`.
+  Those had been 6 and 2% in `players.toml`. The prefetch has shorter passes, and includes the open batch.
+
+| | host loops, cores | wake-ups a second | applying, cores |
+| --- | --- | --- | --- |
+| mix, 12,000/s: before, twice | 0.498; 0.516 | 1,420; 1,479 | 0.062; 0.067 |
+| after | 0.522 | 1,279 | 0.071 |
+| `players.toml`, 100,000/s: before | 0.679 | 1,327 | 0.144 |
+| after | 0.620 | 1,120 | 0.141 |
+
+Against the yardstick that is about 7% in both, but in the mix it is no more than the machine drifts. Two clusters side by side on five cores left the long beat, and showed no gain from the first two changes.
+
+**What is left is mostly the price of a cold beat,** about 0.6 ms for each host by estimate, whatever it carries. Only fewer beats or fewer hosts would remove it.
+Serving a light region from two hosts of three might save a tenth. We did not build it: packing makes a third of the actors cold, and a failure then takes half of them to an heir with no compiled code.
+
 ## Not done
 
 - **One reading of the clock for a turn.** A call makes about ten, at 27 ns each: up to 6% of a loop in `players.toml`, and about 1% in the peak.

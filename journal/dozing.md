@@ -39,7 +39,7 @@ We expected much from the first two, and nearly dropped the idea. It pays only w
 ## Cold calls waited for two beats
 
 [The peak](half-length-runs.md) then missed 44 windows after its faults. We counted the reads of the store that ended in a later commit than they began in.
-It was 55 to 70%: a load takes 1.1 to 1.4 ms, and the loop woke about 0.5 ms too early at most. Such a call waits up to 16 ms before its commit leaves.
+It was 55 to 70%: a load takes 1.1 to 1.4 ms, and the loop left under 0.5 ms for it. Such a call waits up to 16 ms before its commit leaves.
 
 | option | verdict |
 | --- | --- |
@@ -64,6 +64,6 @@ Side by side, with the mix at 12,000 calls a second, the host loops went from 0.
 
 ## What it costs
 
-An answer from a copy used to leave at once. On a dozing host it waits for up to a beat, as all other answers do. A call between regions may wait so at both ends.
+An answer from a copy used to leave at once. On a dozing host it waits for up to a beat and then for the commit, as all other answers do. A call between regions may wait so at both ends.
 In the median 5 s of those runs, 99.8% of calls were on time without dozing, and 99.3 and 99.6% with it. The worst 5 s had 99.5%, against 89.8 and 98.7%.
 The machine's load rose meanwhile, so **this needs runs on quiet cores, and with five regions.** The simulator's loops never doze.

@@ -31,7 +31,7 @@ So the fixes of wrong answers cost 4%, and [cold starts](cold-start.md) more tha
 
 Both took 50 GiB. **The gain has a price:** in its quietest run 99.9% of calls were on time until the first fault, and only 99.0 to 99.6% between and after the faults.
 The bench put 55 to 57% of those late calls down to cold reads, and a third to shard moves.
-Our guess, not tested: a dozing host reads a call at the beat, so one that needs a load misses that commit, and waits for a second long beat. Loads should then end the doze.
+Our guess, not tested: a dozing host reads a call at the beat, so one that needs a load misses that commit, and waits for a second long beat. Loads should then end the doze. [That proved right](dozing.md#cold-calls-waited-for-two-beats).
 
 ## The lobby at 0.5
 

@@ -37,6 +37,26 @@ The other two nodes of its region fail in turn, so that the branches of a failov
 We rejected having each node record its own first run. The JVM writes a recording only at a clean exit, so that would help neither a first start nor a crash.
 The release cannot hold a cache either, since it fits only one build of the JDK.
 
+## More flags, side by side
+
+Six clusters ran at once on 32 cores, five cores each. Each was one region of the peak at 12,000 calls a second, with the cache, 60 s of ramp and 105 s measured.
+The shared disk made all of them miss windows alike. Each figure is one run, and like clusters differ by about 3%.
+
+| | µs a call | of that, the JIT |
+| --- | --- | --- |
+| as it is, in the first run; the second | 106.7; 104.6 | 5.0; 4.9 |
+| a cache that was trained with thresholds of a tenth | 110.7; 112.6 | 5.7; 7.0 |
+| `CompileThresholdScaling=0.3`, first run | 103.8 | 6.7 |
+| the optimizing compiler's thresholds four times as high, first run | 111.2 | 4.6 |
+| `PerMethodTrapLimit=0`, first run | 110.4 | 4.3 |
+| the JVM's own limits on inlining, first run | 112.4 | 13.1 |
+| `MaxInlineLevel=15` with `InlineSmallCode=600`, second run | 103.6 | 3.5 |
+| few loop optimizations, second run | 105.0 | 4.2 |
+| the parallel collector, second run | 103.5 | 4.6 |
+
+**None is a clear gain, so none is in use.** We had expected most from the second row, which was to move the long tail of lukewarm methods to the start. It cost more in both runs.
+After a minute, only 3% of a host loop's samples are in code that is not yet optimized.
+
 ## What went wrong
 
 - **JDK 25.0.3 went on using a cache after we had touched one of its jars.** We had trusted it to check. An upgrade in place could then run the old classes, so the file's name now holds a checksum of the jars.
@@ -51,3 +71,6 @@ That is from reading the two versions, and we did not run the old one again. One
 Touched, they would take 7.7, since a node has 0.55 GiB beside its heap.
 
 That run had 17% of calls late in the 5 s of the restart, against 2.3%, so heaps are still touched. The cache adds about 55 MiB to a node's resident size.
+
+The bench now sizes a node's spare heap by its rate of calls: 500 MiB at scale 0.1, where it gave 1,536. **That run took 32 GiB.** Tern itself needs no less than it did.
+Collections come more often, and we have no quiet run that shows what this does to late calls.
