@@ -25,6 +25,8 @@ HTTP and WebSockets are now served by a loop of their own beside each host loop,
 - After [`tern train`](../jit.md), on four cores of a busy machine, the first restart had 12,110 late answers, up to 3.2 s and nearly all refusals.
 - [A slow start](../jit-slow-start.diff), which lets a waiting crowd in only as the HTTP loop keeps up, had 9,015 in its one run, and was not kept. It still let in 13,000 calls,
   so it may never have engaged: it needs 1,000 calls to be refused during the warm-up. Nearly all the late answers came after the warm-up, so a better trigger is worth a trial.
+- Two more restarts on a busy machine had 16,075 and 15,151, up to 3.5 s. In the second we read each thread's CPU time. The node got a quarter of its core, and its HTTP loop 4 to 8%,
+  as did each of the accepting thread, the host's loop and the compiler. If a refusal takes 40 µs, a pass over 4,000 connections then takes 2 to 4 s. So admitting fewer calls would gain only about a quarter.
 
 **Left** A request on an open connection is late if the HTTP loop itself is starved, as when thousands of connections share a part of one core with cold code. `LateCallsTest.aCallOnAnOpenConnectionIsAnsweredInTimeThoughItsLoopGetsNoTurn` is expected to fail, and does so every time. `./tern bugs L9` shows it with real nodes in some restarts.
 Answering from another thread is not safe, since the loop may close the descriptor meanwhile. Under TLS the accepting thread refuses nothing.
