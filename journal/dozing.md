@@ -55,6 +55,9 @@ One region of the peak, with 480,000 actors, lost its busiest node from 35 to 43
 | before | 99.77 | 98.87 | 98.81 | 99.35 | 99.38 | 99.60 | 99.50 |
 | with the lead | 99.83 | 99.27 | 99.51 | 99.68 | 99.66 | 99.76 | 99.80 |
 
+The seconds in which the killed node restarted on those same cores still missed, at 97.2%. With a pause of 8 s in place of the kill, a later commit passed every window.
+One run of five regions at 0.1 waited 1,297 CPU-seconds for its hypervisor, and missed 238 windows of 488. In its one calm minute, from just after the pause, each 5 s but the power loss's own was 99.6 to 99.9% on time. **No whole peak has yet passed with this.**
+
 ## One write to a client for each beat
 
 A host wrote to each client three times a beat: the copies' reads at once, their updates when [a neighbour](neighbour-memory.md) held them, and the rest with the commit, 3 ms later.

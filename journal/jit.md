@@ -55,6 +55,7 @@ The shared disk made all of them miss windows alike. Each figure is one run, and
 | the parallel collector, second run | 103.5 | 4.6 |
 
 **None is a clear gain, so none is in use.** We had expected most from the second row, which was to move the long tail of lukewarm methods to the start. It cost more in both runs.
+The deeper inlining also took 15% off the compilers in one pair of `players.toml`, with the loops unchanged. It is worth about 1% in all, and was not tried on a hot lobby.
 After a minute, only 3% of a host loop's samples are in code that is not yet optimized.
 
 ## What went wrong
@@ -73,4 +74,4 @@ Touched, they would take 7.7, since a node has 0.55 GiB beside its heap.
 That run had 17% of calls late in the 5 s of the restart, against 2.3%, so heaps are still touched. The cache adds about 55 MiB to a node's resident size.
 
 The bench now sizes a node's spare heap by its rate of calls: 500 MiB at scale 0.1, where it gave 1,536. **That run took 32 GiB.** Tern itself needs no less than it did.
-Collections come more often, and we have no quiet run that shows what this does to late calls.
+Collections come more often. With a heap of 1 GiB a node paused for about 9 ms every 6 s, which by estimate makes 0.15% of calls late. We have no quiet run that compares the two sizes.
