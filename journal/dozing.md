@@ -39,7 +39,7 @@ We expected much from the first two, and nearly dropped the idea. It pays only w
 ## Cold calls waited for two beats
 
 [The peak](half-length-runs.md) then missed 44 windows after its faults. We counted the reads of the store that ended in a later commit than they began in.
-It was 55 to 70%: a load takes 1.1 to 1.4 ms, and the loop woke about 0.5 ms too early at most. Such a call waits up to 16 ms before its commit leaves.
+It was 55 to 70%: a load takes 1.1 to 1.4 ms, and the loop left under 0.5 ms for it. Such a call waits up to 16 ms before its commit leaves.
 
 | option | verdict |
 | --- | --- |
@@ -55,6 +55,9 @@ One region of the peak, with 480,000 actors, lost its busiest node from 35 to 43
 | before | 99.77 | 98.87 | 98.81 | 99.35 | 99.38 | 99.60 | 99.50 |
 | with the lead | 99.83 | 99.27 | 99.51 | 99.68 | 99.66 | 99.76 | 99.80 |
 
+The seconds in which the killed node restarted on those same cores still missed, at 97.2%. With a pause of 8 s in place of the kill, a later commit passed every window.
+One run of five regions at 0.1 waited 1,297 CPU-seconds for its hypervisor, and missed 238 windows of 488. In its one calm minute, from just after the pause, each 5 s but the power loss's own was 99.6 to 99.9% on time. **No whole peak has yet passed with this.**
+
 ## One write to a client for each beat
 
 A host wrote to each client three times a beat: the copies' reads at once, their updates when [a neighbour](neighbour-memory.md) held them, and the rest with the commit, 3 ms later.
@@ -64,6 +67,6 @@ Side by side, with the mix at 12,000 calls a second, the host loops went from 0.
 
 ## What it costs
 
-An answer from a copy used to leave at once. On a dozing host it waits for up to a beat, as all other answers do. A call between regions may wait so at both ends.
+An answer from a copy used to leave at once. On a dozing host it waits for up to a beat and then for the commit, as all other answers do. A call between regions may wait so at both ends.
 In the median 5 s of those runs, 99.8% of calls were on time without dozing, and 99.3 and 99.6% with it. The worst 5 s had 99.5%, against 89.8 and 98.7%.
 The machine's load rose meanwhile, so **this needs runs on quiet cores, and with five regions.** The simulator's loops never doze.
