@@ -88,17 +88,20 @@ public final class Promotion {
         || !site.runsAtHome()) {
       return completedFuture(false);
     }
-    return envoy
-        .reaches(site)
-        .thenApply(
-            answers -> {
-              if (!answers) {
-                throw new RecoveryFailed(
-                    "%1$s already runs on the machines of %2$s, which do not answer. If they are destroyed, promote %2$s, which brings back both."
-                        .formatted(region.name(), site.name()));
-              }
-              return true;
-            });
+    return RetryPolicy.retry(
+        envoy.loop(),
+        "reach " + site.name(),
+        () -> envoy.reaches(site).thenApply(answers -> requireSite(answers, region, site)));
+  }
+
+  private static boolean requireSite(
+      boolean answers, Topology.Region region, Topology.Region site) {
+    if (!answers) {
+      throw new TransientFailure(
+          "%s already runs on its machines; if they are destroyed, promote %s, which brings back both"
+              .formatted(region.name(), site.name()));
+    }
+    return true;
   }
 
   private CompletableFuture<Topology> replaceSite() {
