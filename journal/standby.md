@@ -69,6 +69,21 @@ A message that does not wait bears the shard's last safe mark. What the old site
 The store's answers count only for the lease's length from then, and a promotion waits a quarter longer after the seal. A lease counts as a fence only once every shard has durably bound itself to a topology that names it.
 It is off by default, since a region that is only cut off then stops, and since it rests on clocks.
 
+## What the gate costs
+
+These are medians in virtual time, over all pairs of five simulated regions that lie 70 to 250 ms apart, under a light load.
+
+| | no standby | standby |
+| --- | --- | --- |
+| a client's call abroad | 193 ms | 194 ms |
+| a marked update at home | refused | 138 ms |
+| a verdict from abroad, or a trade with an actor there (two gates) | 196 and 205 ms | 488 and 489 ms |
+| a move | 324 ms | 451 ms |
+
+A move first took 696 ms. With four regions or more it waits for a third region to save its mark, so it passed three gates in turn.
+That region now answers at once, with its last safe mark (592 ms). And the handover is packed early, so that it waits for the standby while the mark does (451 ms).
+To pack it late and judge it by the move's own commit looked simpler. But it would then show later commits, such as verdicts that the home copy had taken.
+
 ## What the seeds found
 
 | wrong guess | what happened |

@@ -15,6 +15,8 @@ import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,13 @@ final class Handover {
   private @Nullable List<Store.Entry> lastMemories;
 
   private List<Store.Entry> lastTrades = List.of();
+
+  /** Sends the first attempt, if that was packed ahead. */
+  private @Nullable IntConsumer packed;
+
+  /** What {@link #start} goes on with, or null once it has. */
+  private @Nullable Runnable onStart = this::gather;
+
   private boolean ended;
 
   Handover(
@@ -56,6 +65,28 @@ final class Handover {
 
   /** Call this once the actor's giving up is confirmed. */
   void start() {
+    Runnable next = Objects.requireNonNull(onStart);
+    onStart = null;
+    next.run();
+  }
+
+  /** Packs the actor while a third region is told, so that it waits for the standby meanwhile. */
+  void packAhead() {
+    if (onStart != null && shard.exit().wouldWait()) {
+      onStart = () -> {};
+      gather();
+    }
+  }
+
+  private void onceStarted(Runnable step) {
+    if (onStart == null) {
+      step.run();
+    } else {
+      onStart = step;
+    }
+  }
+
+  private void gather() {
     if (resident.affairs() instanceof ActorEffects it && it.storesTrades()) {
       sendMemories(StoreKeys.trades(id));
     } else if (resident.hasMemories()) {
@@ -74,17 +105,24 @@ final class Handover {
     if (!shard.reaches(region)) {
       retry.expedite();
     } else if (retry.fire(nowMs)) {
-      List<byte[]> outbox = new ArrayList<>(ownership.tasks().marksOf(id));
-      if (resident.sequencer() instanceof Sequencer sequencer) {
-        outbox.addAll(sequencer.feed().untaken());
+      if (packed != null) {
+        packed.accept(region);
+        packed = null;
+      } else {
+        shard.send(region, message(lastMemories));
       }
-      List<Store.Entry> memories = toSend(lastMemories);
-      memories.addAll(shard.forgotten().entries());
-      shard.send(
-          region,
-          new ShardMessage.Handover(
-              id, shard.clockS(), image.header(), image.state(), outbox, memories));
     }
+  }
+
+  private ShardMessage message(List<Store.Entry> lastPage) {
+    List<byte[]> outbox = new ArrayList<>(ownership.tasks().marksOf(id));
+    if (resident.sequencer() instanceof Sequencer sequencer) {
+      outbox.addAll(sequencer.feed().untaken());
+    }
+    List<Store.Entry> memories = toSend(lastPage);
+    memories.addAll(shard.forgotten().entries());
+    return new ShardMessage.Handover(
+        id, shard.clockS(), image.header(), image.state(), outbox, memories);
   }
 
   /** Stops, and deletes from the outbox the verdicts that went along. */
@@ -103,11 +141,7 @@ final class Handover {
         MEMORY_PAGE_BYTES,
         page -> {
           if (page.more() && !ended) {
-            ownership.bequeath(
-                destination.region(),
-                toSend(page.entries()),
-                List.of(),
-                () -> sendMemories(StoreKeys.after(page.entries().getLast().key())));
+            onceStarted(() -> bequeath(page.entries()));
           } else if (StoreKeys.isTrade(from)) {
             lastTrades = page.entries();
             sendMemories(StoreKeys.memories(id));
@@ -115,6 +149,14 @@ final class Handover {
             ready(Stream.concat(lastTrades.stream(), page.entries().stream()).toList());
           }
         });
+  }
+
+  private void bequeath(List<Store.Entry> page) {
+    ownership.bequeath(
+        destination.region(),
+        toSend(page),
+        List.of(),
+        () -> sendMemories(StoreKeys.after(page.getLast().key())));
   }
 
   /** Outcomes keep their age. What is known only in one region starts a full term in the next. */
@@ -138,7 +180,11 @@ final class Handover {
   }
 
   private void ready(List<Store.Entry> memories) {
-    lastMemories = memories;
-    pursue(shard.site().loop().millis());
+    packed = onStart == null || ended ? null : shard.exit().prepare(message(memories));
+    onceStarted(
+        () -> {
+          lastMemories = memories;
+          pursue(shard.site().loop().millis());
+        });
   }
 }

@@ -470,6 +470,7 @@ public final class OwnershipRecord extends Activation {
     Handover started = new Handover(shard, ownership, id, image(), location, resident());
     handover = started;
     shard.witnesses().afterWitnessed(location.region(), started::start);
+    shard.afterCommit(started::packAhead);
   }
 
   private void leavePointer() {

@@ -13,6 +13,7 @@ import dev.tern.core.store.LogVector;
 import dev.tern.core.witness.CommitMark;
 import dev.tern.core.witness.CommitStamp;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /**
  * Decides which of a shard's messages and answers wait at the {@link StandbyGate}, and for what.
@@ -66,8 +67,26 @@ public final class ShardExit {
     return (!gate.isSafe(fenced) && !shard.witnesses().trusted()) || standby.lease().hasRunOut();
   }
 
+  /** Whether a message that is not exempt would have to wait now. */
+  public boolean wouldWait() {
+    return !gate.isSafe(gate.seen());
+  }
+
+  /** Starts a message's wait at the gate, and returns the way to send it to a region later. */
+  public IntConsumer prepare(ShardMessage message) {
+    LogVector needs = gate.seen();
+    CommitStamp stamp = shard.witnesses().postmark();
+    return region -> {
+      if (gate.isSafe(needs) && shard.witnesses().cleared(region)) {
+        sendAtOnce(region, stamp, message);
+      } else {
+        shard.send(region, message);
+      }
+    };
+  }
+
   /** The mark for a message that rests on no commit of this epoch, and so need not wait. */
-  CommitStamp stampAtOnce() {
+  public CommitStamp stampAtOnce() {
     CommitStamp latest = shard.witnesses().postmark();
     if (gate.isSafe(gate.seen())) {
       return latest;
@@ -88,7 +107,7 @@ public final class ShardExit {
    * Whether a message that rests on no commit of this epoch may leave now. A sealed shard's hints
    * of its heir rest on its seal.
    */
-  boolean mayLeaveAtOnce() {
+  public boolean mayLeaveAtOnce() {
     return gate.isSafe(fenced) && !shard.sealed();
   }
 

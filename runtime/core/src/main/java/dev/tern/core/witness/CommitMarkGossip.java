@@ -32,7 +32,11 @@ import org.jspecify.annotations.Nullable;
 public final class CommitMarkGossip {
   private static final int ROUND_MS = 100;
 
-  private record Destination(int region, Peer host) {}
+  private record Destination(int region, Peer host, boolean atOnce) {
+    Destination(int region, Peer host) {
+      this(region, host, false);
+    }
+  }
 
   private final Loop loop;
   private final Network network;
@@ -235,10 +239,15 @@ public final class CommitMarkGossip {
 
   /** Returns false if the shard has no known owner there. */
   boolean send(int region, CommitMarkMessage note) {
+    return send(region, note, false);
+  }
+
+  /** The same, {@code atOnce} if the standby is known to have the sender's mark. */
+  boolean send(int region, CommitMarkMessage note, boolean atOnce) {
     if (!(cluster.owner(region, note.shard()) instanceof Peer host)) {
       return false;
     }
-    queue(new Destination(region, host), note);
+    queue(new Destination(region, host, atOnce), note);
     return true;
   }
 
@@ -265,7 +274,7 @@ public final class CommitMarkGossip {
   private void send(Destination to, List<CommitMarkMessage> notes) {
     ShardEnvelope marks =
         new ShardEnvelope(cluster.region(), to.region(), 0, new ShardMessage.Marks(notes));
-    if (to.region() == cluster.region()) {
+    if (to.region() == cluster.region() || to.atOnce()) {
       to.host().send(marks);
     } else {
       gate.send(to.host(), marks);

@@ -73,6 +73,14 @@ public record CommitMarkMessage(
         OwedPushes.ANY_ACTOR);
   }
 
+  /** The same, but with the earlier of the two as the sender's. */
+  CommitMarkMessage sentNoLaterThan(CommitStamp stamp) {
+    return sender.committed().isAfter(stamp.committed())
+        ? new CommitMarkMessage(
+            shard, stamp, receiver, question, answers, trusted, onDisk, round, owedPushes)
+        : this;
+  }
+
   public static CommitMarkMessage read(Input in) {
     int shard = in.readVarInt();
     if (shard >= Limits.SHARDS) {

@@ -456,12 +456,21 @@ public final class RollbackDetector {
     if (note.onDisk() && note.answers() == 0 && !contradicted) {
       saveDue = true;
       CommitMarkMessage saved = note(witness, 0, note, true);
-      shard.afterCommit(() -> exchange.send(region, saved));
+      shard.afterCommit(() -> tellSaved(region, saved));
     }
     boolean asksBack = !witness.answered && note.answers() == 0;
     CommitMarkMessage answer = note(witness, asksBack ? run : 0, note, false);
     attendNow();
     return note.question() == 0 ? null : answer;
+  }
+
+  /** A handover waits for this, and should not for this region's standby too. */
+  private void tellSaved(int region, CommitMarkMessage saved) {
+    if (shard.exit().wouldWait() && shard.exit().mayLeaveAtOnce()) {
+      exchange.send(region, saved.sentNoLaterThan(shard.exit().stampAtOnce()), true);
+    } else {
+      exchange.send(region, saved);
+    }
   }
 
   /** The last of a quorum is given time too: if the store is old, it may be the one that knows. */
