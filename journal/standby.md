@@ -45,7 +45,8 @@ The price is that a promotion waits for a spare that is down, and cannot be made
 
 To have no spare at all, and open the gate whenever the standby is late, is simpler. But one slow disk and one destroyed region would then lose purchases. Always shipping to both doubles the bytes between regions.
 
-If both are late for 3 s, the term is raised. That and a promotion are each a compare-and-set of the topology, so only one wins. Two rules keep a region from giving up its standby just when it needs it:
+If both are silent for 3 s, the term is raised. At first it was if both were 3 s late, but a saturated machine then left regions unprotected for 8 to 50 s at a time. So holders that still advance are given 30 s, and a term can become ready through the spare.
+To raise the term and to promote are each a compare-and-set of the topology, so only one wins. Two rules keep a region from giving up its standby just when it needs it:
 a leader that is silent is no reason, and nor is lag that the region could not have reported 1.5 s earlier.
 
 ## Closing the gate
@@ -99,6 +100,6 @@ To pack it late and judge it by the move's own commit looked simpler. But it wou
 | no gate for the answers to letters, tasks and trades | 3 |
 | no gate for `Taken` | 2 |
 | a promotion without the spare's tail | 4 |
-| no needs | 0 |
+| no needs | 0 at first, and now 2 |
 
-The last hides well, since a busy host's own commits carry its needs into every group within milliseconds. A scripted case in a quiet cluster catches it.
+The last hides well, since a busy host's own commits carry its needs into every group within milliseconds. Seeds now often hold one group back just before the loss, and 20 of 300 fail. A scripted case in a quiet cluster catches it too.

@@ -28,6 +28,9 @@ public final class Shipper {
   /** Above the longest round trip between regions, with a commit. */
   private static final int LATE_MS = 500;
 
+  /** Well below the lag for which the holders would be excused again. */
+  private static final int CAUGHT_UP_MS = 1500;
+
   /** So that a standby which is late now and then does not stall the gate each time. */
   private static final int SPARE_LINGERS_MS = 5000;
 
@@ -41,6 +44,7 @@ public final class Shipper {
   private final HolderFeed standby;
   private final HolderFeed spare;
   private final LagGauge lag;
+  private final long endAtStart;
   private final ArrayDeque<Poll> polls = new ArrayDeque<>();
   private LogVector stored;
   private long spareUntilMs = Long.MIN_VALUE;
@@ -63,6 +67,7 @@ public final class Shipper {
     this.standby = new HolderFeed(loop, log, this::ship, this::standbyCounts, this::advanced);
     this.spare =
         new HolderFeed(loop, log, this::keep, it -> counts(it, Role.SPARE), this::advanced);
+    this.endAtStart = log.end();
     this.lag = new LagGauge(loop);
     loop.execute(this::tick);
   }
@@ -162,9 +167,10 @@ public final class Shipper {
       standby.beat(BEAT_MS);
     }
     boolean late = standby.lagMs() > LATE_MS;
-    caughtUp |= standby.known() && !late;
+    long held = stored.position(group);
+    caughtUp |= lag.read(log.end(), held) < CAUGHT_UP_MS && held >= endAtStart && standby.known();
     if (plan.spare() != 0) {
-      if (late && gated()) {
+      if (late && (standby.known() || gated())) {
         spareUntilMs = loop.millis() + SPARE_LINGERS_MS;
       }
       if (loop.millis() < spareUntilMs) {

@@ -35,6 +35,8 @@ public final class StandbyKeeper {
   /** This leaves the directory 2 s of the 5 for which effects abroad may stall. */
   private static final long EXCUSED_AFTER_MS = 3000;
 
+  private static final long SILENT_MS = 2700;
+  private static final long SLOWNESS_BORNE_MS = 30_000;
   private static final long PROBE_AFTER_MS = 1000;
   private static final long IN_REACH_FOR_MS = 1500;
 
@@ -58,6 +60,7 @@ public final class StandbyKeeper {
   /** The last word of each group's leader, if it answers and is in the present term. */
   private final Map<Integer, ShippingProgress> heard = new HashMap<>();
 
+  private final Map<Integer, Long> advancedAtMs = new HashMap<>();
   private LogVector stored = LogVector.NONE;
 
   /** Covers all that left the region before its term's gate was closed. */
@@ -71,6 +74,7 @@ public final class StandbyKeeper {
 
   private long newUntilMs = Long.MIN_VALUE;
   private long startedAtMs;
+  private long inTimeAtMs;
   private boolean ticking;
   private boolean beginning;
   private boolean proposing;
@@ -91,6 +95,7 @@ public final class StandbyKeeper {
     if (!ticking && inCharge() && store.shipping() instanceof Shipping shipping) {
       ticking = true;
       startedAtMs = loop.millis();
+      inTimeAtMs = startedAtMs;
       heard.clear();
       loop.execute(() -> tick(shipping));
     }
@@ -146,9 +151,18 @@ public final class StandbyKeeper {
           if (result instanceof Result.Ok<ShippingProgress>(ShippingProgress it)
               && it.stored().term() == stored.term()) {
             heard.put(group, it);
-            stored = stored.merge(it.stored());
+            advance(stored.merge(it.stored()));
           }
         });
+  }
+
+  private void advance(LogVector next) {
+    for (int group = 0; group < store.groups(); group++) {
+      if (next.position(group) > stored.position(group)) {
+        advancedAtMs.put(group, loop.millis());
+      }
+    }
+    stored = next;
   }
 
   /**
@@ -169,7 +183,7 @@ public final class StandbyKeeper {
     int spare = choice.spareBeside(standby);
     boolean stalls =
         any(it -> it.state() == State.BROKEN)
-            || (bothLateFor(EXCUSED_AFTER_MS) && inReachSinceMs <= loop.millis() - IN_REACH_FOR_MS);
+            || (mustBeExcused(plan) && inReachSinceMs <= loop.millis() - IN_REACH_FOR_MS);
     boolean otherStandby =
         standby != plan.region() && (!ready || overdue || !choice.eligible(plan.region()));
     boolean otherSpare = spare != plan.spare() && !choice.eligible(plan.spare());
@@ -182,6 +196,22 @@ public final class StandbyKeeper {
     } else if (!ready && !beginning && caughtUp()) {
       begin(shipping, plan.term());
     }
+  }
+
+  /** If both are only slow, the cause is likelier to lie here, and to pass. */
+  private boolean mustBeExcused(Standby plan) {
+    long nowMs = loop.millis();
+    if (!bothLateFor(EXCUSED_AFTER_MS)) {
+      inTimeAtMs = nowMs;
+      return false;
+    }
+    return plan.spare() == 0
+        || nowMs - inTimeAtMs > SLOWNESS_BORNE_MS
+        || heard.entrySet().stream()
+            .anyMatch(
+                it ->
+                    it.getValue().lagMs() > EXCUSED_AFTER_MS
+                        && nowMs - advancedAtMs.getOrDefault(it.getKey(), startedAtMs) > SILENT_MS);
   }
 
   private boolean bothLateFor(long ms) {

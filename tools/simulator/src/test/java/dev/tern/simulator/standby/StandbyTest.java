@@ -82,6 +82,37 @@ class StandbyTest {
   }
 
   @Test
+  void aRegionWhoseShippingIsSlowForAWhileStaysProtected() {
+    found(3);
+    Standby before = sites.planOf(home);
+
+    for (int step = 1; step <= 150; step++) {
+      long delayMs = Math.min(4000, 50 * step);
+      home.store().logs().forEach(it -> it.delayShippingMs(delayMs));
+      msToConfirm(home, note());
+      world.runForMs(100);
+    }
+
+    assertThat(sites.planOf(home)).isEqualTo(before);
+  }
+
+  @Test
+  void aNewTermBecomesReadyThroughTheSpareWhileTheStandbyIsSlow() {
+    found(3);
+    standby().store().slowDown(900);
+    Standby plan = sites.planOf(home);
+    Standby next = plan.renewed(plan.region(), plan.spare(), plan.groups());
+    sites.cluster.directory().install(sites.topology().with(home.entry().orElseThrow().with(next)));
+
+    for (int step = 0; step < 80; step++) {
+      msToConfirm(home, note());
+      world.runForMs(100);
+    }
+
+    assertThat(sites.planOf(home)).isEqualTo(next.in(Phase.READY));
+  }
+
+  @Test
   void aClientAbroadWaitsForNeitherStandby() {
     found(3);
     msToConfirm(spare(), note());
