@@ -6,6 +6,7 @@ import dev.tern.core.mirror.MirrorMessage.Fetch;
 import dev.tern.core.mirror.MirrorMessage.Fetched;
 import dev.tern.core.mirror.MirrorMessage.Held;
 import dev.tern.core.mirror.MirrorMessage.Hold;
+import dev.tern.core.mirror.MirrorMessage.Opened;
 import dev.tern.core.mirror.MirrorMessage.Part;
 import dev.tern.core.mirror.MirrorMessage.Release;
 import dev.tern.core.port.Address;
@@ -160,7 +161,7 @@ public final class JournalMirror {
     Set<Address> others = new LinkedHashSet<>(holders.all());
     others.remove(cluster.address());
     fetches.start(
-        new Fetch(cluster.region(), shard, epoch), others, held.handOver(shard, epoch), then);
+        cluster.region(), new Opened(shard, epoch), others, held.handOver(shard, epoch), then);
   }
 
   private void receive(Peer from, MirrorMessage message) {
@@ -180,12 +181,22 @@ public final class JournalMirror {
       }
       case Held it -> answered(it.ticket());
       case Release it -> it.batches().forEach(held::release);
-      case Fetch it -> {
-        List<byte[]> parts = held.handOver(it.shard(), it.epoch());
-        from.send(new Fetched(region, it.shard(), it.epoch(), cluster.address(), parts));
-      }
+      case Fetch it -> handOver(from, it);
       case Fetched it -> fetches.take(it);
     }
+  }
+
+  private void handOver(Peer to, Fetch fetch) {
+    List<Opened> empty = new ArrayList<>();
+    for (Opened it : fetch.shards()) {
+      List<byte[]> parts = held.handOver(it.shard(), it.epoch());
+      if (parts.isEmpty()) {
+        empty.add(it);
+      } else {
+        to.send(new Fetched(fetch.region(), List.of(it), cluster.address(), parts));
+      }
+    }
+    to.send(new Fetched(fetch.region(), empty, cluster.address(), List.of()));
   }
 
   private void answered(long ticket) {

@@ -46,11 +46,25 @@ sealed interface MirrorMessage extends Message {
   /** These batches are in the store, and so are the earlier ones of their shards. */
   record Release(int region, List<BatchId> batches) implements MirrorMessage {}
 
-  /** From a shard that has opened under this epoch, for what the one before it left. */
-  record Fetch(int region, int shard, long epoch) implements MirrorMessage {}
+  /** A shard that has opened under this epoch. */
+  record Opened(int shard, long epoch) {
+    static Opened read(Input in) {
+      return new Opened(readShard(in), in.readVarLong());
+    }
 
-  /** The answer. Its sender holds nothing more for any earlier epoch from now on. */
-  record Fetched(int region, int shard, long epoch, Address sender, List<byte[]> parts)
+    void write(Output out) {
+      out.writeVarLong(shard).writeVarLong(epoch);
+    }
+  }
+
+  /** Asks for what the epochs before have left. */
+  record Fetch(int region, List<Opened> shards) implements MirrorMessage {}
+
+  /**
+   * An answer: for one shard, or for any number that have no parts. Its sender holds nothing more
+   * for any earlier epoch of theirs from now on.
+   */
+  record Fetched(int region, List<Opened> shards, Address sender, List<byte[]> parts)
       implements MirrorMessage {}
 
   @Override
@@ -65,9 +79,9 @@ sealed interface MirrorMessage extends Message {
       case Hold it -> out.writeByte(0).writeLong(it.ticket()).writeList(it.parts(), Part::write);
       case Held it -> out.writeByte(1).writeLong(it.ticket());
       case Release it -> out.writeByte(2).writeList(it.batches(), BatchId::write);
-      case Fetch it -> out.writeByte(3).writeVarLong(it.shard()).writeVarLong(it.epoch());
+      case Fetch it -> out.writeByte(3).writeList(it.shards(), Opened::write);
       case Fetched it -> {
-        it.sender().write(out.writeByte(4).writeVarLong(it.shard()).writeVarLong(it.epoch()));
+        it.sender().write(out.writeByte(4).writeList(it.shards(), Opened::write));
         out.writeList(it.parts(), (part, to) -> to.writeBytes(part));
       }
     }
@@ -79,14 +93,10 @@ sealed interface MirrorMessage extends Message {
       case 0 -> new Hold(region, in.readLong(), in.readList(Part::read));
       case 1 -> new Held(region, in.readLong());
       case 2 -> new Release(region, in.readList(BatchId::read));
-      case 3 -> new Fetch(region, readShard(in), in.readVarLong());
+      case 3 -> new Fetch(region, in.readList(Opened::read));
       case 4 ->
           new Fetched(
-              region,
-              readShard(in),
-              in.readVarLong(),
-              Address.read(in),
-              in.readList(Input::readBytes));
+              region, in.readList(Opened::read), Address.read(in), in.readList(Input::readBytes));
       default -> throw new Malformed("unknown kind of message about a journal's tail");
     };
   }

@@ -2,11 +2,13 @@ package dev.tern.core.mirror;
 
 import dev.tern.core.mirror.MirrorMessage.Fetch;
 import dev.tern.core.mirror.MirrorMessage.Fetched;
+import dev.tern.core.mirror.MirrorMessage.Opened;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +17,9 @@ import java.util.function.Consumer;
 /** Asks the region's hosts what they hold for the shards that have just opened here. */
 final class TailFetches {
   private static final int ASK_EVERY_MS = 100;
+
+  /** Shards open by the hundred, and heartbeats would queue behind a message for each. */
+  private static final int GATHER_MS = 1;
 
   /**
    * A host that stays silent may be dead, and promise 5 does not wait for it. Rounds are counted,
@@ -26,20 +31,31 @@ final class TailFetches {
 
   private final Loop loop;
   private final Network network;
-  private final Map<Fetch, Open> open = new HashMap<>(0);
+  private final Map<Opened, Open> open = new HashMap<>(0);
+  private final Map<Address, List<Opened>> unsent = new LinkedHashMap<>(0);
+  private int region;
 
   TailFetches(Loop loop, Network network) {
     this.loop = loop;
     this.network = network;
   }
 
-  void start(Fetch fetch, Set<Address> others, List<byte[]> heldHere, Consumer<List<byte[]>> then) {
+  void start(
+      int ownRegion,
+      Opened fetch,
+      Set<Address> others,
+      List<byte[]> heldHere,
+      Consumer<List<byte[]>> then) {
+    region = ownRegion;
     open.put(fetch, new Open(others, new ArrayList<>(heldHere), then));
     ask(fetch, ROUNDS);
   }
 
   void take(Fetched answer) {
-    Fetch fetch = new Fetch(answer.region(), answer.shard(), answer.epoch());
+    answer.shards().forEach(shard -> take(shard, answer));
+  }
+
+  private void take(Opened fetch, Fetched answer) {
     if (open.get(fetch) instanceof Open it && it.silent().remove(answer.sender())) {
       it.parts().addAll(answer.parts());
       if (it.silent().isEmpty()) {
@@ -48,7 +64,7 @@ final class TailFetches {
     }
   }
 
-  private void ask(Fetch fetch, int roundsLeft) {
+  private void ask(Opened fetch, int roundsLeft) {
     if (!(open.get(fetch) instanceof Open it)) {
       return;
     }
@@ -57,7 +73,15 @@ final class TailFetches {
       it.then().accept(it.parts());
       return;
     }
-    it.silent().forEach(host -> network.peer(host).send(fetch));
+    if (unsent.isEmpty()) {
+      loop.scheduleMs(GATHER_MS, this::send);
+    }
+    it.silent().forEach(host -> unsent.computeIfAbsent(host, _ -> new ArrayList<>()).add(fetch));
     loop.scheduleMs(ASK_EVERY_MS, () -> ask(fetch, roundsLeft - 1));
+  }
+
+  private void send() {
+    unsent.forEach((host, shards) -> network.peer(host).send(new Fetch(region, shards)));
+    unsent.clear();
   }
 }
