@@ -271,10 +271,10 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
 
   /** Any other actor's outcome has just passed the store, at a shard that is trusted. */
   private boolean isWithheld(Answer answer) {
-    return method.type().instances() == Instances.MULTI
+    return shard != null
         && isOutcome(answer)
+        && method.type().instances() == Instances.MULTI
         && !isQuery()
-        && shard != null
         && shard.exit().mayBeFenced();
   }
 
