@@ -45,7 +45,8 @@ The price is that a promotion waits for a spare that is down, and cannot be made
 
 To have no spare at all, and open the gate whenever the standby is late, is simpler. But one slow disk and one destroyed region would then lose purchases. Always shipping to both doubles the bytes between regions.
 
-If both are late for 3 s, the term is raised. That and a promotion are each a compare-and-set of the topology, so only one wins. Two rules keep a region from giving up its standby just when it needs it:
+If both are silent for 3 s, the term is raised. At first it was if both were 3 s late, but a saturated machine then left regions unprotected for 8 to 50 s at a time. So holders that still advance are given 30 s, and a term can become ready through the spare.
+To raise the term and to promote are each a compare-and-set of the topology, so only one wins. Two rules keep a region from giving up its standby just when it needs it:
 a leader that is silent is no reason, and nor is lag that the region could not have reported 1.5 s earlier.
 
 ## Closing the gate
@@ -69,6 +70,21 @@ A message that does not wait bears the shard's last safe mark. What the old site
 The store's answers count only for the lease's length from then, and a promotion waits a quarter longer after the seal. A lease counts as a fence only once every shard has durably bound itself to a topology that names it.
 It is off by default, since a region that is only cut off then stops, and since it rests on clocks.
 
+## What the gate costs
+
+These are medians in virtual time, over all pairs of five simulated regions that lie 70 to 250 ms apart, under a light load.
+
+| | no standby | standby |
+| --- | --- | --- |
+| a client's call abroad | 193 ms | 194 ms |
+| a marked update at home | refused | 138 ms |
+| a verdict from abroad, or a trade with an actor there (two gates) | 196 and 205 ms | 488 and 489 ms |
+| a move | 324 ms | 451 ms |
+
+A move first took 696 ms. With four regions or more it waits for a third region to save its mark, so it passed three gates in turn.
+That region now answers at once, with its last safe mark (592 ms). And the handover is packed early, so that it waits for the standby while the mark does (451 ms).
+To pack it late and judge it by the move's own commit looked simpler. But it would then show later commits, such as verdicts that the home copy had taken.
+
 ## What the seeds found
 
 | wrong guess | what happened |
@@ -84,6 +100,6 @@ It is off by default, since a region that is only cut off then stops, and since 
 | no gate for the answers to letters, tasks and trades | 3 |
 | no gate for `Taken` | 2 |
 | a promotion without the spare's tail | 4 |
-| no needs | 0 |
+| no needs | 0 at first, and now 2 |
 
-The last hides well, since a busy host's own commits carry its needs into every group within milliseconds. A scripted case in a quiet cluster catches it.
+The last hides well, since a busy host's own commits carry its needs into every group within milliseconds. Seeds now often hold one group back just before the loss, and 20 of 300 fail. A scripted case in a quiet cluster catches it too.
