@@ -31,8 +31,10 @@ public final class StandbyAgent implements AutoCloseable {
   private static final long PATIENCE_MS = 2500;
   private static final long ROUND_MS = 1000;
 
-  /** With the shipper's own wait, it makes about 50 spans a second, each a round of the guest's. */
-  private static final long GATHER_MS = 10;
+  /**
+   * The least time between two spans. Each costs a sync on three disks, and a turn of every host.
+   */
+  private static final long SPAN_GAP_MS = 40;
 
   private record Shipment(LedGroup group, long term, LeadersLog log, Shipper shipper) {
     void close() {
@@ -54,6 +56,7 @@ public final class StandbyAgent implements AutoCloseable {
   private List<LedGroup> led = List.of();
   private Topology topology = Topology.EMPTY;
   private int region;
+  private volatile long nextSpanAtMs;
   private volatile Standby plan = Standby.NEVER;
   private volatile Map<Integer, ShippingProgress> progress = Map.of();
   private volatile Runnable onPlan = () -> {};
@@ -63,6 +66,7 @@ public final class StandbyAgent implements AutoCloseable {
     this.loop = loop;
     this.network = network;
     this.desk = desk;
+    nextSpanAtMs = loop.millis();
     holders = new HolderClient(loop, network, PATIENCE_MS);
     network.listen(Protocol.STANDBY, this::receive);
     loop.execute(this::round);
@@ -108,8 +112,9 @@ public final class StandbyAgent implements AutoCloseable {
   public void grew() {
     if (plan.region() != 0 && gathering.compareAndSet(false, true)) {
       loop.scheduleMs(
-          GATHER_MS,
+          Math.max(0, nextSpanAtMs - loop.millis()),
           () -> {
+            nextSpanAtMs = loop.millis() + SPAN_GAP_MS;
             gathering.set(false);
             shipments.values().forEach(it -> it.shipper().grew());
           });
