@@ -7,7 +7,6 @@ import dev.tern.store.raft.StoreSettings.Node;
 import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.store.raft.identity.StoreIdentity;
-import dev.tern.store.raft.table.AtomicFolders;
 import dev.tern.store.raft.wire.GuestId;
 import dev.tern.transport.Transport;
 import java.io.IOException;
@@ -111,8 +110,10 @@ final class GuestNode {
           identity.offered() instanceof StoreIdentity it && isOf(settings.id(), it) ? it : null;
       close(false);
       if (!blank && !promoted) {
-        LOG.warn("Emptying {}: {}", folder, identity.mismatch().resultNow());
-        AtomicFolders.delete(folder);
+        // It may be the only copy. Under this name it is deleted along with its guest store.
+        Path aside = folder.resolveSibling(folder.getFileName() + "-" + System.currentTimeMillis());
+        LOG.warn("Moving {} to {}: {}", folder, aside, identity.mismatch().resultNow());
+        Files.move(folder, aside);
       }
     } else if (blank ? offered == null && !running.founders().equals(founders) : promoted) {
       close(false);

@@ -87,11 +87,11 @@ public record FillPage(long index, Place from, Place next, List<Row> rows) {
   }
 
   /** Replaces all that lies in the page's range, which an earlier fill may have left there. */
-  void applyTo(Tables tables, Tables.Writer writer) throws IOException {
+  void applyTo(RegionRules rules, Tables tables, Tables.Writer writer) throws IOException {
     for (int shard = from.shard(); shard <= Math.min(next.shard(), Store.SYSTEM_SHARD); shard++) {
       byte[] first = shard == from.shard() ? from.key() : new byte[0];
       byte[] end = shard == next.shard() ? next.key() : BEYOND_EVERY_KEY;
-      if (tables.state(shard).epoch() > 0 && end.length > 0) {
+      if (Store.groupOf(shard, rules.groups()) == rules.group() && end.length > 0) {
         empty(shard, first, end, tables, writer);
       }
     }

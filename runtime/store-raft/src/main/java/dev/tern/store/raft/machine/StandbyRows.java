@@ -85,8 +85,7 @@ final class StandbyRows implements StandbyGroup.Rows {
         PrivateRows.read(FILL, tables) instanceof Input row ? FillState.read(row) : FillState.NONE;
     if (step instanceof FillStep.Begin begin && group.beginFill(begin.term())) {
       for (int shard = 0; shard <= Store.SYSTEM_SHARD; shard++) {
-        writer.fence(shard, ShardState.UNFENCED);
-        writer.fence(shard, begin.shards().get(shard));
+        writer.reset(shard, begin.shards().get(shard));
       }
       state = new FillState(begin.term(), begin.at(), FillPage.Place.START);
     } else if (step instanceof FillStep.Advance advance
@@ -96,7 +95,7 @@ final class StandbyRows implements StandbyGroup.Rows {
       advance.span().entries().forEach(this::apply);
       FillPage.Place next = state.next();
       if (advance.page() instanceof FillPage rows && rows.from().isAt(next)) {
-        rows.applyTo(tables, writer);
+        rows.applyTo(rules, tables, writer);
         next = rows.next();
       }
       state = new FillState(state.term(), advance.span().through(), next);

@@ -59,7 +59,8 @@ final class LeadersLog implements ShippedLog {
   @Override
   public @Nullable LogSpan read(long after, int maxBytes) {
     long last = Math.min(end(), after + MOST_ENTRIES);
-    return read(after, last, maxBytes);
+    // Only the entry at that very position shows that a holder's log is this one.
+    return after > 0 && group.log().entry(after) == null ? null : read(after, last, maxBytes);
   }
 
   /** The same, as far as a position that {@link #end} has reached. It may be {@code after}. */

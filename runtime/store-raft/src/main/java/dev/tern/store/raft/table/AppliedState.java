@@ -23,6 +23,9 @@ final class AppliedState {
   private final AtomicReferenceArray<ShardState> states = new AtomicReferenceArray<>(SHARDS);
   private volatile long appliedIndex;
 
+  /** A shard that is not fenced may then have an older row to replace. */
+  private volatile boolean wasReset;
+
   AppliedState(RocksDatabase database) throws IOException {
     for (int shard = 0; shard < SHARDS; shard++) {
       byte[] row = database.get(database.latest(), key(shard));
@@ -37,13 +40,17 @@ final class AppliedState {
   }
 
   void publish(int shard, ShardState state) {
-    // Only a standby that is filled anew puts a shard back to the start.
-    ShardState before = state.epoch() == 0 ? state : states.get(shard);
+    ShardState before = states.get(shard);
     Check.that(state.epoch() >= before.epoch(), "a shard's epoch fell");
     Check.that(
         state.epoch() > before.epoch() || state.sequence() >= before.sequence(),
         "a shard's sequence fell within an epoch");
     states.set(shard, state);
+  }
+
+  void reset(int shard, ShardState state) {
+    states.set(shard, state);
+    wasReset = true;
   }
 
   long appliedIndex() {
@@ -58,7 +65,7 @@ final class AppliedState {
   List<Entry> rows() {
     List<Entry> rows = new ArrayList<>();
     for (int shard = 0; shard < SHARDS; shard++) {
-      if (state(shard).epoch() > 0) {
+      if (state(shard).epoch() > 0 || wasReset) {
         rows.add(stateRow(shard, state(shard)));
       }
     }

@@ -424,6 +424,11 @@ public final class BufferedTables implements Tables {
     }
 
     @Override
+    public void reset(int refilled, ShardState state) {
+      progress.reset(refilled, state);
+    }
+
+    @Override
     @SuppressWarnings("LockNotBeforeTry") // The batch outlives this call; apply ends it.
     public void batch(int next, ShardState state) {
       endBatch();

@@ -7,7 +7,7 @@ package dev.tern.store.raft.table;
  * @param sequence the last batch applied in this epoch, unless that {@link #hasEnded}
  */
 public record ShardState(long epoch, long assignment, long sequence) {
-  public static final ShardState UNFENCED = new ShardState(0, 0, 0);
+  static final ShardState UNFENCED = new ShardState(0, 0, 0);
 
   private static final long ENDED = Long.MAX_VALUE;
 

@@ -26,6 +26,11 @@ public interface Tables extends AutoCloseable {
     /** Sets a shard's state, with no writes. */
     void fence(int shard, ShardState state);
 
+    /** As {@link #fence}, for a standby that is filled anew, so that the state may go back. */
+    default void reset(int shard, ShardState state) {
+      fence(shard, state);
+    }
+
     /** Ends any batch before it, and starts one after which the shard has the given state. */
     void batch(int shard, ShardState state);
 
