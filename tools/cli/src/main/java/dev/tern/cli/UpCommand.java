@@ -90,6 +90,7 @@ final class UpCommand extends ClusterCommand implements Runnable {
       description = "Allow faults of power, disk, clock and isolation. Needs Linux and gcc.")
   boolean faultShim;
 
+  // StandbyConfig says what it gains, and why it is off. See journal/standby-shipping.md.
   @Option(
       names = "--standby",
       negatable = true,

@@ -14,7 +14,9 @@ import java.util.Set;
  * @param httpPorts by region, where that answers HTTP on this machine once it is promoted here
  */
 public record StandbyConfig(boolean atFounding, Map<String, Integer> httpPorts) {
-  // Lets 'tern promote' bring a destroyed region back. See journal/standby-shipping.md.
+  // Lets 'tern promote' bring a destroyed region back with all but its last moment. Off, since it
+  // doubles the disks and costs CPU, and the workloads have not been seen to pass with it. Turn it
+  // on where a region must not go back to its last backup. See journal/standby-shipping.md.
   private static final boolean AT_FOUNDING_BY_DEFAULT = false;
 
   /** A promotion needs most of the directory's members. */
