@@ -10,7 +10,7 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pushes changes to one loop's sockets. The loop also runs actors, so the sockets take turns in
+ * Pushes changes and verdicts to one loop's sockets. The loop also runs actors, so the sockets take turns in
  * short slices, with rests in between. While one waits its turn, newer values replace older ones:
  * too many watchers get fewer values, and writing to them takes about a third of the loop.
  */

@@ -31,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client's WebSocket. Answers leave at once. Of each watch only the latest value is kept, until
+ * One client's WebSocket. First answers leave at once. Of each watch only the latest value is kept, until
  * the socket has its turn and the client has read what went before.
  */
 final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame> {
@@ -108,6 +108,20 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
       flushSoon();
     } else {
       flush();
+    }
+  }
+
+  /**
+   * The same for a verdict. Thousands come of one save, so they leave in the sockets' turns, or with
+   * the next answer.
+   */
+  void sendInTurn(long id, byte[] object) {
+    if (object.length >= LARGE_ANSWER_BYTES || session.lapsed()) {
+      send(id, object);
+    } else {
+      write(id, object);
+      share.grew();
+      fanout.enqueue(this);
     }
   }
 

@@ -319,7 +319,7 @@ final class SocketSession {
               whenAnswered.run();
             }
           } else if (!reply.givenUp) {
-            send(reply.id, AnswerJson.of(method, answer));
+            socket.sendInTurn(reply.id, AnswerJson.of(method, answer).body());
           }
         });
   }
