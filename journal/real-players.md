@@ -1,0 +1,45 @@
+# Real players in the bench
+
+This follows [What a player's socket costs](sockets-again.md). The aims were 3 µs of CPU a second for an idle player with a watch, 40 µs for a call,
+99% on time for those who stay when a zone's players reconnect, and a hot lobby at 50,000 updates a second for 40 minutes.
+
+All runs had four cores for nodes and generator together, on a machine whose load was over twice its cores. CPU times there are high and vary by tens of percent. Each was run once.
+
+## An idle player
+
+One node held 8,000 sockets over TLS, each watching its own player, for 45 s without calls. From its CPU we took the compiler's, and that of the same run with 100 sockets (0.038 cores).
+With one node, a renewal crosses no network.
+
+| change | µs a second for each player |
+| --- | --- |
+| the released client, which pinged after 2.5 s (an earlier estimate, not run here) | 37 |
+| a ping after 45 s while nothing is awaited | 10.7 |
+| renewals and refreshes of watches fall on a grid of 125 ms | 6.5 |
+| a query that did not read the clock, of an actor that is here, is evaluated every 2 minutes | 3.7 |
+| the node sends a heartbeat, many in one turn, and the client need not ping | 2.4 |
+
+The last two windows held no evaluation, which would add about 0.1. Most of the cost was in waking the loop.
+
+We meant to lengthen the renewal too, and did not: it is what recovers a change that a full connection dropped, so that would have been told later.
+Aligning the clients' pings by the region's time was dropped on paper, since the network would spread them again.
+
+## A zone's players reconnect
+
+Three nodes, 6,000 players, 1,200 calls a second, and one node killed. Both engines were changed at both ends at once. Both runs were void, because the generator fell behind.
+
+| engine | players back 6 s later | those who stayed, on time from 2 to 12 s |
+| --- | --- | --- |
+| the JDK's | 5,726 | 75.4% |
+| BoringSSL | 5,993 | 91.4% |
+
+With the JDK's engine the cluster had not even taken its first players in time, though a second bench was starting beside it. [BoringSSL had lost](security.md) between nodes, so only the HTTP port has it.
+
+Handshakes have a queue apart from the dials between nodes, in which the newest goes first. The generator at first took its own in order, and when four runs shared the cores, three never got their players in.
+We take it that each handshake was done just after its client had given up.
+
+## A full node
+
+It used to close the oldest socket of the client with most, whose player came straight back and displaced another. Now a newcomer displaces only a client that has two more than it, so every exchange ends.
+`/readyz` fails only if a new subject would be refused, or one player with many sockets could take a node out of its load balancer.
+
+Giving sockets a larger share of the open files by default was dropped: at a limit of 20,000 it would leave about a thousand for the node's own port, and a region of 200 needs more. It is taken only when `network.max_sockets` asks.
