@@ -40,6 +40,7 @@ Pages are frozen during a bequest, since the heir may get any mixture of what tw
 
 - A player is now a numbered client, and meets their two exceptions. A copy that cannot be loaded refuses one who may have used it lately, and so may a region in the last seconds of its leave. A new random key passed both.
 - A header has an account for each player of the last 20 minutes, up to 256, and each wake decodes them.
-- An update that was lost with its host, and is repeated by key in place of following its receipt, is submitted anew.
+- Like any key, it is [noted at other hosts](resent-updates.md) when it is answered before it is journaled. We first left that out, and a repeat of a lost update took a later place.
+  A host tells such an id by its sequence, which is the number plus 2^48, and that makes an account some 30 bytes larger.
 - A player's last verdict is never acknowledged, so it is kept for a week if the host has room.
 - A player with over 16 KiB of rejections or untaken results stays in the header.

@@ -18,6 +18,9 @@ public record NumberedKey(int region, long stream, long number, long floor) {
   private static final int STREAM_DIGITS = 16;
   private static final long MOST_NUMBER = 1L << 53;
 
+  /** Far beyond any number that a Java client or a gateway gives by itself. */
+  private static final long FIRST_SEQUENCE = 1L << 48;
+
   /** Null unless the request is an update with such a key. Any other key is just a name. */
   public static @Nullable NumberedKey of(Request request) {
     return request.idempotencyKey() instanceof String key
@@ -50,7 +53,17 @@ public record NumberedKey(int region, long stream, long number, long floor) {
   }
 
   public CallId id() {
-    return CallId.numbered(stream, number);
+    return CallId.numbered(stream, FIRST_SEQUENCE + number);
+  }
+
+  /** The floor that goes with its {@link #id}. */
+  public long floorOfId() {
+    return FIRST_SEQUENCE + floor;
+  }
+
+  /** Whether an id was spelled by a key, so that any caller may repeat it. */
+  public static boolean spells(CallId id) {
+    return !id.named() && id.sequence() >= FIRST_SEQUENCE;
   }
 
   public NumberedKey inStream(long other) {

@@ -360,7 +360,7 @@ public final class Caller implements Tern {
     int region = routes.region();
     if (!fresh && mayBeTentative(request) && region != 0 && region != key.region()) {
       decline(listener, OTHER_REGION);
-    } else if (prepare(request, key.id(), key.floor(), place, interest, listener)
+    } else if (prepare(request, key.id(), key.floorOfId(), place, interest, listener)
         instanceof PendingCall call) {
       call.key = key;
       call.calledBefore = !fresh;

@@ -4,6 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
+import dev.tern.core.NumberedKey;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.port.Address;
@@ -77,7 +78,7 @@ public final class UnjournaledKeys {
   /** Whether a call has a key of its caller's choice, which any other caller may repeat. */
   public static boolean concern(CallMessage.Call call) {
     CallId id = call.id();
-    return id.named() && !id.drawn() && !id.awaited();
+    return NumberedKey.spells(id) || (id.named() && !id.drawn() && !id.awaited());
   }
 
   /**
@@ -137,7 +138,7 @@ public final class UnjournaledKeys {
 
   /** Whether this host, or one that it has {@linkplain #collect asked}, has a note of the key. */
   public boolean include(CallMessage.Call update) {
-    return update.id().named()
+    return concern(update)
         && notes.get(update.actor().shard()) instanceof Long2LongLinkedOpenHashMap ofShard
         && loop.millis() < ofShard.getOrDefault(hashOf(update), Long.MIN_VALUE);
   }

@@ -10,9 +10,10 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pushes changes and verdicts to one loop's sockets. The loop also runs actors, so the sockets take turns in
- * short slices, with rests in between. While one waits its turn, newer values replace older ones:
- * too many watchers get fewer values, and writing to them takes about a third of the loop.
+ * Pushes changes and verdicts to one loop's sockets. The loop also runs actors, so the sockets take
+ * turns in short slices, with rests in between. While one waits its turn, newer values replace
+ * older ones: too many watchers get fewer values, and writing to them takes about a third of the
+ * loop.
  */
 final class Fanout {
   private static final long SLICE_NANOS = 500_000;

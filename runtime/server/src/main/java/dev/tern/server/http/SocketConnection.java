@@ -31,8 +31,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client's WebSocket. First answers leave at once. Of each watch only the latest value is kept, until
- * the socket has its turn and the client has read what went before.
+ * One client's WebSocket. First answers leave at once. Of each watch only the latest value is kept,
+ * until the socket has its turn and the client has read what went before.
  */
 final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame> {
   private static final Logger LOG = LoggerFactory.getLogger(SocketConnection.class);
@@ -112,8 +112,8 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   /**
-   * The same for a verdict. Thousands come of one save, so they leave in the sockets' turns, or with
-   * the next answer.
+   * The same for a verdict. Thousands come of one save, so they leave in the sockets' turns, or
+   * with the next answer.
    */
   void sendInTurn(long id, byte[] object) {
     if (object.length >= LARGE_ANSWER_BYTES || session.lapsed()) {

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.NumberedKey;
+import dev.tern.core.call.VerdictRun;
 import dev.tern.core.port.Protocol;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +44,43 @@ final class UnjournaledKeyTest {
     loseWithItsHost(lost, 5000, true);
 
     assertThat(overHttp(lost, true)).isInstanceOf(Answer.Rejected.class);
+  }
+
+  @Test
+  void soIsANumberedKey() {
+    Request lost = underANumberedKey();
+    loseWithItsHost(lost, 5000, false);
+
+    assertThat(overHttp(ticker.tick(true), true)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(overHttp(lost, true)).isEqualTo(VerdictRun.LOST);
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isOne();
+  }
+
+  @Test
+  void oneWhoseReceiptHasSaidLostStaysSoWithNoNote() {
+    ticker.cluster.internet().loseAll(Protocol.MIRROR);
+    Request lost = underANumberedKey();
+    SimLinks.Cut stall = storeGoesAway(5000);
+    Answer.Tentative first = (Answer.Tentative) overHttp(lost, false);
+    ticker.owner().crash();
+    ticker.cluster.links().remove(stall);
+    world.runForMs(30_000);
+    List<Answer> verdicts = new ArrayList<>();
+    ticker.client.caller().inquire(Objects.requireNonNull(first.receipt()).token(), verdicts::add);
+    world.runForMs(2000);
+
+    assertThat(verdicts).containsExactly(VerdictRun.LOST);
+    ticker.cluster.nodes().forEach(SimNode::crash);
+    ticker.cluster.nodes().forEach(SimNode::start);
+    world.runForMs(30_000);
+    assertThat(overHttp(lost, true)).isEqualTo(VerdictRun.LOST);
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isZero();
+  }
+
+  private Request underANumberedKey() {
+    return ticker
+        .tick(false)
+        .withIdempotencyKey(new NumberedKey(ticker.client.routes().region(), 7, 1, 1).text());
   }
 
   @Test
