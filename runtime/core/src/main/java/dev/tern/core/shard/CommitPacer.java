@@ -54,11 +54,12 @@ final class CommitPacer {
   private final long intervalNanos;
   private final long longIntervalNanos;
   private double lateShare;
+  private double overlapShare;
   private double meanEarlyOutputs;
   private double meanOutputs;
   private boolean erratic;
 
-  /** Whether commits on the short beat would queue behind each other's syncs. */
+  /** Whether most commits on the short beat would queue behind each other's syncs. */
   private boolean overlapping;
 
   /** The beat for which the loop last dozed. */
@@ -114,7 +115,8 @@ final class CommitPacer {
     committedAtNanos = site.loop().nanos();
     meanCommitNanos += (Math.min(tookNanos, 4 * intervalNanos) - meanCommitNanos) / 64;
     slow = meanCommitNanos > (slow ? intervalNanos * 5 / 4 : intervalNanos * 3 / 2);
-    overlapping = meanCommitNanos > intervalNanos * (overlapping ? 4 : 5) / 6;
+    overlapShare += ((tookNanos > intervalNanos * 3 / 4 ? 1 : 0) - overlapShare) / 64;
+    overlapping = overlapShare > (overlapping ? 0.35 : 0.5);
     lateShare = Math.min(lateShare + (madeLate(tookNanos) - lateShare) / 384, 2 * MOST_LATE_SHARE);
     erratic = lateShare > (erratic ? MOST_LATE_SHARE * 0.8 : MOST_LATE_SHARE);
     judgeDistance();
