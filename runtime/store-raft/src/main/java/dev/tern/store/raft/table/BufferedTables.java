@@ -3,6 +3,7 @@ package dev.tern.store.raft.table;
 import dev.tern.api.spi.Input;
 import dev.tern.core.Check;
 import dev.tern.core.store.Commit.Operation;
+import dev.tern.core.store.Store;
 import dev.tern.core.store.Store.Entry;
 import dev.tern.core.store.Store.Page;
 import java.io.IOException;
@@ -39,6 +40,9 @@ public final class BufferedTables implements Tables {
   private record Layers(
       Memtable open, Memtable frozen, RocksDatabase.View base, KeyFamilyIndex census) {}
 
+  /** A key of the system shard that a base lacks. A base never changes. */
+  private record Miss(RocksDatabase.View base, byte[] key) {}
+
   private static final byte[] LOWEST_KEY = new byte[0];
   private static final long UNUSED_MEMTABLE_BYTES = 1 << 20;
 
@@ -66,6 +70,7 @@ public final class BufferedTables implements Tables {
   private final ReadWriteLock reading = new ReentrantReadWriteLock();
 
   private volatile Layers layers;
+  private volatile @Nullable Miss lastMiss;
   private long openedNanos = System.nanoTime();
   private List<Entry> frozenProgress = List.of();
 
@@ -152,12 +157,29 @@ public final class BufferedTables implements Tables {
       KeyChange older = seen.frozen().get(shard, key);
       byte[] base =
           KeyChange.showsThrough(older)
-              ? database.get(seen.base(), RocksDatabase.rowKey(shard, key))
+              ? getBeneath(seen.base(), shard, key)
               : null;
       return KeyChange.over(newer, KeyChange.over(older, base));
     } finally {
       reading.readLock().unlock();
     }
+  }
+
+  /** Each entry asks for a row of the system shard that most groups never have. */
+  private byte @Nullable [] getBeneath(RocksDatabase.View base, int shard, byte[] key)
+      throws IOException {
+    boolean system = shard == Store.SYSTEM_SHARD;
+    if (system
+        && lastMiss instanceof Miss miss
+        && miss.base.equals(base)
+        && Arrays.equals(miss.key, key)) {
+      return null;
+    }
+    byte[] value = database.get(base, RocksDatabase.rowKey(shard, key));
+    if (system && value == null) {
+      lastMiss = new Miss(base, key.clone());
+    }
+    return value;
   }
 
   @Override
