@@ -24,6 +24,7 @@ final class AdmittedReplica {
   /** The log may take one part in this many of the free disk, for the sake of a follower. */
   private static final int FREE_DISK_PARTS = 4;
 
+  private static final int MEASURE_DISK_EVERY_MS = 1000;
   private static final int LARGE_ENTRY_BYTES = 2 << 20;
 
   final RaftEngine engine;
@@ -49,6 +50,8 @@ final class AdmittedReplica {
   private final SnapshotSchedule schedule;
   private long snapshotNotBeforeMs = Long.MIN_VALUE;
   private boolean snapshotWanted;
+  private long measureDiskAtMs = Long.MIN_VALUE;
+  private long usableBytes;
   private int failedSnapshots;
   private String snapshotFailure = "";
 
@@ -295,7 +298,16 @@ final class AdmittedReplica {
                 && calls.laggards.need(last.position().index(), calls.following()))
             || (logBytes < last.bytes() / 2
                 && calls.laggards.need(last.position().index(), leadership.roster().everyone()));
-    return wanted && logBytes < DurableFolders.usableBytes(disk.snapshots) / FREE_DISK_PARTS;
+    return wanted && logBytes < usableBytes() / FREE_DISK_PARTS;
+  }
+
+  /** To measure it reads the table of mounts, which is too slow for every tick. */
+  private long usableBytes() {
+    if (wire.nowMs() >= measureDiskAtMs) {
+      measureDiskAtMs = wire.nowMs() + MEASURE_DISK_EVERY_MS;
+      usableBytes = DurableFolders.usableBytes(disk.snapshots);
+    }
+    return usableBytes;
   }
 
   /** Whether a leader has had this replica apply all that its log held when it became a voter. */
