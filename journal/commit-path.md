@@ -45,7 +45,7 @@ These took 1.54 and 0.92 cores. But the first was profiled, and threads that had
 | a fixed 8 ms; the same with [a leader that waits 3 ms for late hosts](commit-path-patience.diff), which is not in use | 1.05; 1.06 | 86%; 86% |
 
 Even with a fixed 8 ms the logs woke 3,000 times a second, so hosts that are kept waiting probably miss each other's rounds. One cluster alone on that disk made 250 rounds a second, as at 4 ms.
-With its data in memory it made 167 for ten seconds and then up to 240, where the long beat needs 125. We did not find what makes the extra rounds. A host that has been idle for two beats commits at once, which is one suspect.
+With its data in memory it made 167 for ten seconds and then up to 240, where the long beat needs 125. [The causes were found later](one-round-a-beat.md).
 
 It costs the average call 2 ms for each commit that it waits for in turn. On a machine with a load average of 60 to 120, the logs woke 2,569 times a second where the long beat alone needs 1,900, so part of the gain goes when cores are short.
 

@@ -13,7 +13,7 @@ It is in `core.witness`, above the `Store` port, so it serves every kind of stor
 
 1. Each batch of a shard stores its own **mark**: epoch, sequence, and a random number for this use of the epoch. An epoch's first batch also stores where the
    last 64 ended. So a shard can say whether its store holds a batch, even after it has gone back and written on.
-2. A shard tells the same shard of every other region its latest confirmed mark: at most once a second, and on every message that it sends there, but for the
+2. A shard tells the same shard of every other region its latest confirmed mark: [once a second](marks-in-turns.md), and on every message that it sends there, but for the
    results of forwarded calls. The receiver stores the mark in the same batch as whatever the message causes. No actor is taken over without the mark of its giving up.
 3. When a shard is opened after a [cold start](cold-start.md) of its store, and always with PostgreSQL, it first asks each region within reach for that mark, and waits up to a second. Nothing else passes between it and a region until that one has
    answered. From then on that region drops what earlier epochs still have in flight, since the new one did not have to reach their marks. Any other epoch opens at once, and asks in the background.
@@ -74,5 +74,5 @@ So only a trace outside the disks can end the wait: a replica that ran on (or, b
 - A shard that is written to costs each other region one small write a second.
 - A region that restarts confirms nothing while another is down, or two others if there are four or more.
 
-In any cluster, the one more key is written, and a host that writes sends each local witness up to ten messages a second.
+In any cluster, the one more key is written, and a host that writes sends each local witness four messages a second.
 With PostgreSQL each opening and each handover takes a round trip within the region, and it sends them one for each commit, which waits for their disks, and one for each fence check.
