@@ -7,14 +7,14 @@ With five regions [the witnesses](witnesses.md) took 6 to 7.6% of all CPU, not c
 | | before | now |
 | --- | --- | --- |
 | visits to the shard by a round | 10 | 1 |
-| notes to each local witness | about 3 | about 3, from one array |
+| notes to each local witness | about 3 | up to 4, from one array |
 | answers from each, which visit the shard | about 3 | none while it is busy |
 | notes to and from other regions | 8 | 8 |
 | batches that only save their marks | up to 4 | about 1 at most |
 
 ## The design
 
-`SettledRounds` serves the shards that wait for no witness. Four times a second it tells the region's own witnesses the marks that have moved, and asks for no answer. A shard asks once it has gone quiet, so a lost note is still repeated, but after up to 2 s in place of 0.3.
+`SettledRounds` serves the shards that wait for no witness. Four times a second it tells the region's own witnesses the marks that have moved, and asks for no answer. It repeats each in the next round, in case one is lost. A shard that has gone quiet asks for an answer itself, once a second until it has one.
 
 Each shard has one turn a second, at a phase of the wall clock that all regions share. Their notes then arrive within about 0.1 s of each other, and are saved together after that long.
 A mark used to leave every 1.0 to 1.1 s and be saved at once, so it is on another region's disk no later than it was. If clocks differ, only the saving is lost.

@@ -28,6 +28,10 @@ final class SettledRounds {
   private final IntConsumer takeTurn;
   private final IntConsumer save;
   private final BitSet untold = new BitSet(Limits.SHARDS);
+
+  /** These are told once more, in case a connection broke under the first note. */
+  private final BitSet toldOnce = new BitSet(Limits.SHARDS);
+
   private final BitSet waiting = new BitSet(Limits.SHARDS);
   private final BitSet unsaved = new BitSet(Limits.SHARDS);
   private final long[] turnAtMs = new long[TURNS];
@@ -75,8 +79,10 @@ final class SettledRounds {
 
   private void round() {
     scheduled = false;
-    if (!untold.isEmpty()) {
-      tellRegion.accept(untold);
+    toldOnce.or(untold);
+    if (!toldOnce.isEmpty()) {
+      tellRegion.accept(toldOnce);
+      toldOnce.and(untold);
       untold.clear();
     }
     int byClock = Math.floorMod(Math.floorDiv(loop.wallMs(), ROUND_MS), TURNS);
@@ -86,7 +92,7 @@ final class SettledRounds {
         takeTurns(turn);
       }
     }
-    if (!waiting.isEmpty()) {
+    if (!waiting.isEmpty() || !toldOnce.isEmpty()) {
       schedule();
     }
   }

@@ -15,6 +15,7 @@ import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.world.SimStore;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,10 +72,28 @@ final class OnlyRegionGoesBackTest {
     assertStops();
   }
 
-  /** Rule 3 of the fault model (K7), and the next case too. */
+  /** Rule 3 of the fault model (K7), and the next two cases too. */
   @Test
   void theLossOfOneUpdateIsNoticedIfItsHostLivedToTellAnother() {
     loseTheLastUpdateAndItsHostAfterMs(300);
+
+    assertStops();
+  }
+
+  @Test
+  void aMarkWhoseFirstNoteWasLostIsSoonToldAgain() {
+    world.runForMs(2000);
+    SimStore.Copy late = only.store().copy();
+    assertThat(ask(append(3))).isInstanceOf(Answer.Confirmed.class);
+    SimNode host = hostOfPurse();
+    SimLinks.Cut cut = (from, _) -> from == host.process();
+    cluster.links().loseBehindCuts();
+    cluster.links().add(cut);
+    world.runForMs(249);
+    cluster.links().remove(cut);
+    world.runForMs(300);
+    host.losePower();
+    only.store().putBack(late);
 
     assertStops();
   }
