@@ -351,7 +351,7 @@ final class RaftRpcClient implements Courier {
       }
       if (response instanceof AppendEntriesResponse append && append.getSuccess()) {
         barriers.confirm(call.to(), call.round(), append.getTerm());
-        spare.answered(call.to(), call.throughIndex());
+        spare.answered(call.to(), append.getTerm(), call.throughIndex());
       }
       if (response instanceof AppendEntriesResponse append && !append.getSuccess()) {
         answeredBelow(call.to(), call.id());

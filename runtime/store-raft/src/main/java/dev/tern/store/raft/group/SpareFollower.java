@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import dev.tern.store.raft.group.guard.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ final class SpareFollower {
   private long heldSinceNanos;
   private int heldBytes;
   private @Nullable Address quicker;
-  private long answeredIndex;
+  private LogPosition answered = LogPosition.NONE;
   private Loop.@Nullable Timer late;
   private boolean holding;
   private double lateShare;
@@ -83,10 +84,10 @@ final class SpareFollower {
     release();
   }
 
-  /** Says that a follower has synced the log through an index. */
-  void answered(Address follower, long index) {
-    if (index > answeredIndex) {
-      answeredIndex = index;
+  /** Says that a follower has synced the log through an index, for the leader of a term. */
+  void answered(Address follower, long term, long index) {
+    if (term > answered.term() || (term == answered.term() && index > answered.index())) {
+      answered = new LogPosition(term, index);
       quicker = follower;
       if (follower.equals(spare)) {
         release();

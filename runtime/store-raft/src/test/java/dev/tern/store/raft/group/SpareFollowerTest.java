@@ -33,8 +33,8 @@ class SpareFollowerTest {
 
   @BeforeEach
   void hearTheQuickerOne() {
-    spare.answered(QUICK, 1);
-    spare.answered(SLOW, 1);
+    spare.answered(QUICK, 1, 1);
+    spare.answered(SLOW, 1, 1);
   }
 
   @Test
@@ -59,7 +59,7 @@ class SpareFollowerTest {
     world.runForMs(5);
     assertThat(dataTo(SLOW)).containsExactly("23");
 
-    spare.answered(SLOW, lastIndex);
+    spare.answered(SLOW, 1, lastIndex);
     sent.clear();
     round(true);
     assertThat(sent).extracting(Sent::to).containsExactly(SLOW);
@@ -107,7 +107,7 @@ class SpareFollowerTest {
   private void promptRounds(int count) {
     for (int i = 0; i < count; i++) {
       round(true);
-      spare.answered(QUICK, lastIndex);
+      spare.answered(QUICK, 1, lastIndex);
       spare.settled();
       world.runForMs(BEAT_MS);
     }
