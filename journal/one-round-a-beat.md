@@ -24,7 +24,7 @@ Each cell has three runs. In the second, a process on each core took a tenth of 
 | `37e1edcc` | 152; 152; 144 | 1.013; 0.839; 0.915 | 0.272; 0.227; 0.238 | 99.94; 99.82; 99.97 |
 | the new estimate, [marks in turns](marks-in-turns.md), no early scrub | 147; 154; 149 | 0.949; 0.823; 0.860 | 0.265; 0.228; 0.239 | 99.95; 99.86; 99.96 |
 | **gathering** | 132; 133; 132 | 0.927; 0.775; 0.830 | 0.248; 0.204; 0.215 | 99.97; 99.90; 99.98 |
-| [a spare follower](spare-follower.md), with its first limit | 136; 133; 132 | 0.897; 0.763; 0.794 | 0.216; 0.180; 0.184 | 99.82; 99.70; 99.90 |
+| [a spare follower](spare-follower.md), since taken out | 136; 133; 132 | 0.897; 0.763; 0.794 | 0.216; 0.180; 0.184 | 99.82; 99.70; 99.90 |
 
 Rounds are the leader's writes to its log, of which a large round makes two. Gathering saves CPU and also makes fewer calls late, since a straggler used to wait out a gap and another's sync.
 
@@ -39,7 +39,7 @@ Rounds are the leader's writes to its log, of which a large round makes two. Gat
 | side by side, one run | calls a CPU-second | p50; p99, ms | updates on time |
 | --- | --- | --- | --- |
 | `37e1edcc` | 109,035 | 10.9; 19.6 | 99.27% |
-| all of this page so far | 96,879 | 8.1; 17.4 | 99.81% |
+| all of the table above, and this | 96,879 | 8.1; 17.4 | 99.81% |
 
 So it costs a ninth of that workload's calls a CPU-second.
 

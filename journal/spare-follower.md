@@ -1,5 +1,7 @@
 # A spare follower
 
+It was built, measured and taken out. [The code](spare-follower.diff) is not in use.
+
 ## The problem
 
 Each round has three replicas sync, and waits for two. The third's wake-ups, messages and sync are about a twelfth of a loaded region's CPU.
@@ -26,4 +28,9 @@ It sits below JRaft, which sees a slow link, and each part is given the answer t
 
 We had expected 0.05 cores for 0.05% more late calls. It gave half that, for three times as many. A window fails at 1%, and windows after a fault were near that already.
 
-**So it pauses for 2 s whenever over 15% of rounds are late,** where those runs allowed 40%. On the peak's disk it is then mostly off, and gains next to nothing. On quicker disks it is on.
+So we had it pause for 2 s whenever over 15% of rounds were late, where those runs allowed 40%. On the peak's disk it would then be mostly off.
+
+## Why it was taken out
+
+Two scripted cases put two of three disks back to old copies, and ask that a backup of the third lack nothing that was confirmed. With the spare follower each failed in one of its ten timings.
+No majority survives there, and a third replica may always be a little behind. But that window had grown from a sync to 40 ms, which is durability given up, for a gain that the main workload would not see.

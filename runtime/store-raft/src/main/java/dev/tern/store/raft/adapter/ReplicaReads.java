@@ -119,7 +119,8 @@ final class ReplicaReads {
   }
 
   private void send(Deque<Asked> queue, @Nullable ReplicaLiveness to) {
-    int packWeight = Math.clamp(Math.ceilDiv(queue.size(), PACKS), LEAST_PACK_WEIGHT, MOST_PACK_WEIGHT);
+    int packWeight =
+        Math.clamp(Math.ceilDiv(queue.size(), PACKS), LEAST_PACK_WEIGHT, MOST_PACK_WEIGHT);
     while (!queue.isEmpty() && sent.size() < MAX_IN_FLIGHT) {
       if (to == null) {
         finder.search();

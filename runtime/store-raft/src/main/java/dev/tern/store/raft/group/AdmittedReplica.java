@@ -5,7 +5,6 @@ import com.alipay.sofa.jraft.error.RaftError;
 import dev.tern.core.Check;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.RaftEnvelope.Kind;
-import dev.tern.store.raft.group.guard.GroupMembers;
 import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.group.guard.RejoinDecision;
 import dev.tern.store.raft.group.guard.RejoinGuard;
@@ -89,7 +88,7 @@ final class AdmittedReplica {
         new ReadIndex(
             wire, engine::servingTerm, this::hasApplied, leadership::roster, this::announcedCommit);
     calls = new RaftRpcClient(wire, disk, patience, barriers, onFailure::accept);
-    proposals = new Proposals(wire.loop(), engine.node, elections::leader, calls.spare::settled);
+    proposals = new Proposals(wire.loop(), engine.node, elections::leader);
     beat =
         new ProposalBatcher(
             wire.loop(), wire.settings().batchGapUs() * 1000L, proposals::underWay, this::flush);
@@ -167,17 +166,9 @@ final class AdmittedReplica {
   }
 
   /** The barriers' round begins first, so that the appends belong to it. */
-  private void flush(boolean unhurried) {
+  private void flush() {
     barriers.flush();
-    if (proposals.hasUnsent()) {
-      calls.spare.roundBegins(unhurried && hasSpareFollower());
-    }
     proposals.flush();
-  }
-
-  private boolean hasSpareFollower() {
-    GroupMembers roster = leadership.roster();
-    return roster.members().size() == 3 && !roster.isChanging();
   }
 
   /**

@@ -13,22 +13,19 @@ import org.jspecify.annotations.Nullable;
  * many as the last beats had, and goes as soon as it has them. Unhurried ones wait longer.
  */
 final class ProposalBatcher {
-  /** Begins a round. */
-  interface Round {
-    /** {@code unhurried} says that all its requests are. */
-    void begin(boolean unhurried);
-  }
-
   /** A leader that has had a round within this many gaps expects more than one host to ask. */
   private static final int BUSY_GAPS = 8;
 
   private final Loop loop;
   private final long gapNanos;
   private final BooleanSupplier underWay;
-  private final Round round;
+  private final Runnable round;
   private long nextNanos;
   private int requests;
+
+  /** Whether all the requests of the open round are, or of the last if none is open. */
   private boolean unhurried;
+
   private boolean barriersOnly;
 
   /** Whether the open round is for those who missed the last, and so belongs to the same beat. */
@@ -40,7 +37,7 @@ final class ProposalBatcher {
   private Loop.@Nullable Timer gathering;
 
   /** {@code underWay} tells whether an earlier round still awaits its syncs. */
-  ProposalBatcher(Loop loop, long gapNanos, BooleanSupplier underWay, Round round) {
+  ProposalBatcher(Loop loop, long gapNanos, BooleanSupplier underWay, Runnable round) {
     this.loop = loop;
     this.gapNanos = gapNanos;
     this.underWay = underWay;
@@ -92,7 +89,7 @@ final class ProposalBatcher {
     barriersOnly = false;
     if (requests == 0) {
       unhurried &= nextNanos - loop.nanos() > -BUSY_GAPS * gapNanos;
-      round.begin(unhurried);
+      round.run();
     }
   }
 
@@ -105,6 +102,6 @@ final class ProposalBatcher {
     requestsThisBeat += requests;
     requests = 0;
     nextNanos = loop.nanos() + gapNanos;
-    round.begin(unhurried);
+    round.run();
   }
 }

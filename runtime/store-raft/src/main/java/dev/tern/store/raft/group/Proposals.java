@@ -24,14 +24,11 @@ final class Proposals {
   private final Loop loop;
   private final RaftNode node;
   private final Supplier<@Nullable Address> leader;
-  private final Runnable onSettled;
   private final Set<Proposal> pending = new LinkedHashSet<>();
   private final List<Task> unsent = new ArrayList<>();
   private long pendingBytes;
 
-  /** {@code onSettled} runs whenever an answer leaves none {@link #underWay}. */
-  Proposals(Loop loop, RaftNode node, Supplier<@Nullable Address> leader, Runnable onSettled) {
-    this.onSettled = onSettled;
+  Proposals(Loop loop, RaftNode node, Supplier<@Nullable Address> leader) {
     this.loop = loop;
     this.node = node;
     this.leader = leader;
@@ -53,10 +50,6 @@ final class Proposals {
   /** Whether an entry has been appended, and not yet answered. */
   boolean underWay() {
     return pending.size() > unsent.size();
-  }
-
-  boolean hasUnsent() {
-    return !unsent.isEmpty();
   }
 
   /** Appends what has been added, as one batch. */
@@ -110,9 +103,6 @@ final class Proposals {
     private void finish(ReplicaResult outcome) {
       if (pending.remove(this)) {
         pendingBytes -= bytes;
-        if (!underWay()) {
-          onSettled.run();
-        }
         callback.accept(outcome);
       }
     }

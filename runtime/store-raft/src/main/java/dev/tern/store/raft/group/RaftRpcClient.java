@@ -63,16 +63,10 @@ final class RaftRpcClient implements Courier {
       Parser<?> parser,
       InvokeCallback callback,
       long deadlineMs,
-      long round,
-      long throughIndex) {
-    Call through(long index) {
-      return new Call(id, to, kind, parser, callback, deadlineMs, round, index);
-    }
-  }
+      long round) {}
 
   final FollowerProgress laggards;
   final CatchUpPacer pacer;
-  final SpareFollower spare;
   private final ReplicaContext wire;
   private final ReplicaStorage disk;
   private final AdaptiveTimeout patience;
@@ -105,7 +99,6 @@ final class RaftRpcClient implements Courier {
     nextId = wire.freshId();
     laggards = new FollowerProgress(wire.self());
     pacer = new CatchUpPacer(wire.loop());
-    spare = new SpareFollower(wire.loop(), this::paceAppend);
   }
 
   @Override
@@ -117,15 +110,12 @@ final class RaftRpcClient implements Courier {
   /** A call is opened only as it leaves, so its id, its round and its deadline date from then. */
   private void pace(Address to, Message request, InvokeCallback callback) {
     if (request instanceof AppendEntriesRequest asked) {
-      spare.submit(to, withKnownCommit(asked), callback);
+      AppendEntriesRequest append = withKnownCommit(asked);
+      pacer.submit(
+          to, isFarBehind(append), append.getData().size(), () -> dispatch(to, append, callback));
     } else {
       dispatch(to, request, callback);
     }
-  }
-
-  private void paceAppend(Address to, AppendEntriesRequest append, InvokeCallback callback) {
-    pacer.submit(
-        to, isFarBehind(append), append.getData().size(), () -> dispatch(to, append, callback));
   }
 
   /**
@@ -159,8 +149,7 @@ final class RaftRpcClient implements Courier {
             }
             int timeoutMs = append.getEntriesCount() == 0 ? wire.timeoutMs() : DISK_TIMEOUT_MS;
             InvokeCallback taker = withoutProbe(append, callback);
-            yield open(to, Kind.APPEND, AppendEntriesResponse.parser(), taker, timeoutMs)
-                .through(append.getPrevLogIndex() + append.getEntriesCount());
+            yield open(to, Kind.APPEND, AppendEntriesResponse.parser(), taker, timeoutMs);
           }
           case RequestVoteRequest _ ->
               open(to, Kind.VOTE, RequestVoteResponse.parser(), callback, VOTE_LIFETIME_MS);
@@ -281,7 +270,7 @@ final class RaftRpcClient implements Courier {
   private Call open(
       Address to, Kind kind, Parser<?> parser, InvokeCallback callback, int timeoutMs) {
     return new Call(
-        nextId++, to, kind, parser, callback, wire.nowMs() + timeoutMs, barriers.round(), 0);
+        nextId++, to, kind, parser, callback, wire.nowMs() + timeoutMs, barriers.round());
   }
 
   /** Those of the members, other than this one, to whom JRaft has sent nothing of late. */
@@ -351,7 +340,6 @@ final class RaftRpcClient implements Courier {
       }
       if (response instanceof AppendEntriesResponse append && append.getSuccess()) {
         barriers.confirm(call.to(), call.round(), append.getTerm());
-        spare.answered(call.to(), append.getTerm(), call.throughIndex());
       }
       if (response instanceof AppendEntriesResponse append && !append.getSuccess()) {
         answeredBelow(call.to(), call.id());
@@ -384,7 +372,6 @@ final class RaftRpcClient implements Courier {
   }
 
   void tick() {
-    spare.releaseIfOld();
     long dueMs = wire.nowMs() - patience.extraMs();
     for (Call late : matching(call -> dueMs >= call.deadlineMs())) {
       // A peer that misses a heartbeat has probably missed the appends around it.
@@ -405,7 +392,6 @@ final class RaftRpcClient implements Courier {
 
   void close() {
     closed = true;
-    spare.release();
     failAll(call -> true, "is no longer called");
   }
 

@@ -155,10 +155,7 @@ public final class BufferedTables implements Tables {
         return KeyChange.over(newer, null);
       }
       KeyChange older = seen.frozen().get(shard, key);
-      byte[] base =
-          KeyChange.showsThrough(older)
-              ? getBeneath(seen.base(), shard, key)
-              : null;
+      byte[] base = KeyChange.showsThrough(older) ? getBeneath(seen.base(), shard, key) : null;
       return KeyChange.over(newer, KeyChange.over(older, base));
     } finally {
       reading.readLock().unlock();

@@ -21,7 +21,6 @@ class ProposalBatcherTest {
       new ProposalBatcher(loop, GAP_MS * World.MS, () -> true, this::round);
   private final List<Integer> rounds = new ArrayList<>();
   private int gathered;
-  private boolean unhurried;
 
   @BeforeEach
   void learnTheHosts() {
@@ -44,7 +43,6 @@ class ProposalBatcherTest {
     loop.scheduleMs(10, batcher::barrier);
     beat(0, 20, 40);
     assertThat(rounds).containsExactly(3);
-    assertThat(unhurried).isTrue();
   }
 
   @Test
@@ -52,13 +50,6 @@ class ProposalBatcherTest {
     batcher.barrier();
     world.runForMs(1);
     assertThat(rounds).containsExactly(0);
-  }
-
-  @Test
-  void oneRequestThatCannotWaitHurriesItsRound() {
-    loop.scheduleMs(10, () -> batcher.request(false));
-    beat(0, 20);
-    assertThat(unhurried).isFalse();
   }
 
   private void beat(int... arrivalsMs) {
@@ -73,9 +64,8 @@ class ProposalBatcherTest {
     world.runForMs(BEAT_MS);
   }
 
-  private void round(boolean mayWait) {
+  private void round() {
     rounds.add(gathered);
     gathered = 0;
-    unhurried = mayWait;
   }
 }
