@@ -59,6 +59,9 @@ final class StoreCluster {
   /** Whether the clients are holding still. */
   boolean quiet;
 
+  /** Whether storms may drop logs, as erasures do. Scripts count on the logs that they make. */
+  boolean purgesInStorms;
+
   /** Whether a new machine is added to the {@code store.seeds} of those that run. */
   boolean tellsSeeds = true;
 

@@ -44,7 +44,7 @@ final class StoreNemesis {
     cluster.links.setMishaps(cluster.shape.mishaps());
     storm++;
     cluster.onDelicateStep = world.chance(0.5) ? this::ambush : _ -> {};
-    if (world.chance(0.3)) {
+    if (cluster.purgesInStorms && world.chance(0.3)) {
       purgeLater(storm, 0);
     }
     if (!kinds.isEmpty()) {

@@ -43,6 +43,7 @@ public final class StoreSimulation {
   }
 
   private static void play(StoreCluster cluster) {
+    cluster.purgesInStorms = true;
     StoreEpisodes episodes = new StoreEpisodes(cluster);
     episodes.begin();
     for (int left = cluster.world.random().nextInt(MAX_EPISODES) + 1; left > 0; left--) {
