@@ -46,3 +46,10 @@ So it costs a ninth of that workload's calls a CPU-second.
 ## What failed
 
 Two clusters of five regions at 0.1, side by side on the 32 cores, starved each other. Both had under 90% of updates on time, and the new one was 2 to 4 points worse, with up to a third more rounds.
+
+## Written, and not measured
+
+Neither is in use.
+
+- **A middle beat.** On a busy machine commits took 4.5 ms, and hosts that left the long beat made 260 rounds a second, for a third more CPU. By their commits' times, 6 ms would keep most of those calls on time too. But hosts on 6 and 8 share few rounds.
+- **A beat's cold reads in three messages,** for the three reader threads. After a kill the readers took 8% of a profile, most of it inside RocksDB.

@@ -54,13 +54,9 @@ final class CommitPacer {
   private final long intervalNanos;
   private final long longIntervalNanos;
   private double lateShare;
-  private double overlapShare;
   private double meanEarlyOutputs;
   private double meanOutputs;
   private boolean erratic;
-
-  /** Whether most commits on the short beat would queue behind each other's syncs. */
-  private boolean overlapping;
 
   /** The beat for which the loop last dozed. */
   private long dozedForNanos;
@@ -91,7 +87,7 @@ final class CommitPacer {
 
   /** Whether a commit is likely to be confirmed before the next beat. */
   boolean confirmsInTime() {
-    return meanCommitNanos < (gathering() ? beatNanos() : intervalNanos) * 5 / 6;
+    return meanCommitNanos < (unhurried() ? longIntervalNanos : intervalNanos) * 5 / 6;
   }
 
   /** Whether a time is past, or so near that only the jitter of timers sets it apart from now. */
@@ -115,8 +111,6 @@ final class CommitPacer {
     committedAtNanos = site.loop().nanos();
     meanCommitNanos += (Math.min(tookNanos, 4 * intervalNanos) - meanCommitNanos) / 64;
     slow = meanCommitNanos > (slow ? intervalNanos * 5 / 4 : intervalNanos * 3 / 2);
-    overlapShare += ((tookNanos > intervalNanos * 3 / 4 ? 1 : 0) - overlapShare) / 64;
-    overlapping = overlapShare > (overlapping ? 0.35 : 0.5);
     lateShare = Math.min(lateShare + (madeLate(tookNanos) - lateShare) / 384, 2 * MOST_LATE_SHARE);
     erratic = lateShare > (erratic ? MOST_LATE_SHARE * 0.8 : MOST_LATE_SHARE);
     judgeDistance();
@@ -178,16 +172,11 @@ final class CommitPacer {
 
   /** Whether the beat is long. */
   boolean unhurried() {
-    return !erratic && gathering();
-  }
-
-  /** Whether a longer beat would gather more calls, for a store that keeps up. */
-  private boolean gathering() {
     // Few calls come during a very quick commit, however they are sent.
     double leastShare = Math.min(LEAST_EARLY_SHARE, meanCommitNanos / 4.0 / longIntervalNanos);
     // Only commits are measured, so what they showed says nothing of later callers who only read.
     boolean writing = site.loop().nanos() - committedAtNanos < 4 * longIntervalNanos;
-    return writing && !distant && !slow && meanEarlyOutputs > leastShare * meanOutputs;
+    return writing && !distant && !slow && !erratic && meanEarlyOutputs > leastShare * meanOutputs;
   }
 
   /**
@@ -246,9 +235,6 @@ final class CommitPacer {
     }
     if (unhurried()) {
       return longIntervalNanos;
-    }
-    if (overlapping && gathering()) {
-      return (intervalNanos + longIntervalNanos) / 2;
     }
     return slow ? intervalNanos * 3 / 2 : intervalNanos;
   }

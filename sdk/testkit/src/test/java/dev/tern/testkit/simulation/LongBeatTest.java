@@ -45,15 +45,6 @@ final class LongBeatTest {
   }
 
   @Test
-  void commitsThatWouldOutlastTheShortBeatFallBackToAMiddleOne() {
-    commitsUnderLoad(100);
-    scenario.west.store().slowDown(BEAT_MS / 2);
-    stallEvery = 15;
-    commitsUnderLoad(600);
-    assertThat(commitsUnderLoad(99)).isBetween(65, 67);
-  }
-
-  @Test
   void callersWhoWaitForTheirAnswersGetTheShortBeatBack() {
     commitsUnderLoad(100);
     for (int i = 0; i < 10; i++) {

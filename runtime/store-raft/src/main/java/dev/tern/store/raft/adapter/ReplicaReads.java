@@ -27,11 +27,8 @@ final class ReplicaReads {
   private static final int MAX_QUESTIONS = 1 << 17;
   private static final int MAX_IN_FLIGHT = 2048;
 
-  /** A burst is cut into so many messages, for as many reader threads, within these weights. */
-  private static final int PACKS = 3;
-
-  private static final int LEAST_PACK_WEIGHT = 8;
-  private static final int MOST_PACK_WEIGHT = 64;
+  /** Small enough that a burst spreads over a replica's reader threads. */
+  private static final int PACK_WEIGHT = 64;
 
   static final int READ_WEIGHT = 1;
 
@@ -119,8 +116,6 @@ final class ReplicaReads {
   }
 
   private void send(Deque<Asked> queue, @Nullable ReplicaLiveness to) {
-    int packWeight =
-        Math.clamp(Math.ceilDiv(queue.size(), PACKS), LEAST_PACK_WEIGHT, MOST_PACK_WEIGHT);
     while (!queue.isEmpty() && sent.size() < MAX_IN_FLIGHT) {
       if (to == null) {
         finder.search();
@@ -129,7 +124,7 @@ final class ReplicaReads {
       List<Question> pack = new ArrayList<>();
       long now = loop.millis();
       int weight = 0;
-      while (!queue.isEmpty() && weight < packWeight) {
+      while (!queue.isEmpty() && weight < PACK_WEIGHT) {
         Asked asked = queue.removeFirst();
         weight += asked.weight();
         pack.add(new Question(nextId, asked.body()));

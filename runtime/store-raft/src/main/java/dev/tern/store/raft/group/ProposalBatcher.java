@@ -58,11 +58,7 @@ final class ProposalBatcher {
   void request(boolean mayWait) {
     long gapLeftNanos = nextNanos - loop.nanos();
     if (++requests == 1) {
-      stragglers =
-          !stragglers
-              && (mayWait
-                  ? gapLeftNanos > -gapNanos / 2
-                  : gapLeftNanos > 0 && expected > 1 && underWay.getAsBoolean());
+      stragglers = mayWait && !stragglers && gapLeftNanos > -gapNanos / 2;
       // Of two beats, so that a host with nothing for one does not lower the count for the next.
       expected = stragglers ? 1 : Math.max(requestsThisBeat, requestsLastBeat);
       unhurried = true;
