@@ -5,7 +5,6 @@ import com.alipay.sofa.jraft.error.RaftError;
 import dev.tern.core.Check;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.RaftEnvelope.Kind;
-import dev.tern.store.raft.group.guard.GroupMembers;
 import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.group.guard.RejoinDecision;
 import dev.tern.store.raft.group.guard.RejoinGuard;
@@ -24,6 +23,7 @@ final class AdmittedReplica {
   /** The log may take one part in this many of the free disk, for the sake of a follower. */
   private static final int FREE_DISK_PARTS = 4;
 
+  private static final int MEASURE_DISK_EVERY_MS = 1000;
   private static final int LARGE_ENTRY_BYTES = 2 << 20;
 
   final RaftEngine engine;
@@ -49,6 +49,8 @@ final class AdmittedReplica {
   private final SnapshotSchedule schedule;
   private long snapshotNotBeforeMs = Long.MIN_VALUE;
   private boolean snapshotWanted;
+  private long measureDiskAtMs = Long.MIN_VALUE;
+  private long usableBytes;
   private int failedSnapshots;
   private String snapshotFailure = "";
 
@@ -86,7 +88,7 @@ final class AdmittedReplica {
         new ReadIndex(
             wire, engine::servingTerm, this::hasApplied, leadership::roster, this::announcedCommit);
     calls = new RaftRpcClient(wire, disk, patience, barriers, onFailure::accept);
-    proposals = new Proposals(wire.loop(), engine.node, elections::leader, calls.spare::settled);
+    proposals = new Proposals(wire.loop(), engine.node, elections::leader);
     beat =
         new ProposalBatcher(
             wire.loop(), wire.settings().batchGapUs() * 1000L, proposals::underWay, this::flush);
@@ -164,17 +166,9 @@ final class AdmittedReplica {
   }
 
   /** The barriers' round begins first, so that the appends belong to it. */
-  private void flush(boolean unhurried) {
+  private void flush() {
     barriers.flush();
-    if (proposals.hasUnsent()) {
-      calls.spare.roundBegins(unhurried && hasSpareFollower());
-    }
     proposals.flush();
-  }
-
-  private boolean hasSpareFollower() {
-    GroupMembers roster = leadership.roster();
-    return roster.members().size() == 3 && !roster.isChanging();
   }
 
   /**
@@ -295,7 +289,16 @@ final class AdmittedReplica {
                 && calls.laggards.need(last.position().index(), calls.following()))
             || (logBytes < last.bytes() / 2
                 && calls.laggards.need(last.position().index(), leadership.roster().everyone()));
-    return wanted && logBytes < DurableFolders.usableBytes(disk.snapshots) / FREE_DISK_PARTS;
+    return wanted && logBytes < usableBytes() / FREE_DISK_PARTS;
+  }
+
+  /** To measure it reads the table of mounts, which is too slow for every tick. */
+  private long usableBytes() {
+    if (wire.nowMs() >= measureDiskAtMs) {
+      measureDiskAtMs = wire.nowMs() + MEASURE_DISK_EVERY_MS;
+      usableBytes = DurableFolders.usableBytes(disk.snapshots);
+    }
+    return usableBytes;
   }
 
   /** Whether a leader has had this replica apply all that its log held when it became a voter. */
