@@ -89,8 +89,7 @@ public final class CopyPages {
 
     /** Takes a record, or returns false if it must stay in the header. */
     boolean put(long id, long expiresAtS, Output record) {
-      if (record.size() > MOST_RECORD_BYTES
-          || (shard.site().copyMemory().pages().exceeded() && find(id) == null)) {
+      if (record.size() > MOST_RECORD_BYTES || shard.site().copyMemory().pages().exceeded()) {
         return false;
       }
       if (pages == null) {
