@@ -32,10 +32,44 @@ Three nodes, 6,000 players, 1,200 calls a second, and one node killed. Both engi
 | the JDK's | 5,726 | 75.4% |
 | BoringSSL | 5,993 | 91.4% |
 
+Beginning at most one handshake a millisecond on each thread, together with other changes of that hour, brought those who stayed to 96.9%, in a run that was void too. **The aim of 99% was missed.**
+The kill passed rule 8 each time. A rolling restart within 36 s did not (88.8%), with JVMs starting on the same four cores. No run of these broke a rule of safety.
+
 With the JDK's engine the cluster had not even taken its first players in time, though a second bench was starting beside it. [BoringSSL had lost](security.md) between nodes, so only the HTTP port has it.
 
 Handshakes have a queue apart from the dials between nodes, in which the newest goes first. The generator at first took its own in order, and when four runs shared the cores, three never got their players in.
 We take it that each handshake was done just after its client had given up.
+
+## A call
+
+One node with 3,000 sockets over TLS and 12,000 calls a second took 98 µs a call, with the JDK's engine. **The aim of 40 was missed,** and the profile is flat.
+
+| | share |
+| --- | --- |
+| the system call that sends the answer, with its delivery over loopback | 22% |
+| TLS, both ways | 11% |
+| running the call on its host, a quarter of which is the workload's own work | 13% |
+| parsing and starting it | 8% |
+| turning its answer into a frame | 4% |
+| the collector and the compiler | 11% |
+
+An update of the hot lobby took 135 µs on three nodes, since it has two answers. A gateway's updates already travel as runs, and taking them at the copy was 3% of that.
+Verdicts now leave in the sockets' turns, as watched values do. That was not measured alone.
+
+## The long lobby
+
+**Whether memory and disk are level has not been shown.** 6,000 players sent 8,000 updates a second to a lobby of 1 MiB, and the run held for 8 minutes, 83 to 99% on time.
+
+| seconds | live heap of the three nodes, MB | their disks, MB |
+| --- | --- | --- |
+| 40 | 193, 167, 165 | 220, 218, 207 |
+| 165 | 210, 172, 168 | 250, 264, 280 |
+| 285 | 220, 175, 172 | 229, 240, 270 |
+| 410 | 226, 177, 173 | 228, 222, 230 |
+
+That is 3 million updates with no trend on disk, and a growth of the heap that was slowing. But records last 20 minutes. A second bench on the same cores then starved the run, and its generator never caught up.
+Meanwhile the first node's heap rose to 648 MB, mostly arrays of bytes. We did not find whose. But reading showed that a record which already had a page could grow past the pages' budget, and it no longer can.
+Players who give calls up in doubt take new streams, so overload multiplies accounts.
 
 ## A full node
 
