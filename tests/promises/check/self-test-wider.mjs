@@ -1,6 +1,6 @@
 // The self-test's records for the wider scenarios, each with the flaws that are planted in it.
 
-import { digestOf, fingerprint } from "./digest.mjs";
+import { digestOf, fingerprint, shorten } from "./digest.mjs";
 
 const set = Object.assign;
 const at = (start, region, fields) => ({ event: "call", node: `${region}-1`, region, start, end: start + 10, ...fields });
@@ -178,9 +178,17 @@ function promotionRecord() {
     tail: at(1800, "west", append(ledger, 2, confirmed(1, 2))),
     marked: at(1900, "west", append(vault, 3, { method: "appendSurviving", ...confirmed(3) })),
     abroad: at(1900, "east", append(board, 4, confirmed(4))),
-    destroyed: { event: "destroyed", region: "west", from: 2000, until: 2010 },
+    viewAbroad: at(1950, "east", { ...board, method: "entries", view: "confirmed", status: "confirmed", version: 1, shown: shorten([4], 1) }),
+    trade: at(1950, "east", { type: "Errand", key: "e", method: "trade", args: [7, "payer", "payee"], update: 7, status: "in_doubt" }),
+    unshipped: at(1980, "west", append(board, 8, { status: "tentative", version: 1, receipt: "r" })),
+    destroyed: { event: "destroyed", region: "west", nodes: ["west-1"], from: 2000, until: 2010 },
     loss: { event: "fault", kind: "loss", nodes: [], regions: ["west"], from: 2000, on: 2010, off: 9000, until: 9000 },
-    served: due(9000, 5, "R103", 1),
+    served: { ...due(9000, 5, "R103", 1), node: "west-at-east-1" },
+    atOldSite: at(9500, "west", append(ledger, 9, { status: "refused" })),
+    readAtOldSite: at(9500, "west", { ...ledger, method: "mark", status: "refused" }),
+    verdict: at(9600, "west", { event: "receipt", node: "west-at-east-1", ...board, update: 8, status: "rejected", lost: true }),
+    lastPayer: last({ type: "Ledger", key: "payer" }, [7]),
+    lastPayee: last({ type: "Ledger", key: "payee" }, [7]),
     lastLedger: last(ledger, [1, 5]),
     lastVault: last(vault, [3]),
     lastBoard: last(board, [4]),
@@ -195,8 +203,56 @@ const PROMOTION_FLAWS = [
   ["R101", "a marked update is lost", (r) => endsAs(r.lastVault, [])],
   ["R102", "an order that another region saw is taken back", (r) => endsAs(r.lastBoard, [])],
   ["R102", "a letter arrived that was never sent", (r) => endsAs(r.sender, [])],
+  ["R101", "an update from 0.6 s before is lost", (r) => set(r.tail, { start: 1390, end: 1400 })],
+  ["R101", "a repeat hides that an old update was lost", (r) => endsAs(r.lastLedger, [5, 1]) && set(r.served, confirmed(5))],
+  ["R101", "an update that began after the end is lost", (r) => set(r.tail, at(2100, "east"))],
+  ["R101", "an actor with a marked update cannot be read", (r) => set(r.lastVault, failed("refused"))],
+  ["R101", "no marked update was at stake", (r) => set(r.marked, failed("in_doubt"))],
+  ["R102", "a view that another region saw is taken back", (r) => set(r.viewAbroad, { version: 2, shown: shorten([4, 8], 2) })],
+  ["R102", "a verdict without a result is taken back abroad", (r) => set(r.unshipped, at(1980, "east", failed("confirmed")))],
+  ["R102", "a letter was sent and never arrived", (r) => endsAs(r.receiver, [])],
+  ["R102", "half a trade is lost", (r) => endsAs(r.lastPayer, [])],
+  ["R102", "a trade is doubled", (r) => [r.lastPayer, r.lastPayee].map((it) => endsAs(it, [7, 7]))],
+  ["R105", "the old site confirms an update", (r) => set(r.atOldSite, confirmed(1, 2, 9))],
+  ["R105", "the old site confirms a read", (r) => set(r.readAtOldSite, confirmed(1, 2))],
+  ["R106", "a refused update is applied", (r) => endsAs(r.lastLedger, [1, 5, 9])],
+  ["R106", "an update that was rejected as lost is applied", (r) => endsAs(r.lastBoard, [4, 8])],
+  ["R106", "a receipt gets no verdict", (r) => delete r.verdict],
+  ["R103", "the promoted region never confirms", (r) => set(r.served, failed("in_doubt"))],
   ["R103", "the promoted region confirms late", (r) => (r.served.end += 150)],
   ["R104", "a call waits for a lost standby", (r) => (r.spared.end += 150)],
 ];
 
-export const WIDER_RECORDS = [[promotionRecord, PROMOTION_FLAWS], [clientsRecord, CLIENT_FLAWS], [ordealsRecord, ORDEAL_FLAWS], [backupRecord, BACKUP_FLAWS], [lossRecord, LOSS_FLAWS], [dutiesRecord, DUTY_FLAWS]];
+function numberedRecord() {
+  const attempt = (start, answer) => at(start, "east", append(ledger, 1, { idempotencyKey: "tern#1.9f3c0a17b2d4e688.1.1", socket: 1, ...answer }));
+  return { first: attempt(100, confirmed(1)), repeat: attempt(200, confirmed(1)), lastLedger: last(ledger, [1]), finished };
+}
+
+const NUMBERED_FLAWS = [
+  ["R107", "a numbered key is applied twice", (r) => endsAs(r.lastLedger, [1, 1])],
+  ["R107", "its repeat is rejected, though it was applied", (r) => set(r.repeat, failed("rejected"))],
+];
+
+function feedRecord() {
+  const batch = (start, ...entries) => ({ event: "feed", start, end: start + 10, round: 1, caughtUp: true, changes: [{ key: "l", version: entries.length, digest: digestOf(entries) }] });
+  return {
+    first: at(100, "east", append(ledger, 1, confirmed(1))),
+    early: batch(200, 1),
+    second: at(300, "east", append(ledger, 2, confirmed(1, 2))),
+    late: batch(400, 1, 2),
+    again: { ...batch(500, 1, 2), caughtUp: false },
+    lastLedger: last(ledger, [1, 2]),
+    end: { event: "feed-end", caughtUp: true },
+    finished,
+  };
+}
+
+const FEED_FLAWS = [
+  ["R108", "the feed catches up without a change", (r) => r.late.changes.pop()],
+  ["R108", "a version falls within a round", (r) => (r.again.changes = r.early.changes)],
+  ["R108", "the feed gives a state that never was", (r) => r.early.changes[0].digest++],
+  ["R108", "an actor goes back, and no round begins", (r) => endsAs(r.lastLedger, [1]) && (r.loss = lossRecord().loss)],
+  ["R108", "the feed never catches up", (r) => (r.end.caughtUp = false)],
+];
+
+export const WIDER_RECORDS = [[feedRecord, FEED_FLAWS], [numberedRecord, NUMBERED_FLAWS], [promotionRecord, PROMOTION_FLAWS], [clientsRecord, CLIENT_FLAWS], [ordealsRecord, ORDEAL_FLAWS], [backupRecord, BACKUP_FLAWS], [lossRecord, LOSS_FLAWS], [dutiesRecord, DUTY_FLAWS]];

@@ -13,6 +13,7 @@ import { decided, keepDoing, range } from "./ordeals.mjs";
  * @property {import("../caller.mjs").Caller} caller
  * @property {import("../cluster.mjs").Cluster} cluster
  * @property {import("../faults.mjs").Faults} faults
+ * @property {import("../load.mjs").Load} load
  * @property {import("./ordeals.mjs").Ordeals} ordeals
  * @property {import("../recorder.mjs").Recorder} recorder
  * @property {import("../updates.mjs").Updates} updates
@@ -22,13 +23,13 @@ import { decided, keepDoing, range } from "./ordeals.mjs";
 const MINUTE_MS = 60_000;
 
 /**
- * Makes an update of each ledger, and retries it. `line` is broken unless it is confirmed in so many seconds.
- * @type {(stage: Stage, line: string, seconds: number, region: Region, keys: string[], options?: object) => Promise<unknown>}
+ * Makes an update of each ledger, or actor of another `type`, and retries it. `line` is broken unless it is confirmed in so many seconds.
+ * @type {(stage: Stage, line: string, seconds: number, region: Region, keys: string[], options?: { type?: string, move?: string }) => Promise<unknown>}
  */
-export function demand({ recorder, ordeals, updates }, line, seconds, region, keys, options = {}) {
+export function demand({ recorder, ordeals, updates }, line, seconds, region, keys, { type = "Ledger", ...options } = {}) {
   const due = { line, by: recorder.now() + seconds * 1000 };
   return Promise.all(keys.map((key) => {
-    const update = ordeals.update(region, "Ledger", key, "append", [], { ...options, keyed: true, due });
+    const update = ordeals.update(region, type, key, "append", [], { ...options, keyed: true, due });
     return until(seconds, async () => decided(await updates.attempt(update, region)));
   }));
 }

@@ -9,6 +9,6 @@ import { clients } from "./clients.mjs";
 import { abandoned, alone, five, replaced } from "./duties.mjs";
 import { away, detour, gone, zone } from "./pairs.mjs";
 import { players, runaway } from "./players.mjs";
-import { destroyed, spared } from "./standbys.mjs";
+import { destroyed, leased, outlived, spared } from "./standbys.mjs";
 
-export const WIDER_SCENARIOS = { clients, backup, lost, players, runaway, backlogs, large, abandoned, alone, replaced, five, zone, away, detour, gone, destroyed, spared };
+export const WIDER_SCENARIOS = { clients, backup, lost, players, runaway, backlogs, large, abandoned, alone, replaced, five, zone, away, detour, gone, destroyed, spared, outlived, leased };
