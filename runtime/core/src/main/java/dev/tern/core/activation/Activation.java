@@ -61,6 +61,7 @@ public abstract class Activation implements PendingWork.Chore {
   private int pins;
 
   private boolean enlisted;
+  private PendingWork.@Nullable Postponed postponed;
   private boolean usedLately;
   private long lingerUntilMs;
   private int lingeringBytes;
@@ -101,6 +102,9 @@ public abstract class Activation implements PendingWork.Chore {
    */
   protected abstract boolean unfinished();
 
+  /** Whether all that is unfinished is an everyday wait, which needs no visit unless it lasts. */
+  protected abstract boolean patient();
+
   /** Repeats whatever has gone unanswered for too long. */
   protected abstract void pursue(long nowMs);
 
@@ -123,6 +127,9 @@ public abstract class Activation implements PendingWork.Chore {
   /** The part of {@link #discard} that is due when it goes to rest too. */
   protected void leave() {
     site.lingering().take(-lingeringBytes);
+    if (postponed != null) {
+      postponed.cancel();
+    }
   }
 
   /** Runs a turn, once the actor is loaded. Turns run in the order submitted. */
@@ -169,6 +176,7 @@ public abstract class Activation implements PendingWork.Chore {
     if (shard.closed() || phase == Phase.RESTING) {
       return false;
     }
+    enlisted = true;
     shard.run(() -> visit(nowMs));
     return enlisted;
   }
@@ -353,7 +361,11 @@ public abstract class Activation implements PendingWork.Chore {
     pins--;
     reweigh();
     if (unfinished()) {
-      enlist();
+      if (enlisted || !patient()) {
+        enlist();
+      } else if (postponed == null) {
+        postponed = site.chores().addLater(this);
+      }
     } else if (pins == 0 && lingeringBytes == 0) {
       if (image.state().length + image.header().length > LARGE_BYTES
           && !site.lingering().exceeded()) {
@@ -369,7 +381,9 @@ public abstract class Activation implements PendingWork.Chore {
   private void enlist() {
     if (!enlisted) {
       enlisted = true;
-      site.chores().add(this);
+      if (postponed == null || postponed.cancel()) {
+        site.chores().add(this);
+      }
     }
   }
 

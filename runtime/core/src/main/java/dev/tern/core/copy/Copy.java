@@ -405,6 +405,16 @@ public final class Copy extends Activation {
   }
 
   @Override
+  protected boolean patient() {
+    return journal.isShort()
+        && view.needsNoVisit()
+        && !subscription.awaited()
+        && gate.isEmpty()
+        && anteroom.isEmpty()
+        && queues.isEmpty();
+  }
+
+  @Override
   protected void pursue(long nowMs) {
     pushed.pursue(nowMs);
     thaw();

@@ -30,6 +30,7 @@ final class Journal {
   private static final int MAX_RESIDENT_BYTES = 32 << 20;
   private static final int BATCH_BYTES = 64 << 10;
 
+  private static final int SHORT_UPDATES = 16;
   static final int REFILL_BYTES = 512 << 10;
 
   /** What stays in memory of a batch that has been spilled. */
@@ -124,6 +125,11 @@ final class Journal {
 
   boolean isEmpty() {
     return accepted == resolved;
+  }
+
+  /** Whether it is sent at once, and rebased on demand. */
+  boolean isShort() {
+    return accepted - resolved <= SHORT_UPDATES && totalBytes < BATCH_BYTES && !spilled();
   }
 
   /** Null if another update may be added; otherwise why not. */

@@ -309,6 +309,11 @@ final class TentativeView implements RebaseRunner.Listener {
     }
   }
 
+  /** Whether a short queue needs no {@link #pursue}. */
+  boolean needsNoVisit() {
+    return running == null && !setBack();
+  }
+
   private void rebaseOnDemand() {
     if (outdated && running == null && !setBack() && (view == null || shortQueue())) {
       begin().startAtOnce();

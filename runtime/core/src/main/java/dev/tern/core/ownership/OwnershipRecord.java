@@ -441,6 +441,11 @@ public final class OwnershipRecord extends Activation {
   }
 
   @Override
+  protected boolean patient() {
+    return sequencer() != null && !(affairs() instanceof ActorEffects it && it.unfinished());
+  }
+
+  @Override
   protected void leave() {
     super.leave();
     if (largeUpdates != null) {

@@ -2,7 +2,10 @@ package dev.tern.core.shard;
 
 import dev.tern.core.port.Loop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Unfinished business, visited in turn at a bounded rate. Only an actor with something undelivered
@@ -15,7 +18,27 @@ public final class PendingWork {
     boolean attend(long nowMs);
   }
 
+  /** A chore whose visits have yet to begin. */
+  public static final class Postponed {
+    private @Nullable Chore chore;
+
+    private Postponed(Chore chore) {
+      this.chore = chore;
+    }
+
+    /** Returns false if it is too late, so that the chore is being visited. */
+    public boolean cancel() {
+      boolean inTime = chore != null;
+      chore = null;
+      return inTime;
+    }
+  }
+
   private static final int PERIOD_MS = 25;
+
+  /** Longer than most round trips with their commit, and less than half the wait for a repeat. */
+  private static final int POSTPONED_MS = 300;
+
   private static final int VISITS_A_ROUND = 3000;
 
   /** A visit that sends or reads something weighs as much as this many that only look. */
@@ -28,6 +51,8 @@ public final class PendingWork {
   private final LongSupplier actions;
   private final ArrayDeque<Chore> waiting = new ArrayDeque<>();
   private final ArrayDeque<Runnable> slices = new ArrayDeque<>();
+  private List<Postponed> postponed = new ArrayList<>();
+  private List<Postponed> postponedEarlier = new ArrayList<>();
   private boolean scheduled;
   private boolean slicing;
 
@@ -42,6 +67,16 @@ public final class PendingWork {
     schedule();
   }
 
+  /** Adds a chore in 300 to 600 ms. One that is cancelled before then costs no visit. */
+  public Postponed addLater(Chore chore) {
+    if (postponed.isEmpty() && postponedEarlier.isEmpty()) {
+      loop.scheduleMs(POSTPONED_MS, this::addPostponed);
+    }
+    Postponed added = new Postponed(chore);
+    postponed.add(added);
+    return added;
+  }
+
   /**
    * Runs a short piece of some long work in a later turn. However many actors have such work, they
    * take turns, and the network is read in between.
@@ -53,6 +88,20 @@ public final class PendingWork {
 
   public int size() {
     return waiting.size();
+  }
+
+  private void addPostponed() {
+    List<Postponed> due = postponedEarlier;
+    postponedEarlier = postponed;
+    postponed = new ArrayList<>(postponedEarlier.size());
+    for (Postponed each : due) {
+      if (each.chore instanceof Chore chore && each.cancel()) {
+        add(chore);
+      }
+    }
+    if (!postponedEarlier.isEmpty()) {
+      loop.scheduleMs(POSTPONED_MS, this::addPostponed);
+    }
   }
 
   private void schedule() {
