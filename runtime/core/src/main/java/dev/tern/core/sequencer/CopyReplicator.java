@@ -388,7 +388,7 @@ public final class CopyReplicator {
 
   private void take(CopyProgress follower, long position) {
     while (!follower.untaken.isEmpty() && follower.untaken.element().last() <= position) {
-      shard.delete(key(follower.takeFirst()));
+      shard.deleteLater(key(follower.takeFirst()));
     }
   }
 
@@ -400,7 +400,7 @@ public final class CopyReplicator {
   private void unmarkIfDone() {
     if (marked && !anyBehind()) {
       marked = false;
-      shard.delete(StoreKeys.outbox(StoreKeys.Role.HOME, id));
+      shard.deleteLater(StoreKeys.outbox(StoreKeys.Role.HOME, id));
     }
   }
 

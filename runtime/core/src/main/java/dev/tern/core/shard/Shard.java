@@ -51,6 +51,7 @@ public final class Shard {
   private final List<Runnable> beforeCommit = new ArrayList<>();
   private Output writes = new Output();
   private boolean touched;
+  private PendingWork.@Nullable Postponed lateCommit;
   private long joinedCheck = -1;
   private long sealedSequence;
   private boolean sealedWrites;
@@ -257,6 +258,20 @@ public final class Shard {
 
   public void delete(byte[] key) {
     write(Commit.Operation.DELETE, key, key, 0);
+  }
+
+  /** Adds a deletion that nothing waits for. For a while it asks for no commit of its own. */
+  public void deleteLater(byte[] key) {
+    Commit.addWrite(writes, Commit.Operation.DELETE, key, key, 0);
+    if (lateCommit == null && !touched) {
+      lateCommit =
+          site.chores()
+              .addLater(
+                  _ -> {
+                    run(this::touch);
+                    return false;
+                  });
+    }
   }
 
   /** Adds a write to the open batch. */
@@ -488,6 +503,10 @@ public final class Shard {
   void touch() {
     if (!touched) {
       touched = true;
+      if (lateCommit != null) {
+        lateCommit.cancel();
+        lateCommit = null;
+      }
       lane.touch(this);
     }
   }
