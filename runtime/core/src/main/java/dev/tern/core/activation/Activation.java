@@ -51,7 +51,8 @@ public abstract class Activation implements PendingWork.Chore {
   private boolean imageChanged;
 
   /**
-   * Whether this is the turn for which it was woken, so that its resting bytes are in the cache.
+   * Whether it has not been saved since it was woken, so that its resting bytes may be in the
+   * cache.
    */
   private boolean justWoken;
 
@@ -143,7 +144,6 @@ public abstract class Activation implements PendingWork.Chore {
       usedLately = true;
       pins++;
       turn.run();
-      justWoken = false;
       unpin();
       return;
     }
@@ -215,6 +215,7 @@ public abstract class Activation implements PendingWork.Chore {
     if (justWoken) {
       among.overwrite(this, image);
       imageChanged = false;
+      justWoken = false;
     }
     // Only what is confirmed may rest, because what rests may be evicted and read again.
     pins++;
