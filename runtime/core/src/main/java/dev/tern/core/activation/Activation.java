@@ -1,7 +1,6 @@
 package dev.tern.core.activation;
 
 import dev.tern.api.spi.ActorType;
-import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.shard.CallAttempt;
@@ -12,7 +11,6 @@ import dev.tern.core.shard.PendingWork;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.state.StoredState;
-import dev.tern.core.store.Commit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -198,20 +196,8 @@ public abstract class Activation implements PendingWork.Chore {
   protected final void save(byte[] header, byte[] state, byte @Nullable [] change) {
     Check.that(
         phase == Phase.READY, "an actor was saved before it was loaded, or after it went to rest");
-    Output value = site.scratch().truncate(0);
-    image = (shard.tapped() ? StoredState.ABSENT : image).next(header, state, change, value);
+    image = among.write(id, image, header, state, change);
     imageChanged = true;
-    boolean whole = image.tailLength() == 0;
-    site.stats().add(whole ? HostStats.Event.SNAPSHOT_WRITTEN : HostStats.Event.DELTA_WRITTEN);
-    byte[] key = StoreKeys.image(among.role(), id);
-    if (whole && shard.staged().holds(state)) {
-      // A snapshot ends in its state.
-      shard.write(Commit.Operation.PUT_STAGED, key, value.array(), value.size() - state.length);
-      site.stats().add(HostStats.Event.SNAPSHOT_STAGED);
-    } else {
-      shard.write(
-          whole ? Commit.Operation.PUT : Commit.Operation.APPEND, key, value.array(), value.size());
-    }
     if (justWoken) {
       among.overwrite(this, image);
       imageChanged = false;
@@ -272,6 +258,14 @@ public abstract class Activation implements PendingWork.Chore {
     justWoken = true;
     phase = Phase.READY;
     restore(resting);
+  }
+
+  /** Wakes from an image that the store may have left behind, so that no delta may build on it. */
+  final void wakeBehindStore(StoredState before, Runnable firstTurn) {
+    wake(before.withFullTail());
+    imageChanged = true;
+    shard.afterCommit(pinned(() -> {}));
+    submit(firstTurn);
   }
 
   final void resumeLater() {

@@ -1,12 +1,15 @@
 package dev.tern.core.activation;
 
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.PendingWork;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.state.StoredState;
+import dev.tern.core.store.Commit;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,12 +26,19 @@ public final class Activations<A extends Activation> {
     A create(Activations<?> among, ActorType<?> type, ActorId actor);
   }
 
+  private static final int MOST_RESTING_SAVES = 16;
+
   private final Shard shard;
   private final StoreKeys.Role role;
   private final Factory<A> factory;
   private final ActivationTable<A> active = new ActivationTable<>();
   private final Map<ActorId, DormantCopy> dormant = new HashMap<>();
   private final IdleActorIndex resting;
+
+  /** The newest that is unconfirmed. Its actor's entry in the table is not read meanwhile. */
+  private @Nullable RestingSave<A> saving;
+
+  private int savingCount;
 
   public Activations(Shard shard, StoreKeys.Role role, Factory<A> factory) {
     this.shard = shard;
@@ -46,11 +56,44 @@ public final class Activations<A extends Activation> {
       if (!dormant.isEmpty() && dormant.remove(actor) instanceof DormantCopy it) {
         it.end();
         activation.resumeLater();
+      } else if (saveOf(actor) instanceof RestingSave<A> save && end(save)) {
+        A woken = activation;
+        activation.wakeBehindStore(save.before, () -> save.repeatAt(woken));
       } else if (resting.get(actor, shard.clockS()) instanceof StoredState image) {
         activation.wake(image);
       }
     }
     return activation;
+  }
+
+  /** The image of a small actor at rest, if {@link #saveAtRest} may follow in this turn. */
+  public @Nullable StoredState imageToSaveAtRest(ActorId actor) {
+    return savingCount < MOST_RESTING_SAVES
+            && saveOf(actor) == null
+            && !active.containsKey(actor)
+            && !dormant.containsKey(actor)
+            && resting.get(actor, shard.clockS()) instanceof StoredState it
+            && it.header().length + it.state().length <= Activation.LARGE_BYTES
+        ? it
+        : null;
+  }
+
+  /** As {@link Activation#save}, with no activation. One is made if the store takes long. */
+  public void saveAtRest(
+      RestingSave<A> save, byte[] header, byte[] state, byte @Nullable [] change) {
+    resting.put(save.actor, write(save.actor, save.before, header, state, change), shard.clockS());
+    save.older = saving;
+    saving = save;
+    savingCount++;
+    PendingWork.Postponed overdue = shard.site().chores().addLater(_ -> wakeIfSaving(save));
+    shard.afterCommit(
+        () -> {
+          overdue.cancel();
+          if (end(save)) {
+            shard.changed(save.actor);
+            save.confirmed();
+          }
+        });
   }
 
   /**
@@ -79,7 +122,7 @@ public final class Activations<A extends Activation> {
   public boolean inMemory(ActorId actor) {
     return active.get(actor) instanceof Activation it
         ? it.loaded() || shard.storeTrouble() == null
-        : resting.contains(actor) && !dormant.containsKey(actor);
+        : (resting.contains(actor) && !dormant.containsKey(actor)) || saveOf(actor) != null;
   }
 
   /** The same, leaving out one that is being read. */
@@ -165,6 +208,29 @@ public final class Activations<A extends Activation> {
     return shard;
   }
 
+  /** Adds an actor's next image to the open batch, and returns it. */
+  StoredState write(
+      ActorId actor, StoredState before, byte[] header, byte[] state, byte @Nullable [] change) {
+    Output value = shard.site().scratch().truncate(0);
+    StoredState image =
+        (shard.tapped() ? StoredState.ABSENT : before).next(header, state, change, value);
+    boolean whole = image.tailLength() == 0;
+    shard
+        .site()
+        .stats()
+        .add(whole ? HostStats.Event.SNAPSHOT_WRITTEN : HostStats.Event.DELTA_WRITTEN);
+    byte[] key = StoreKeys.image(role, actor);
+    if (whole && shard.staged().holds(state)) {
+      // A snapshot ends in its state.
+      shard.write(Commit.Operation.PUT_STAGED, key, value.array(), value.size() - state.length);
+      shard.site().stats().add(HostStats.Event.SNAPSHOT_STAGED);
+    } else {
+      shard.write(
+          whole ? Commit.Operation.PUT : Commit.Operation.APPEND, key, value.array(), value.size());
+    }
+    return image;
+  }
+
   StoreKeys.Role role() {
     return role;
   }
@@ -198,5 +264,38 @@ public final class Activations<A extends Activation> {
   /** An actor's entry in the table is not read for as long as it has an activation. */
   void overwrite(Activation activation, StoredState image) {
     resting.put(activation.id, image, shard.clockS());
+  }
+
+  private @Nullable RestingSave<A> saveOf(ActorId actor) {
+    RestingSave<A> save = saving;
+    while (save != null && !save.actor.equals(actor)) {
+      save = save.older;
+    }
+    return save;
+  }
+
+  /** Returns false if it has ended already. */
+  private boolean end(RestingSave<A> save) {
+    RestingSave<A> newer = null;
+    for (RestingSave<A> each = saving; each != null; newer = each, each = each.older) {
+      if (each == save) {
+        if (newer == null) {
+          saving = save.older;
+        } else {
+          newer.older = save.older;
+        }
+        savingCount--;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A chore that is done at its first visit. */
+  private boolean wakeIfSaving(RestingSave<A> save) {
+    if (saveOf(save.actor) == save) {
+      shard.run(() -> activate(save.type, save.actor));
+    }
+    return false;
   }
 }

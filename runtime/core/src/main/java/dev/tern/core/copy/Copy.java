@@ -21,6 +21,7 @@ import dev.tern.core.port.Peer;
 import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.Shard;
 import dev.tern.core.sight.ActorInspection;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
@@ -294,10 +295,20 @@ public final class Copy extends Activation {
       case Results it -> results.store(it, pushed.decided(), journal.closedThrough());
       case Received it -> journal.take(it);
       case Push it -> {
-        pushes.take(it, shard.clockS() - usedAtS > FOLLOWS_FOR_S);
+        pushes.take(it, isUnused(shard, usedAtS));
         thaw();
       }
     }
+  }
+
+  /** See {@link IdleCopyPush}. */
+  void receiveAgain(Push push, long arrivedMs) {
+    receive(push);
+    pushed.waitingSince(arrivedMs);
+  }
+
+  static boolean isUnused(Shard shard, long usedAtS) {
+    return shard.clockS() - usedAtS > FOLLOWS_FOR_S;
   }
 
   /**
@@ -305,7 +316,7 @@ public final class Copy extends Activation {
    * all of it. Nothing of it is shown or told until that batch is confirmed.
    */
   public boolean takeAtOnce(Push push) {
-    return shard.clockS() - usedAtS <= FOLLOWS_FOR_S
+    return !isUnused(shard, usedAtS)
         && image().header().length <= LARGE_BYTES
         && pushes.takeAtOnce(push);
   }

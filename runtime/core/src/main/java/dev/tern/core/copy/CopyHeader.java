@@ -67,6 +67,22 @@ record CopyHeader(
         ofMarks);
   }
 
+  /** A stored header, for a later state that contains no more of the region's updates. */
+  static byte[] advance(byte[] stored, long version, long currentAtWallS, Output scratch) {
+    Input in = new Input(stored);
+    in.readVarLong();
+    scratch.truncate(0).writeVarLong(version);
+    scratch
+        .writeVarLong(in.readVarLong())
+        .writeVarLong(in.readVarLong())
+        .writeVarLong(in.readVarLong());
+    in.readVarLong();
+    return scratch
+        .writeVarLong(currentAtWallS)
+        .writeRaw(stored, in.position(), in.remaining())
+        .toBytes();
+  }
+
   byte[] toBytes(Output scratch) {
     scratch
         .truncate(0)

@@ -228,6 +228,13 @@ final class PushedState {
     }
   }
 
+  /** Says that what has just been taken came earlier. */
+  void waitingSince(long arrivedMs) {
+    if (unsavedSinceMs != NOTHING_WAITS) {
+      unsavedSinceMs = Math.min(unsavedSinceMs, arrivedMs);
+    }
+  }
+
   /** Shows what the store has been too slow to save. */
   void pursue(long nowMs) {
     if (!allShown() && nowMs - SHOWN_WITHIN_MS > Math.min(unsavedSinceMs, savingSinceMs)) {

@@ -94,6 +94,10 @@ final class Subscription {
     missedPush = loadedLate ? shard.nextTicket() : shard.lapses().lastDroppedPush();
   }
 
+  long activatedAtMs() {
+    return activatedAtMs;
+  }
+
   long number() {
     return number;
   }

@@ -14,6 +14,7 @@ import dev.tern.core.caller.Caller;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.copy.Copy;
 import dev.tern.core.copy.CopyPages;
+import dev.tern.core.copy.IdleCopyPush;
 import dev.tern.core.copy.InheritedReceiptTransfer;
 import dev.tern.core.copy.InheritedReceipts;
 import dev.tern.core.copy.KeyHorizon;
@@ -375,7 +376,7 @@ final class OpenShard {
     if (message instanceof ShardMessage.ToCopy news) {
       if (copies.staysDormant(news.actor(), from)) {
         shard.lapses().dropPush();
-      } else if (!shard.batchFull()) {
+      } else if (!shard.batchFull() && !savesAtRest(news)) {
         visitCopy(news.actor(), copy -> copy.receive(news));
       }
       return;
@@ -384,6 +385,12 @@ final class OpenShard {
       visitCopy(moved.actor(), copy -> copy.learn(moved.location()));
     }
     ownership.receive(from, message);
+  }
+
+  private boolean savesAtRest(ShardMessage.ToCopy news) {
+    return news instanceof ShardMessage.Push push
+        && catalog.type(push.actor().type()) instanceof ActorType<?> type
+        && IdleCopyPush.take(copies, type, push);
   }
 
   void followOwners() {
