@@ -66,16 +66,20 @@ public final class Activations<A extends Activation> {
     return activation;
   }
 
-  /** The image of a small actor at rest, if {@link #saveAtRest} may follow in this turn. */
-  public @Nullable StoredState imageToSaveAtRest(ActorId actor) {
-    return savingCount < MOST_RESTING_SAVES
-            && saveOf(actor) == null
+  /** Null unless the actor is small, and at rest with all of it confirmed. */
+  public @Nullable StoredState smallImageAtRest(ActorId actor) {
+    return saveOf(actor) == null
             && !active.containsKey(actor)
             && !dormant.containsKey(actor)
             && resting.get(actor, shard.clockS()) instanceof StoredState it
             && it.header().length + it.state().length <= Activation.LARGE_BYTES
         ? it
         : null;
+  }
+
+  /** The same, if {@link #saveAtRest} may follow in this turn. */
+  public @Nullable StoredState imageToSaveAtRest(ActorId actor) {
+    return savingCount < MOST_RESTING_SAVES ? smallImageAtRest(actor) : null;
   }
 
   /** As {@link Activation#save}, with no activation. One is made if the store takes long. */

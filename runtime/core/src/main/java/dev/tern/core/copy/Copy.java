@@ -113,7 +113,8 @@ public final class Copy extends Activation {
             receipts,
             saves,
             queues,
-            readings);
+            readings,
+            new CopyRuns(shard, id));
     results = new StoredResults(shard, this);
     pushed =
         new PushedState(
@@ -195,7 +196,7 @@ public final class Copy extends Activation {
   private void call(CallAttempt attempt) {
     footprint.called();
     usedAtS = shard.clockS();
-    if (usedAtS - savedUsedAtS > FOLLOWS_FOR_S / 2 && subscription.current()) {
+    if (useMustBeSaved(usedAtS, savedUsedAtS) && subscription.current()) {
       saves.soon();
     }
     subscription.begin(prefix.version());
@@ -305,6 +306,10 @@ public final class Copy extends Activation {
   void receiveAgain(Push push, long arrivedMs) {
     receive(push);
     pushed.waitingSince(arrivedMs);
+  }
+
+  static boolean useMustBeSaved(long nowS, long savedUsedAtS) {
+    return nowS - savedUsedAtS > FOLLOWS_FOR_S / 2;
   }
 
   static boolean isUnused(Shard shard, long usedAtS) {

@@ -3,7 +3,6 @@ package dev.tern.core.copy;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
-import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.StreamPosition;
@@ -33,7 +32,8 @@ record CopyCallHandler(
     Receipts receipts,
     CopyCheckpointer saves,
     StreamQueues queues,
-    RunReadings readings) {
+    RunReadings readings,
+    CopyRuns runs) {
 
   private static final Answer TOO_MANY_STREAMS =
       new Answer.Refused(
@@ -187,31 +187,14 @@ record CopyCallHandler(
   }
 
   private Answer query(CallAttempt attempt) {
-    if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
-      return banned;
+    if (runs.objectionToQuery(attempt) instanceof Answer objection) {
+      return objection;
     }
-    CallMessage.Call call = attempt.call();
-    boolean tentative = call.view() == View.TENTATIVE && !journal.isEmpty();
-    if (paused()) {
-      return StopCause.REFUSAL;
-    }
+    boolean tentative = attempt.call().view() == View.TENTATIVE && !journal.isEmpty();
     LiveState source = tentative ? view.current() : prefix.live();
-    if (source == null) {
-      return view.absence();
-    }
-    Answer answer = source.unreadable();
-    if (answer == null) {
-      answer = source.query(call.method(), call.arguments(), shard.site().regionClock().nowMs());
-    }
-    if (pauseIfStopped(source, attempt)) {
-      return StopCause.REFUSAL;
-    }
-    return switch (answer) {
-      case Answer.Confirmed it -> shown(it.result(), tentative);
-      case Answer.Rejected it when source.stop() == null ->
-          new Answer.Rejected(it.reason(), false, AnswerCodec.basisOf(shown(null, tentative)));
-      default -> answer;
-    };
+    return source == null
+        ? view.absence()
+        : runs.query(attempt, source, result -> shown(result, tentative));
   }
 
   private Answer shown(byte @Nullable [] result, boolean tentative) {
@@ -295,7 +278,7 @@ record CopyCallHandler(
     if (readings.lackOfRoom() instanceof Answer refusal) {
       return refusal;
     }
-    if (paused()) {
+    if (runs.paused()) {
       return StopCause.REFUSAL;
     }
     LiveState state = view.current();
@@ -308,7 +291,7 @@ record CopyCallHandler(
     Answer outcome = state.unreadable();
     outcome = outcome != null ? outcome : state.refusalOfArguments(update);
     outcome = outcome != null ? outcome : view.apply(update);
-    pauseIfStopped(state, attempt);
+    runs.pauseIfStopped(state, attempt);
     if (refusalIfStopped(state) instanceof Answer refusal) {
       return refusal;
     }
@@ -411,24 +394,6 @@ record CopyCallHandler(
     return state.stop() instanceof StopCause stop && stop.during() == StopCause.During.METHOD
         ? new Answer.Refused(Answer.Cause.OVERLOADED, stop.verdict().reason())
         : null;
-  }
-
-  boolean paused() {
-    return shard.stoppedRuns().pauseMs(copy.id(), true) > 0;
-  }
-
-  /** Returns whether the call was stopped and is excused. No stop here decides an update. */
-  boolean pauseIfStopped(LiveState state, @Nullable CallAttempt attempt) {
-    if (state.stop() instanceof StopCause stop) {
-      shard.stoppedRuns().pause(copy.id(), true, stop.during() == StopCause.During.METHOD);
-      if (attempt != null && stop.during() == StopCause.During.METHOD) {
-        if (shard.site().quarantine().excuses(stop.error(), attempt.caller())) {
-          return true;
-        }
-        shard.site().quarantine().stopped(attempt);
-      }
-    }
-    return false;
   }
 
   private Answer.Tentative tentative(

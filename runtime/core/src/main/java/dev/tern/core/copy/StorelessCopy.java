@@ -279,7 +279,7 @@ public final class StorelessCopy {
     if (answer == null) {
       answer = source.query(call.method(), call.arguments(), shard.site().regionClock().nowMs());
     }
-    if (teller.pauseIfStopped(source, attempt)) {
+    if (teller.runs().pauseIfStopped(source, attempt)) {
       return StopCause.REFUSAL;
     }
     return switch (answer) {
@@ -319,7 +319,7 @@ public final class StorelessCopy {
     Answer outcome = state.unreadable();
     outcome = outcome != null ? outcome : state.refusalOfArguments(update);
     outcome = outcome != null ? outcome : view().apply(update);
-    teller.pauseIfStopped(state, attempt);
+    teller.runs().pauseIfStopped(state, attempt);
     return switch (CopyCallHandler.refusalIfStopped(state) instanceof Answer it ? it : outcome) {
       case Answer.Confirmed it -> accept(attempt, update, it.result(), null);
       case Answer.Rejected it -> accept(attempt, update, null, it.reason());
@@ -370,7 +370,7 @@ public final class StorelessCopy {
   private @Nullable Answer objection(CallAttempt attempt) {
     return shard.site().quarantine().objection(attempt) instanceof Answer banned
         ? banned
-        : teller.paused() ? StopCause.REFUSAL : null;
+        : teller.runs().paused() ? StopCause.REFUSAL : null;
   }
 
   private Answer.Tentative tentative(

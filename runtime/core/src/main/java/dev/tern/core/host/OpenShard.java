@@ -15,6 +15,7 @@ import dev.tern.core.cluster.Cluster;
 import dev.tern.core.copy.Copy;
 import dev.tern.core.copy.CopyPages;
 import dev.tern.core.copy.IdleCopyPush;
+import dev.tern.core.copy.IdleCopyQuery;
 import dev.tern.core.copy.InheritedReceiptTransfer;
 import dev.tern.core.copy.InheritedReceipts;
 import dev.tern.core.copy.KeyHorizon;
@@ -201,9 +202,10 @@ final class OpenShard {
         && (copies.isDormant(call.actor()) || !StorelessCopy.fitsIn(shard))) {
       attempt.answer(trouble);
     } else if (earlierKeys.admits(attempt)) {
-      copies
-          .activate(Objects.requireNonNull(catalog.type(call.actor().type())), call.actor())
-          .enter(attempt);
+      ActorType<?> hosted = Objects.requireNonNull(catalog.type(call.actor().type()));
+      if (!IdleCopyQuery.answer(copies, hosted, attempt)) {
+        copies.activate(hosted, call.actor()).enter(attempt);
+      }
     }
   }
 
