@@ -19,17 +19,25 @@ public final class IdleCopyPush extends RestingSave<Copy> {
   private final Shard shard;
   private final Push push;
   private final Subscription subscription;
+  private final boolean watched;
 
   private IdleCopyPush(
-      Shard shard, ActorType<?> type, StoredState before, Push push, Subscription subscription) {
+      Shard shard,
+      ActorType<?> type,
+      StoredState before,
+      Push push,
+      Subscription subscription,
+      boolean watched) {
     super(type, push.actor(), before);
     this.shard = shard;
     this.push = push;
     this.subscription = subscription;
+    this.watched = watched;
   }
 
   /** Returns false, having changed nothing, if the copy must be woken for this push. */
-  public static boolean take(Activations<Copy> copies, ActorType<?> type, Push push) {
+  public static boolean take(
+      Activations<Copy> copies, ActorType<?> type, Push push, boolean watched) {
     Shard shard = copies.shard();
     ActorId id = push.actor();
     if (push.heavy()
@@ -53,7 +61,7 @@ public final class IdleCopyPush extends RestingSave<Copy> {
       return false;
     }
     copies.saveAtRest(
-        new IdleCopyPush(shard, type, image, push, subscription),
+        new IdleCopyPush(shard, type, image, push, subscription, watched),
         CopyHeader.advance(
             image.header(), push.version(), subscription.currentAtWallS(), shard.site().scratch()),
         prefix.state(),
@@ -66,7 +74,8 @@ public final class IdleCopyPush extends RestingSave<Copy> {
   @Override
   protected void confirmed() {
     subscription.send(
-        new Cached(push.actor(), push.subscription(), push.version(), push.position(), true));
+        new Cached(
+            push.actor(), push.subscription(), push.version(), push.position(), true, !watched));
   }
 
   @Override

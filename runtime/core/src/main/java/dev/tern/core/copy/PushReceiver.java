@@ -141,7 +141,8 @@ final class PushReceiver {
   void acknowledge() {
     if (owedAck != 0) {
       Cached ack =
-          new Cached(id, owedAck, prefix.version(), pushed.decided(), subscription.number() != 0);
+          new Cached(
+              id, owedAck, prefix.version(), pushed.decided(), subscription.number() != 0, false);
       owedAck = 0;
       shard.afterCommit(() -> subscription.send(ack));
     }

@@ -392,7 +392,7 @@ final class OpenShard {
   private boolean savesAtRest(ShardMessage.ToCopy news) {
     return news instanceof ShardMessage.Push push
         && catalog.type(push.actor().type()) instanceof ActorType<?> type
-        && IdleCopyPush.take(copies, type, push);
+        && IdleCopyPush.take(copies, type, push, topics != null && topics.watches(push.actor()));
   }
 
   void followOwners() {

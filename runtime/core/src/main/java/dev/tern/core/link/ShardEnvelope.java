@@ -129,7 +129,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
       case Submit it -> begin(10, it, out).writeVarLong(it.subscription()).writeBytes(it.batch());
       case Cached it -> {
         begin(11, it, out).writeVarLong(it.subscription()).writeVarLong(it.version());
-        out.writeVarLong(it.position()).writeBoolean(it.following());
+        out.writeVarLong(it.position()).writeBoolean(it.following()).writeBoolean(it.idle());
       }
       case Push it -> {
         it.sequencer().write(begin(12, it, out));
@@ -213,6 +213,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readVarLong(),
               in.readVarLong(),
               in.readVarLong(),
+              in.readBoolean(),
               in.readBoolean());
       case 12 ->
           new Push(

@@ -154,8 +154,15 @@ public sealed interface ShardMessage {
    * Says what a copy has durably taken: a version, and its region's verdicts up to a position.
    *
    * @param following false to end the subscription
+   * @param idle whether the copy is at rest and unwatched, so that one push at a time will do
    */
-  record Cached(ActorId actor, long subscription, long version, long position, boolean following)
+  record Cached(
+      ActorId actor,
+      long subscription,
+      long version,
+      long position,
+      boolean following,
+      boolean idle)
       implements ToSequencer {}
 
   /**

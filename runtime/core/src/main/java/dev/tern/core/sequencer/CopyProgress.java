@@ -30,6 +30,8 @@ final class CopyProgress {
 
   private static final int MAX_UNSAVED_RUNS = 8192;
 
+  private static final int NEWS_HELD_MS = 300;
+
   final int region;
 
   /** The position of the region's last update in the saved state. */
@@ -88,6 +90,12 @@ final class CopyProgress {
   /** Whether the last push was heavy, so that its acknowledgement may be slow to come. */
   boolean heavy;
 
+  /** Whether its last acknowledgement said that it is idle. */
+  boolean idle;
+
+  /** When news that waits for an idle copy's acknowledgement leaves all the same. */
+  long heldUntilMs = Long.MAX_VALUE;
+
   /** The answer to its last glance, if that waits for the header to be saved. */
   @Nullable Runnable afterSave;
 
@@ -145,6 +153,15 @@ final class CopyProgress {
     retry.restart(nowMs + (heavy ? HEAVY_PATIENCE_MS : 0));
   }
 
+  /** Whether news with no verdicts waits, to go with whatever else comes in this round trip. */
+  boolean holdsNews() {
+    return idle && !catchingUp && cachedVersion < baseVersion;
+  }
+
+  void holdNewsFrom(long nowMs) {
+    heldUntilMs = Math.min(heldUntilMs, nowMs + NEWS_HELD_MS);
+  }
+
   /** Notes a push that is about to leave. */
   void pushing(long version, boolean heavyPush) {
     if (heavyPush && (catchingUp || !heavy)) {
@@ -153,6 +170,7 @@ final class CopyProgress {
     heavy = heavyPush;
     baseVersion = version;
     catchingUp = false;
+    heldUntilMs = Long.MAX_VALUE;
   }
 
   boolean saveIsDue() {

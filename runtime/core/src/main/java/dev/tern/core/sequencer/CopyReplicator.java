@@ -123,6 +123,9 @@ public final class CopyReplicator {
         follower.baseVersion = follower.cachedVersion;
         follower.catchingUp = true;
         pace.request();
+      } else if (nowMs >= follower.heldUntilMs) {
+        follower.idle = false;
+        releaseNews(follower);
       }
     }
     unmarkIfDone();
@@ -233,6 +236,10 @@ public final class CopyReplicator {
       follower.cachedVersion = Math.max(follower.cachedVersion, message.version());
       follower.awaitFrom(shard.site().loop().millis());
     }
+    follower.idle = message.idle();
+    if (follower.heldUntilMs != Long.MAX_VALUE && !follower.holdsNews()) {
+      releaseNews(follower);
+    }
     if (!message.following()
         && follower.following
         && message.subscription() == follower.subscription) {
@@ -292,7 +299,11 @@ public final class CopyReplicator {
 
   /** Whether the last push to any copy that still follows was heavy. */
   boolean lastPushHeavy() {
-    return followers.stream().anyMatch(follower -> follower.heavy && follower.following);
+    boolean heavy = false;
+    for (CopyProgress follower : followers) {
+      heavy |= follower.heavy && follower.following;
+    }
+    return heavy;
   }
 
   private void push(CopyProgress follower, int checksum) {
@@ -306,6 +317,11 @@ public final class CopyReplicator {
     }
     if (!shard.reaches(follower.region)) {
       follower.catchingUp = true;
+      return;
+    }
+    if (fresh.isEmpty() && follower.holdsNews()) {
+      shard.site().stats().add(HostStats.Event.PUSH_HELD);
+      follower.holdNewsFrom(shard.site().loop().millis());
       return;
     }
     Collection<VerdictPage> pages = follower.catchingUp ? follower.untaken : fresh;
@@ -355,6 +371,11 @@ public final class CopyReplicator {
     } else {
       send(follower, push, lastBytes + stepBytes);
     }
+  }
+
+  private void releaseNews(CopyProgress follower) {
+    follower.heldUntilMs = Long.MAX_VALUE;
+    pace.request();
   }
 
   /** Whether it is this region's copy, and has taken all but the save that has just been made. */

@@ -112,6 +112,7 @@ public final class HostStats {
     PUSH_TAKEN_AT_ONCE,
     PUSH_SAVED_AT_REST,
     PUSH_TAKEN_AGAIN,
+    PUSH_HELD,
     COPY_READ_AT_REST,
     UPDATE_LOST,
     UPDATE_OVERTAKEN,

@@ -75,6 +75,10 @@ public final class StandingQueries {
     shard.onChange(this::changed);
   }
 
+  public boolean watches(ActorId actor) {
+    return byActor.containsKey(actor);
+  }
+
   /** Sends at most one change to the watcher, now or when there is one. */
   public void await(Await await, Consumer<Change> watcher) {
     await(await, true, watcher);
