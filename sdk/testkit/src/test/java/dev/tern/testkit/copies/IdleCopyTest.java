@@ -130,8 +130,7 @@ final class IdleCopyTest {
   }
 
   private static String textOf(Answer answer) {
-    return CorkboardType.TEXT.decode(
-        Objects.requireNonNull(((Answer.Confirmed) answer).result()));
+    return CorkboardType.TEXT.decode(Objects.requireNonNull(((Answer.Confirmed) answer).result()));
   }
 
   private static byte[] storedState(SimRegion region) {

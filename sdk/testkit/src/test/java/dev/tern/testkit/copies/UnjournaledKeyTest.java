@@ -10,6 +10,7 @@ import dev.tern.core.call.VerdictRun;
 import dev.tern.core.port.Protocol;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.SimLinks;
+import dev.tern.testkit.world.SimStore;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,9 +114,12 @@ final class UnjournaledKeyTest {
     Request first = ticker.tick(true);
     SimLinks.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
     world.runForMs(5000);
-    delayCommits();
+    ticker.near.store().slowDown(20);
     assertThat(overHttp(first, false)).isInstanceOf(Answer.Tentative.class);
+    SimStore.Copy synced = ticker.near.store().copy();
     ticker.near.nodes().forEach(SimNode::crash);
+    world.runForMs(1000);
+    ticker.near.store().putBack(synced);
     ticker.near.nodes().forEach(SimNode::start);
     ticker.cluster.links().remove(partition);
     world.runForMs(30_000);
@@ -197,13 +201,6 @@ final class UnjournaledKeyTest {
     ticker.near.nodes().forEach(SimNode::crash);
     ticker.near.nodes().forEach(SimNode::start);
     ticker.cluster.links().remove(stall);
-  }
-
-  /** For too short a time to make the store count as slow. */
-  private void delayCommits() {
-    ticker.cluster.links().loseBehindCuts();
-    SimLinks.Cut delay = storeGoesAway(0);
-    world.after(20 * World.MS, () -> ticker.cluster.links().remove(delay));
   }
 
   private SimLinks.Cut storeGoesAway(int forMs) {

@@ -171,8 +171,10 @@ final class UnsavedViewTest {
    * its store.
    */
   private List<Answer> readAfterALateMove(Consumer<SimNode> end) {
-    ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
     SimNode last = ownerOf(KEY);
+    // If that host took the push as it stops, none would be owed.
+    ticker.cut((from, to) -> to == last.process() && !from.region().equals(to.region()));
+    ticker.call(ticker.farClient, TickerRef.Requests.publish(KEY, 30));
     byte[] note = storedNote();
     end.accept(last);
     ticker.cutOff(ticker.farClient.region().store().process());
