@@ -37,6 +37,9 @@ final class ClientVerdicts {
     long end;
     boolean sweeping;
 
+    /** From this number on, every span is known to have a page. It is not saved. */
+    long denseFrom = NONE;
+
     Extent(boolean confirmations) {
       this.confirmations = confirmations;
     }
@@ -51,6 +54,10 @@ final class ClientVerdicts {
 
     private void cover(VerdictRun run) {
       boolean empty = isEmpty();
+      if (empty || denseFrom == NONE || VerdictRun.spanOf(run.start()) - VerdictRun.SPAN >= end) {
+        denseFrom =
+            empty ? VerdictRun.spanOf(run.start()) : VerdictRun.spanOf(Math.max(end, run.start()));
+      }
       start = Math.min(empty ? NONE : start, VerdictRun.spanOf(run.start()));
       end = Math.max(empty ? 0 : end, run.end());
     }

@@ -27,6 +27,8 @@ final class VerdictArchive {
   /** An excerpt ends with the page that takes it to this many runs. */
   private static final int READ_RUNS = 1024;
 
+  private static final int MOST_DELETED_UNREAD = 4096;
+
   /** What the archive holds of one client's numbers from {@code start} up to {@code end}. */
   static final class Excerpt {
     final VerdictRuns runs = new VerdictRuns();
@@ -111,10 +113,25 @@ final class VerdictArchive {
   /** Deletes the pages that are obsolete by the header that is in the open batch. */
   void sweep(ClientVerdicts account) {
     for (Extent extent : account.extents()) {
-      if (!extent.sweeping) {
+      if (!extent.sweeping && !deleteUnread(account, extent)) {
         sweep(account, extent, account.obsoleteBelow(extent.confirmations));
       }
     }
+  }
+
+  /** Returns false if a scan must find the pages, or keep what an absent client has not taken. */
+  private boolean deleteUnread(ClientVerdicts account, Extent extent) {
+    long obsoleteBelow = account.obsoleteBelow(extent.confirmations);
+    long end = obsoleteBelow >= extent.end ? extent.end : VerdictRun.spanOf(obsoleteBelow);
+    if (extent.start < extent.denseFrom
+        || account.expiresAtS() < shard.clockS()
+        || end > spansAfter(extent.start, MOST_DELETED_UNREAD)) {
+      return false;
+    }
+    for (; extent.start < end; extent.start = Math.min(end, spansAfter(extent.start, 1))) {
+      shard.delete(StoreKeys.archive(id, account.client, extent.confirmations, extent.start));
+    }
+    return true;
   }
 
   private void sweep(ClientVerdicts account, Extent extent, long obsoleteBelow) {
