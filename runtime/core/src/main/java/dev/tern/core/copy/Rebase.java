@@ -6,7 +6,6 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.state.RecordedUpdate;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -27,6 +26,11 @@ final class Rebase {
 
   private static final int MOST_LENT_BYTES = 4 << 20;
   private static final long STEP_NANOS = 50_000_000;
+
+  /** Beside the loop, the clock is read once for so many cheap updates. */
+  private static final int CHEAP_UPDATES_A_READING = 16;
+
+  private static final long CHEAP_NANOS = 16_000;
 
   private static final Answer.Refused NEWER_UPDATE =
       new Answer.Refused(
@@ -61,7 +65,7 @@ final class Rebase {
 
   private long lentWeightBytes;
   private volatile boolean dropped;
-  private final List<RecordedUpdate> unpacked = new ArrayList<>();
+  private UpdateBatch.@Nullable Cursor updates;
   private @Nullable UpdateBatch batch;
   private Journal.@Nullable Entry entry;
   private Answer.@Nullable Refused objection;
@@ -194,6 +198,7 @@ final class Rebase {
     }
     long lastNanos = loop.nanos();
     long endNanos = lastNanos + forNanos;
+    int untilReading = 1;
     while (position < last) {
       if (lastNanos > endNanos) {
         return Halt.PAUSED;
@@ -207,12 +212,14 @@ final class Rebase {
         }
       }
       applyNext();
-      long nowNanos = loop.nanos();
-
-      if (checkpoints) {
-        draft.took(nowNanos - lastNanos);
+      if (--untilReading == 0) {
+        long tookNanos = loop.nanos() - lastNanos;
+        if (checkpoints) {
+          draft.took(tookNanos);
+        }
+        lastNanos += tookNanos;
+        untilReading = lent() && tookNanos < CHEAP_NANOS ? CHEAP_UPDATES_A_READING : 1;
       }
-      lastNanos = nowNanos;
       if (draft.state().stop() != null) {
         return Halt.STOPPED;
       }
@@ -245,8 +252,8 @@ final class Rebase {
   private void applyNext() {
     UpdateBatch source = Objects.requireNonNull(batch);
     int index = (int) (++position - source.first());
+    RecordedUpdate update = Objects.requireNonNull(updates).next();
     if (!givenUp.test(position)) {
-      RecordedUpdate update = unpacked.get(index);
       objection =
           switch (draft.apply(update, source, index)) {
             case Answer.Refused it -> it;
@@ -263,14 +270,16 @@ final class Rebase {
       batch =
           position >= journal.closedThrough() ? journal.openBatch() : batchOf(entryAfter(position));
     }
-    unpacked.clear();
     if (batch == null) {
       return false;
     }
     Check.that(
         batch.first() <= position + 1 && position < batch.last(),
         "a rebase lost its place in the journal");
-    batch.forEach((update, _) -> unpacked.add(update));
+    updates = batch.cursor();
+    for (long applied = batch.first(); applied <= position; applied++) {
+      updates.next();
+    }
     return true;
   }
 

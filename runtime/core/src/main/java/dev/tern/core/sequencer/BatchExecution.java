@@ -23,7 +23,7 @@ final class BatchExecution implements OffloadedOrdering.Outcome {
   /** Reading the clock is a tenth of a cheap update, so it is read once for so many of those. */
   private static final int CHEAP_UPDATES_A_READING = 16;
 
-  private static final long CHEAP_NANOS = 10_000;
+  private static final long CHEAP_NANOS = 16_000;
 
   final CopyProgress from;
   final UpdateBatch batch;
