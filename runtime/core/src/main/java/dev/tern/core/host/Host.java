@@ -380,6 +380,7 @@ public final class Host implements ShardHost {
   }
 
   private void clusterChanged() {
+    site.chores().hurry();
     slots
         .serving()
         .forEach(

@@ -77,6 +77,12 @@ public final class PendingWork {
     return added;
   }
 
+  /** Begins all postponed visits, because what they wait for may have been lost. */
+  public void hurry() {
+    begin(postponedEarlier);
+    begin(postponed);
+  }
+
   /**
    * Runs a short piece of some long work in a later turn. However many actors have such work, they
    * take turns, and the network is read in between.
@@ -94,13 +100,17 @@ public final class PendingWork {
     List<Postponed> due = postponedEarlier;
     postponedEarlier = postponed;
     postponed = new ArrayList<>(postponedEarlier.size());
+    begin(due);
+    if (!postponedEarlier.isEmpty()) {
+      loop.scheduleMs(POSTPONED_MS, this::addPostponed);
+    }
+  }
+
+  private void begin(List<Postponed> due) {
     for (Postponed each : due) {
       if (each.chore instanceof Chore chore && each.cancel()) {
         add(chore);
       }
-    }
-    if (!postponedEarlier.isEmpty()) {
-      loop.scheduleMs(POSTPONED_MS, this::addPostponed);
     }
   }
 
