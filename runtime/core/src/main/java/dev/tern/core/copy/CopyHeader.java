@@ -36,7 +36,18 @@ record CopyHeader(
     }
     Input in = new Input(bytes);
     CopyHeader header =
-        new CopyHeader(
+        read(in, true);
+    header.accounts.readDates(in);
+    return in.remaining() == 0 ? header : header.withPages(in.readLong(), in.readLong());
+  }
+
+  /** As {@link #read}, but without the clients' records, so it must not be saved. */
+  static CopyHeader readStanding(byte[] bytes) {
+    return bytes.length == 0 ? read(bytes) : read(new Input(bytes), false);
+  }
+
+  private static CopyHeader read(Input in, boolean withClients) {
+    return new CopyHeader(
             in.readVarLong(),
             in.readVarLong(),
             in.readVarLong(),
@@ -44,12 +55,10 @@ record CopyHeader(
             in.readVarLong(),
             in.readVarLong(),
             Location.read(in),
-            VerdictTable.read(in),
-            in.readBytes(),
+            withClients ? VerdictTable.read(in) : new VerdictTable(0),
+            withClients ? in.readBytes() : StoredState.NO_BYTES,
             0,
             0);
-    header.accounts.readDates(in);
-    return in.remaining() == 0 ? header : header.withPages(in.readLong(), in.readLong());
   }
 
   private CopyHeader withPages(long ofAccounts, long ofMarks) {

@@ -45,7 +45,7 @@ public final class IdleCopyPush extends RestingSave<Copy> {
         || !(copies.imageToSaveAtRest(id) instanceof StoredState image)) {
       return false;
     }
-    CopyHeader header = CopyHeader.read(image.header());
+    CopyHeader header = CopyHeader.readStanding(image.header());
     Subscription subscription = new Subscription(shard, id);
     subscription.restore(header);
     ConfirmedPrefix prefix = new ConfirmedPrefix(type, id, shard.site());

@@ -25,7 +25,7 @@ public final class IdleCopyQuery {
     if (!attempt.isQuery() || !(copies.smallImageAtRest(id) instanceof StoredState image)) {
       return false;
     }
-    CopyHeader header = CopyHeader.read(image.header());
+    CopyHeader header = CopyHeader.readStanding(image.header());
     Subscription subscription = new Subscription(shard, id);
     subscription.restore(header);
     if (!subscription.current()
