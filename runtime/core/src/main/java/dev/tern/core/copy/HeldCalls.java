@@ -141,8 +141,12 @@ final class HeldCalls {
     do {
       CallAttempt attempt = next;
       next = attempt.leaveRun();
+      view.callsAreTimed(next != null);
       serve.accept(attempt);
-      nowNanos += slowCalls().ran(attempt, nowNanos);
+      view.callsAreTimed(false);
+      long tookNanos = slowCalls().ran(attempt, nowNanos);
+      view.charge(next != null ? tookNanos : 0);
+      nowNanos += tookNanos;
     } while (next != null && nowNanos < endNanos && !slowCalls().delays(next));
     readings.endSlice();
     if (next != null) {

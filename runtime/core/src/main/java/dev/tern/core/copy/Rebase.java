@@ -215,7 +215,8 @@ final class Rebase {
       if (--untilReading == 0) {
         long tookNanos = loop.nanos() - lastNanos;
         if (checkpoints) {
-          draft.took(tookNanos);
+          draft.charge(tookNanos);
+          draft.checkpointIfDue();
         }
         lastNanos += tookNanos;
         untilReading = lent() && tookNanos < CHEAP_NANOS ? CHEAP_UPDATES_A_READING : 1;

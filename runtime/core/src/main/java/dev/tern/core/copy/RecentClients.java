@@ -36,10 +36,14 @@ public final class RecentClients {
     this.openedAtS = shard.clockS();
   }
 
-  void add(ActorId actor, long client) {
-    turnIfDue();
-    newer.set(bitOf(actor, client));
-    newerUntilS = shard.clockS();
+  /** {@code heardAtS} is the time from which the client's account is kept. */
+  void add(ActorId actor, long client, long heardAtS) {
+    int bit = bitOf(actor, client);
+    if (heardAtS > newerUntilS || !newer.get(bit)) {
+      turnIfDue();
+      newer.set(bit);
+      newerUntilS = shard.clockS();
+    }
   }
 
   boolean mayInclude(ActorId actor, long client) {

@@ -82,17 +82,20 @@ final class TentativeState {
     return basePosition;
   }
 
-  /** Follow with {@link #took}. */
+  /** Follow with {@link #charge} and {@link #checkpointIfDue}. */
   Answer apply(RecordedUpdate update, RecordedUpdates source, int index) {
     updates++;
     heldBytes += UPDATE_OVERHEAD_BYTES + update.argumentsLength() + update.player().length();
     return state.apply(update, source, index);
   }
 
-  /** Notes how long an update ran, and takes a checkpoint if one is due. */
-  void took(long nanos) {
+  /** Notes how long updates ran. */
+  void charge(long nanos) {
     redoNanos += nanos;
     workNanos += nanos;
+  }
+
+  void checkpointIfDue() {
     if (state.stop() == null && checkpointDue()) {
       takeCheckpoint();
     }

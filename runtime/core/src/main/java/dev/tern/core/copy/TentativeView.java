@@ -69,6 +69,7 @@ final class TentativeView implements RebaseRunner.Listener {
 
   private @Nullable TentativeState view;
   private boolean outdated = true;
+  private boolean callsAreTimed;
   private @Nullable Start snapshot;
 
   /** When the prefix first grew beyond that of the view, and beyond that of the rebase. */
@@ -214,14 +215,27 @@ final class TentativeView implements RebaseRunner.Listener {
     TentativeState draft = Objects.requireNonNull(view);
     snapshot = null;
     UpdateBatch.Builder batch = journal.joining();
-    long startNanos = loop.nanos();
+    long startNanos = callsAreTimed ? 0 : loop.nanos();
     Answer answer = draft.apply(update, batch, batch.count());
-    long nanos = loop.nanos() - startNanos;
-    draft.took(nanos);
+    if (!callsAreTimed) {
+      charge(loop.nanos() - startNanos);
+    }
+    draft.checkpointIfDue();
+    return answer;
+  }
+
+  /** Says whether each call is to be {@linkplain #charge charged} by whoever times it anyway. */
+  void callsAreTimed(boolean timed) {
+    callsAreTimed = timed;
+  }
+
+  void charge(long nanos) {
+    if (view != null) {
+      view.charge(nanos);
+    }
     if (running != null) {
       running.accepted(nanos);
     }
-    return answer;
   }
 
   /** Has the first view built from a stored one, unless the prefix overtakes that first. */

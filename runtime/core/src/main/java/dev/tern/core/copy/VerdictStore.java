@@ -147,7 +147,7 @@ final class VerdictStore {
   /** Notes a client's floor, and the connection that its verdicts go to. */
   ClientVerdicts hear(long client, long floor, Peer from, long nowS) {
     ClientVerdicts account = accounts.touch(client, nowS);
-    recent.add(id, client);
+    recent.add(id, client, nowS);
     account.raiseFloor(floor);
     account.peer = from;
     return account;
@@ -190,8 +190,9 @@ final class VerdictStore {
 
   /** Records a run and queues it for its client. The copy must be saved afterwards. */
   void decide(VerdictRun run) {
-    ClientVerdicts account = accounts.touch(run.first().client(), shard.clockS());
-    recent.add(id, account.client);
+    long nowS = shard.clockS();
+    ClientVerdicts account = accounts.touch(run.first().client(), nowS);
+    recent.add(id, account.client, nowS);
     pinIfBequeathing(account);
     queued.remove(run.first(), run.count());
     if (run.kind() == Kind.LOST) {
