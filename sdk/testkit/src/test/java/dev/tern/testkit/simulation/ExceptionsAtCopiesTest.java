@@ -153,6 +153,18 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   @ExpectedToFail("L61")
   void norForOneToWhichACommitHasToBeSentAgain() {
     scenario.east.store().slowDown(900);
+    // By chance, a commit may be known at once to have failed.
+    for (int i = 0; i < 24; i++) {
+      assertPromptAnswersAfterAHiccup();
+      scenario.east.store().slowDown(-900);
+      world.runForMs(20_000);
+      scenario.call(scenario.inEast, append(0));
+      world.runForMs(5000);
+      scenario.east.store().slowDown(900);
+    }
+  }
+
+  private void assertPromptAnswersAfterAHiccup() {
     SimLinks.Cut hiccup = (_, to) -> to == scenario.east.store().process();
     scenario.cluster.links().add(hiccup);
     scenario.inEast.caller().call(append(1), _ -> {});
