@@ -54,6 +54,8 @@ Two regions of three nodes shared five cores with the generator, at 84,000 updat
 | before | 4.65 s | 2 |
 | after | 1.42 s | none |
 
+That load had a few Java clients. Players on sockets get verdicts in runs of one, and a view is deleted once 2 MiB of those have been appended to it, which is about 190,000. A failover then runs the whole backlog, as before.
+
 No seed had ever started from a stored view, since none queued enough. With a tiny threshold, 44 of 500 did, and in 18 one outlived news.
 
 ## A state of 4 MiB
