@@ -312,8 +312,7 @@ public final class SimNetwork {
       if (held.isEmpty() && passes) {
         transmit(packet);
       } else if (connection.holdsBehindCuts
-          && (passes || links.mayHoldBehindCuts())
-          && held.size() < MAX_HELD_MESSAGES) {
+          && (passes || (links.mayHoldBehindCuts() && held.size() < MAX_HELD_MESSAGES))) {
         held.add(packet);
         if (held.size() == 1) {
           heldSinceMs = world.millis();
