@@ -35,8 +35,7 @@ record CopyHeader(
           0, 0, 0, 0, 0, 0, Location.UNKNOWN, new VerdictTable(1), StoredState.NO_BYTES, 0, 0);
     }
     Input in = new Input(bytes);
-    CopyHeader header =
-        read(in, true);
+    CopyHeader header = read(in, true);
     header.accounts.readDates(in);
     return in.remaining() == 0 ? header : header.withPages(in.readLong(), in.readLong());
   }
@@ -48,17 +47,17 @@ record CopyHeader(
 
   private static CopyHeader read(Input in, boolean withClients) {
     return new CopyHeader(
-            in.readVarLong(),
-            in.readVarLong(),
-            in.readVarLong(),
-            in.readVarLong(),
-            in.readVarLong(),
-            in.readVarLong(),
-            Location.read(in),
-            withClients ? VerdictTable.read(in) : new VerdictTable(0),
-            withClients ? in.readBytes() : StoredState.NO_BYTES,
-            0,
-            0);
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readVarLong(),
+        Location.read(in),
+        withClients ? VerdictTable.read(in) : new VerdictTable(0),
+        withClients ? in.readBytes() : StoredState.NO_BYTES,
+        0,
+        0);
   }
 
   private CopyHeader withPages(long ofAccounts, long ofMarks) {
