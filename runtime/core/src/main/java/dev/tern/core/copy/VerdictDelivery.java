@@ -94,7 +94,15 @@ final class VerdictDelivery {
     }
     List<Unsent> released = unsent;
     unsent = new ArrayList<>();
-    gate.hold(() -> released.forEach(it -> conveyor.add(weightBytes(it.run()), () -> deliver(it))));
+    gate.hold(() -> send(released));
+  }
+
+  /** The copy stays awake meanwhile, or its next activation's verdicts would pass these. */
+  private void send(List<Unsent> released) {
+    released.forEach(it -> conveyor.add(weightBytes(it.run()), () -> deliver(it)));
+    if (conveyor.isBehind()) {
+      conveyor.add(0, gate.pinCopy());
+    }
   }
 
   private void deliver(Unsent it) {

@@ -51,7 +51,12 @@ final class ViewGate {
             }));
   }
 
-  /** The same, for one answer. */
+  /** Keeps the copy awake until the result is run. */
+  Runnable pinCopy() {
+    return activation.pinned(() -> {});
+  }
+
+  /** As {@link #hold}, for one answer. */
   void answer(CallAttempt attempt, Answer verdict) {
     if (journal.isEmpty() || (verdict instanceof Answer.Confirmed it && view.has(it.version()))) {
       attempt.answerAfterCommit(verdict);

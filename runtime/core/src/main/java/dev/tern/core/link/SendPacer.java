@@ -31,6 +31,11 @@ public final class SendPacer {
     this.freeAtNanos = shard.site().loop().nanos();
   }
 
+  /** Whether any message has yet to leave. */
+  public boolean isBehind() {
+    return waiting != null;
+  }
+
   public void add(int bytes, Runnable send) {
     if (waiting == null && owedMs() == 0) {
       pass(bytes, send);
