@@ -1,0 +1,22 @@
+# The lobby's drain at full size
+
+`lobby-drain.toml` has five regions of three nodes and 750,000 updates a second. 22 million queue in a cut, and drain while the sequencer's syncs take 100 ms.
+It ran with its generator on 24 virtual cores and one disk. **It misses its goal of 1.5 million a second, and updates are refused.** Each run was stopped 20 or 28 s after the heal, before its read-back.
+
+In six first runs, ordering stood still for 3 to 6 s at a time and then crawled, and up to 86% of the updates of 5 s were refused.
+We guessed at narrow windows, and at a region that cannot count as busy again once its results go through the slow home log. [This diff](full-size-drain-windows.diff) changes both. On a later build, in turn:
+
+| | million ordered a second, over 20 s |
+| --- | --- |
+| without it | 1.10, 0.79, and a run whose measuring began too early |
+| with it | 1.09, 0.84, 1.07 |
+
+So it showed no gain, and was not adopted. Counters in the runs with it say where the limits are.
+
+- The ordering thread had work all the time in two runs, and 76% of it in the third. On these shared cores an update takes it about 0.9 µs.
+- The stall came when a far region declined its results, because its own commits took over 0.5 s. They were then logged at home, and every region's checkpoint waited for that. A far store writes each result twice, so that is the next thing to remove.
+- With 5.5 million queued in a region, the first new view was stored 5 to 7 s after the heal. Verdicts wait for it. Over half of a rebase is the actor's own method, so 3 s is out of reach on these cores.
+
+`hot-copy.toml` offers one copy 450,000 a second. With two regions and the generator on eight such cores, it took 322,000 to 342,000, nearly all late.
+
+Three savings were kept for the work that they remove, and were not timed alone. Old results are deleted without being read back. A lent rebase reads the clock once in 16 updates. A run reads it once an update, where it did five times.
