@@ -1,7 +1,6 @@
 package dev.tern.core.activation;
 
 import dev.tern.api.spi.ActorType;
-import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.shard.CallAttempt;
@@ -12,7 +11,6 @@ import dev.tern.core.shard.PendingWork;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.state.StoredState;
-import dev.tern.core.store.Commit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -51,7 +49,8 @@ public abstract class Activation implements PendingWork.Chore {
   private boolean imageChanged;
 
   /**
-   * Whether this is the turn for which it was woken, so that its resting bytes are in the cache.
+   * Whether it has not been saved since it was woken, so that its resting bytes may be in the
+   * cache.
    */
   private boolean justWoken;
 
@@ -61,6 +60,7 @@ public abstract class Activation implements PendingWork.Chore {
   private int pins;
 
   private boolean enlisted;
+  private PendingWork.@Nullable Postponed postponed;
   private boolean usedLately;
   private long lingerUntilMs;
   private int lingeringBytes;
@@ -101,6 +101,9 @@ public abstract class Activation implements PendingWork.Chore {
    */
   protected abstract boolean unfinished();
 
+  /** Whether all that is unfinished is an everyday wait, which needs no visit unless it lasts. */
+  protected abstract boolean patient();
+
   /** Repeats whatever has gone unanswered for too long. */
   protected abstract void pursue(long nowMs);
 
@@ -123,6 +126,9 @@ public abstract class Activation implements PendingWork.Chore {
   /** The part of {@link #discard} that is due when it goes to rest too. */
   protected void leave() {
     site.lingering().take(-lingeringBytes);
+    if (postponed != null) {
+      postponed.cancel();
+    }
   }
 
   /** Runs a turn, once the actor is loaded. Turns run in the order submitted. */
@@ -136,7 +142,6 @@ public abstract class Activation implements PendingWork.Chore {
       usedLately = true;
       pins++;
       turn.run();
-      justWoken = false;
       unpin();
       return;
     }
@@ -169,6 +174,7 @@ public abstract class Activation implements PendingWork.Chore {
     if (shard.closed() || phase == Phase.RESTING) {
       return false;
     }
+    enlisted = true;
     shard.run(() -> visit(nowMs));
     return enlisted;
   }
@@ -190,23 +196,12 @@ public abstract class Activation implements PendingWork.Chore {
   protected final void save(byte[] header, byte[] state, byte @Nullable [] change) {
     Check.that(
         phase == Phase.READY, "an actor was saved before it was loaded, or after it went to rest");
-    Output value = site.scratch().truncate(0);
-    image = (shard.tapped() ? StoredState.ABSENT : image).next(header, state, change, value);
+    image = among.write(id, image, header, state, change);
     imageChanged = true;
-    boolean whole = image.tailLength() == 0;
-    site.stats().add(whole ? HostStats.Event.SNAPSHOT_WRITTEN : HostStats.Event.DELTA_WRITTEN);
-    byte[] key = StoreKeys.image(among.role(), id);
-    if (whole && shard.staged().holds(state)) {
-      // A snapshot ends in its state.
-      shard.write(Commit.Operation.PUT_STAGED, key, value.array(), value.size() - state.length);
-      site.stats().add(HostStats.Event.SNAPSHOT_STAGED);
-    } else {
-      shard.write(
-          whole ? Commit.Operation.PUT : Commit.Operation.APPEND, key, value.array(), value.size());
-    }
     if (justWoken) {
       among.overwrite(this, image);
       imageChanged = false;
+      justWoken = false;
     }
     // Only what is confirmed may rest, because what rests may be evicted and read again.
     pins++;
@@ -263,6 +258,14 @@ public abstract class Activation implements PendingWork.Chore {
     justWoken = true;
     phase = Phase.READY;
     restore(resting);
+  }
+
+  /** Wakes from an image that the store may have left behind, so that no delta may build on it. */
+  final void wakeBehindStore(StoredState before, Runnable firstTurn) {
+    wake(before.withFullTail());
+    imageChanged = true;
+    shard.afterCommit(pinned(() -> {}));
+    submit(firstTurn);
   }
 
   final void resumeLater() {
@@ -353,7 +356,11 @@ public abstract class Activation implements PendingWork.Chore {
     pins--;
     reweigh();
     if (unfinished()) {
-      enlist();
+      if (enlisted || !patient()) {
+        enlist();
+      } else if (postponed == null) {
+        postponed = site.chores().addLater(this);
+      }
     } else if (pins == 0 && lingeringBytes == 0) {
       if (image.state().length + image.header().length > LARGE_BYTES
           && !site.lingering().exceeded()) {
@@ -369,7 +376,9 @@ public abstract class Activation implements PendingWork.Chore {
   private void enlist() {
     if (!enlisted) {
       enlisted = true;
-      site.chores().add(this);
+      if (postponed == null || postponed.cancel()) {
+        site.chores().add(this);
+      }
     }
   }
 

@@ -20,6 +20,7 @@ import dev.tern.core.link.ShardMessage.ToCopy;
 import dev.tern.core.port.Peer;
 import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.sight.ActorInspection;
 import dev.tern.core.state.LiveState;
@@ -112,7 +113,8 @@ public final class Copy extends Activation {
             receipts,
             saves,
             queues,
-            readings);
+            readings,
+            new CopyRuns(shard, id));
     results = new StoredResults(shard, this);
     pushed =
         new PushedState(
@@ -194,7 +196,7 @@ public final class Copy extends Activation {
   private void call(CallAttempt attempt) {
     footprint.called();
     usedAtS = shard.clockS();
-    if (usedAtS - savedUsedAtS > FOLLOWS_FOR_S / 2 && subscription.current()) {
+    if (useMustBeSaved(usedAtS, savedUsedAtS) && subscription.current()) {
       saves.soon();
     }
     subscription.begin(prefix.version());
@@ -294,10 +296,24 @@ public final class Copy extends Activation {
       case Results it -> results.store(it, pushed.decided(), journal.closedThrough());
       case Received it -> journal.take(it);
       case Push it -> {
-        pushes.take(it, shard.clockS() - usedAtS > FOLLOWS_FOR_S);
+        pushes.take(it, isUnused(shard, usedAtS));
         thaw();
       }
     }
+  }
+
+  /** See {@link IdleCopyPush}. */
+  void receiveAgain(Push push, long arrivedMs) {
+    receive(push);
+    pushed.waitingSince(arrivedMs);
+  }
+
+  static boolean useMustBeSaved(long nowS, long savedUsedAtS) {
+    return nowS - savedUsedAtS > FOLLOWS_FOR_S / 2;
+  }
+
+  static boolean isUnused(Shard shard, long usedAtS) {
+    return shard.clockS() - usedAtS > FOLLOWS_FOR_S;
   }
 
   /**
@@ -305,7 +321,7 @@ public final class Copy extends Activation {
    * all of it. Nothing of it is shown or told until that batch is confirmed.
    */
   public boolean takeAtOnce(Push push) {
-    return shard.clockS() - usedAtS <= FOLLOWS_FOR_S
+    return !isUnused(shard, usedAtS)
         && image().header().length <= LARGE_BYTES
         && pushes.takeAtOnce(push);
   }
@@ -402,6 +418,16 @@ public final class Copy extends Activation {
         || !gate.isEmpty()
         || !anteroom.isEmpty()
         || !queues.isEmpty();
+  }
+
+  @Override
+  protected boolean patient() {
+    return journal.isShort()
+        && view.needsNoVisit()
+        && !subscription.awaited()
+        && gate.isEmpty()
+        && anteroom.isEmpty()
+        && queues.isEmpty();
   }
 
   @Override

@@ -35,21 +35,29 @@ record CopyHeader(
           0, 0, 0, 0, 0, 0, Location.UNKNOWN, new VerdictTable(1), StoredState.NO_BYTES, 0, 0);
     }
     Input in = new Input(bytes);
-    CopyHeader header =
-        new CopyHeader(
-            in.readVarLong(),
-            in.readVarLong(),
-            in.readVarLong(),
-            in.readVarLong(),
-            in.readVarLong(),
-            in.readVarLong(),
-            Location.read(in),
-            VerdictTable.read(in),
-            in.readBytes(),
-            0,
-            0);
+    CopyHeader header = read(in, true);
     header.accounts.readDates(in);
     return in.remaining() == 0 ? header : header.withPages(in.readLong(), in.readLong());
+  }
+
+  /** As {@link #read}, but without the clients' records, so it must not be saved. */
+  static CopyHeader readStanding(byte[] bytes) {
+    return bytes.length == 0 ? read(bytes) : read(new Input(bytes), false);
+  }
+
+  private static CopyHeader read(Input in, boolean withClients) {
+    return new CopyHeader(
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readVarLong(),
+        Location.read(in),
+        withClients ? VerdictTable.read(in) : new VerdictTable(0),
+        withClients ? in.readBytes() : StoredState.NO_BYTES,
+        0,
+        0);
   }
 
   private CopyHeader withPages(long ofAccounts, long ofMarks) {
@@ -65,6 +73,22 @@ record CopyHeader(
         streamMarks,
         ofAccounts,
         ofMarks);
+  }
+
+  /** A stored header, for a later state that contains no more of the region's updates. */
+  static byte[] advance(byte[] stored, long version, long currentAtWallS, Output scratch) {
+    Input in = new Input(stored);
+    in.readVarLong();
+    scratch.truncate(0).writeVarLong(version);
+    scratch
+        .writeVarLong(in.readVarLong())
+        .writeVarLong(in.readVarLong())
+        .writeVarLong(in.readVarLong());
+    in.readVarLong();
+    return scratch
+        .writeVarLong(currentAtWallS)
+        .writeRaw(stored, in.position(), in.remaining())
+        .toBytes();
   }
 
   byte[] toBytes(Output scratch) {
