@@ -222,6 +222,9 @@ public final class Simulation {
     if (seed % 12 == 2 || seed % 12 == 4) {
       exports.followWithinMs(1000 + shape.stormMs() / 4);
     }
+    if (seed % 12 == 6) {
+      new RepairWorkload(world, workload::clients).runUntilMs(world.millis() + shape.stormMs());
+    }
     if (hasMarket(seed)) {
       market = new Market(cluster, workload::clients);
       market.runUntilMs(world.millis() + 1000 + shape.stormMs());

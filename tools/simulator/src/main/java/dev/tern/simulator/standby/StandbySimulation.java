@@ -8,16 +8,21 @@ import dev.tern.recovery.RegionFence;
 import dev.tern.recovery.Standbys;
 import dev.tern.simulator.standby.StandbyCluster.Command;
 import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.economy.CoinJarType;
 import dev.tern.testkit.economy.EconomyWorkload;
 import dev.tern.testkit.invariant.Violation;
+import dev.tern.testkit.simulation.FeedConsumer;
 import dev.tern.testkit.simulation.SeedReport;
 import dev.tern.testkit.simulation.Simulation;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +43,7 @@ public final class StandbySimulation {
   private final SimCluster cluster;
   private final StandbyFaults faults;
   private final EconomyWorkload economy;
+  private final List<SimClient> clients = new ArrayList<>();
   private final boolean onFromTheStart;
   private final boolean leased;
 
@@ -66,7 +72,7 @@ public final class StandbySimulation {
     world.traceTo(trace);
     Throwable failure = null;
     try {
-      new StandbySimulation(world).play();
+      new StandbySimulation(world).play(seed % 5 == 1);
     } catch (RuntimeException | AssertionError e) {
       failure = e;
     }
@@ -74,9 +80,10 @@ public final class StandbySimulation {
         seed, failure, world.digest(), world.millis(), world.turns(), world.counters());
   }
 
-  private void play() {
+  private void play(boolean followed) {
     sites.awaitServing();
     economy.start();
+    FeedConsumer feed = followed ? follow() : null;
     if (!onFromTheStart) {
       world.runForMs(world.random().nextLong(1500));
       sites.run(sites.any(sites.sites()), envoy -> Standbys.turn(envoy, true));
@@ -91,11 +98,35 @@ public final class StandbySimulation {
       loseMachines(sites.any(machines()));
     } while (machines().size() >= 3 && world.chance(0.6));
     economy.audit();
+    if (feed != null) {
+      checkFeed(feed);
+    }
     if (cluster.count(HostStats.Event.SHARD_CRASHED) > 0
         || sites.sites().stream()
             .flatMap(it -> it.nodes().stream())
             .anyMatch(SimNode::stoppedForItsStore)) {
       throw new Violation("Progress", "a shard crashed, or a region stopped");
+    }
+  }
+
+  private FeedConsumer follow() {
+    FeedConsumer feed =
+        new FeedConsumer(
+            world,
+            CoinJarType.INSTANCE,
+            () -> clients.stream().filter(it -> it.process().alive()).toList(),
+            Map::of);
+    feed.beginWithinMs(1000);
+    return feed;
+  }
+
+  /** Whatever a promotion took back, a consumer must end with what a new one is given. */
+  private void checkFeed(FeedConsumer feed) {
+    FeedConsumer fresh = follow();
+    sites.await(fresh::tryEnd, "a new change feed");
+    sites.await(feed::tryEnd, "the change feed");
+    if (!feed.versions().equals(fresh.versions())) {
+      throw new Violation("ChangeFeed", feed.versions() + " came, and not " + fresh.versions());
     }
   }
 
@@ -218,6 +249,7 @@ public final class StandbySimulation {
   }
 
   private void connect(SimRegion region) {
-    economy.add(region.connect(CallerSettings.defaults()));
+    clients.add(region.connect(CallerSettings.defaults()));
+    economy.add(clients.getLast());
   }
 }
