@@ -163,6 +163,12 @@ final class HistoryRecorder {
     }
   }
 
+  /** For a call that is in no history. A stop of it still counts against its client. */
+  void noteUnrecorded(SimClient client, Request request) {
+    bans.called(
+        client, new ProbedActor(request.method().type().instances(), request.key()), request);
+  }
+
   private Operation call(SimClient client, ProbedActor subject, Intent intent, Request request) {
     Operation operation = begin(client, subject, intent);
     if (request.idempotencyKey() != null) {

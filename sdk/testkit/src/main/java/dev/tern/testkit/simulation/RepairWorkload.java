@@ -32,6 +32,7 @@ final class RepairWorkload {
 
   private final World world;
   private final Supplier<List<SimClient>> clients;
+  private final HistoryRecorder recorder;
   private final boolean multi;
   private final ActorType<?> type;
   private final StateReader reader = new StateReader(this::call);
@@ -40,7 +41,8 @@ final class RepairWorkload {
   private long untilMs;
   private long lastTag;
 
-  RepairWorkload(World world, Supplier<List<SimClient>> clients) {
+  RepairWorkload(World world, HistoryRecorder recorder, Supplier<List<SimClient>> clients) {
+    this.recorder = recorder;
     this.world = world;
     this.clients = clients;
     this.multi = world.chance(0.6);
@@ -116,7 +118,9 @@ final class RepairWorkload {
   private void call(Request request, Consumer<Answer> then) {
     List<SimClient> all = clients.get();
     if (!all.isEmpty()) {
-      all.get(world.random().nextInt(all.size())).caller().call(request, then);
+      SimClient client = all.get(world.random().nextInt(all.size()));
+      recorder.noteUnrecorded(client, request);
+      client.caller().call(request, then);
     }
   }
 }

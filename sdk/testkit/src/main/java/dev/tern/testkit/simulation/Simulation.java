@@ -223,7 +223,8 @@ public final class Simulation {
       exports.followWithinMs(1000 + shape.stormMs() / 4);
     }
     if (seed % 12 == 6) {
-      new RepairWorkload(world, workload::clients).runUntilMs(world.millis() + shape.stormMs());
+      new RepairWorkload(world, recorder, workload::clients)
+          .runUntilMs(world.millis() + shape.stormMs());
     }
     if (hasMarket(seed)) {
       market = new Market(cluster, workload::clients);
