@@ -18,7 +18,6 @@ import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LineNumber;
-import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.Set;
@@ -51,8 +50,6 @@ final class WriteWeaver implements CodeTransform {
   /** Whether the last instruction made a lambda whose body is the application's. */
   private boolean afterOwnLambda;
 
-  private boolean makesLinkedMap;
-
   private WriteWeaver(ClassModel type, MethodModel method, KnownCalls calls) {
     this.type = type;
     this.method = method;
@@ -76,9 +73,6 @@ final class WriteWeaver implements CodeTransform {
       code.invokestatic(MARKS, "methodBegins", MTD_void);
       marked = false;
     }
-    makesLinkedMap |=
-        element instanceof NewObjectInstruction it
-            && it.className().asInternalName().equals(LINKED_MAP);
     if (element instanceof InvokeInstruction call && mayOrderMapByAccess(call)) {
       calls.giveUp();
     }
@@ -104,14 +98,9 @@ final class WriteWeaver implements CodeTransform {
     };
   }
 
-  /**
-   * A read changes such a map. No call meets one of a subclass in the state, for a load replaces
-   * it.
-   */
+  /** A read changes such a map. One of a subclass counts too, for an adapter may store it. */
   private boolean mayOrderMapByAccess(InvokeInstruction call) {
-    return call.owner().asInternalName().equals(LINKED_MAP)
-        && call.type().equalsString("(IFZ)V")
-        && makesLinkedMap;
+    return call.owner().asInternalName().equals(LINKED_MAP) && call.type().equalsString("(IFZ)V");
   }
 
   /** A constructor sets a final field only of the object that it makes. */

@@ -51,8 +51,7 @@ final class WriteMarksTest {
   private final byte[] opened;
 
   WriteMarksTest() throws ReflectiveOperationException {
-    Object bare = loader.loadClass(CloakroomType.class.getName()).getField("INSTANCE").get(null);
-    type = new GuardedType<>((ActorType<?>) bare, 10_000);
+    type = woven(CloakroomType.class);
     live = newState(type);
     apply(CloakroomRef.Requests.open("c", 0));
     opened = Objects.requireNonNull(live.encode());
@@ -102,6 +101,16 @@ final class WriteMarksTest {
     assertThat(live.encode()).isEqualTo(before);
   }
 
+  @Test
+  void soIsOneOfASubclassThatAnAdapterStores() throws ReflectiveOperationException {
+    LiveState with = newState(woven(JukeboxType.class));
+    LiveState without = newState(JukeboxType.INSTANCE);
+    Stream.of("a", "b", "a", "c").forEach(it -> apply(with, JukeboxRef.Requests.play("c", it)));
+    Stream.of("a", "b", "c").forEach(it -> apply(without, JukeboxRef.Requests.play("c", it)));
+
+    assertThat(with.encode()).isNotNull().isEqualTo(without.encode());
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void anyHistoryEndsAsItDoesWhereEveryRejectionIsUndone(long seed) {
@@ -140,6 +149,11 @@ final class WriteMarksTest {
             Stream.of(CloakroomRef.Requests.lend("c")),
             WAYS.stream().map(how -> CloakroomRef.Requests.changeAndShow("c", how)))
         .forEach(it -> assertThat(query(it)).isEqualTo(query(it)).isEqualTo(query(it)));
+  }
+
+  private ActorType<?> woven(Class<?> generated) throws ReflectiveOperationException {
+    Object bare = loader.loadClass(generated.getName()).getField("INSTANCE").get(null);
+    return new GuardedType<>((ActorType<?>) bare, 10_000);
   }
 
   private byte[] query(Request request) {
