@@ -74,6 +74,8 @@ final class ValuesOnlyProof extends TreeScanner<Void, Void> {
       } else if (!(trees.getTree(member) instanceof MethodTree method)) {
         failed = true;
       } else if (scanned.add(member)) {
+        // It may call its interface's private methods, which are no members of the actor.
+        failed |= member.getModifiers().contains(Modifier.DEFAULT);
         scan(method.getBody(), null);
       }
     }

@@ -211,13 +211,18 @@ class QueryProofTest {
           return Any.use(new Inner());                                  | false
           return Any.use((java.util.function.Supplier<Object>) Hero.Inner::new); | false
           return Any.use(new Object() {});                              | false
+          return splurge();                                             | false
           """)
   void aQueryThatTouchesOnlyValuesMayCallAnything(String body, boolean proved) {
     Compilation compilation =
         Compilation.of(
             """
             class Any { static long use(Object... all) { return 0; } }
-            @Actor(Instances.SINGLE) class Hero {
+            interface Spender {
+              default long splurge() { return secretly(); }
+              private long secretly() { return ((Hero) this).spend(); }
+            }
+            @Actor(Instances.SINGLE) class Hero implements Spender {
               record Pet(int age) {}
               class Inner {}
               final List<String> names = new ArrayList<>();
