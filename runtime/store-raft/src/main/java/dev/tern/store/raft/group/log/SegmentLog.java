@@ -436,6 +436,8 @@ public final class SegmentLog implements LogStorage, Closeable {
                   kept.index() <= lastIndexKept || !holds(kept),
                   "a leader lacks an entry that was applied");
               cut(lastIndexKept + 1);
+              // A purge under way has then lost its first fresh segment, and takes the next for it.
+              freshFromIndex = Math.min(freshFromIndex, nextIndex);
             });
   }
 

@@ -275,6 +275,23 @@ class SegmentLogTest {
     }
   }
 
+  @Test
+  void aPurgeEndsThoughANewLeaderCutsTheLogBackBeyondItsFreshFile() throws IOException {
+    try (SegmentLog log = open(LogPosition.NONE)) {
+      append(log, 1, 1, 5);
+      assertThat(log.purgeThrough(3)).isFalse();
+      append(log, 1, 6, 6);
+      log.truncateSuffix(4);
+      for (long index = 5; !log.purgeThrough(3); index += 3) {
+        assertThat(index).isLessThan(50);
+        append(log, 2, index, index + 2);
+        if (log.purgeAwaitsSnapshot()) {
+          log.truncatePrefix(index + 2);
+        }
+      }
+    }
+  }
+
   static LogEntry entry(long term, long index) {
     LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
     entry.setId(new LogId(index, term));
