@@ -38,6 +38,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Finding actors and taking backups while a region is away](absent-regions.md)
 - [Trades](trades.md)
 - [The standby's protocol](standby.md)
+- [A record for each player, and not for each update](numbered-keys.md)
 
 ## Storage
 
@@ -58,6 +59,8 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [The change feed](change-feed.md)
 - [Erasing an actor](erasure.md)
 - [Incremental backups](incremental-backups.md)
+- [A spare follower](spare-follower.md)
+- [Shipping logs to a standby, on real nodes](standby-shipping.md)
 
 ## Speed, and speed under faults
 
@@ -91,6 +94,11 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [One commit at home](home-commit.md)
 - [The pace of a leave](leave-pace.md)
 - [Results of the builds up to 5bddda89](earlier-results.md)
+- [The lobby's drain at full size](full-size-drain.md)
+- [Idle copies are not woken](idle-copies.md)
+- [Marks in turns](marks-in-turns.md)
+- [One round a beat](one-round-a-beat.md)
+- [Real players in the bench](real-players.md)
 
 ## Writing and running actors
 

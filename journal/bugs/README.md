@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) say what to do about those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 413 bugs, 375 are fixed, 26 are partly fixed and 4 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
+Of 420 bugs, 381 are fixed, 26 are partly fixed and 5 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -228,6 +228,10 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D430](D430-a-backups-reader-missed-a-trades-part.md) | A backup's reader missed one part of a confirmed trade. | fixed | |
 | [M400](M400-a-recovered-update-lacked-its-hold.md) | A task's update was applied twice, after a neighbour had passed it on without its hold. | fixed | |
 | [D640](D640-a-restore-tore-trades.md) | The restore of one region left its trades with others half applied. | fixed | `RestoredTradesTest` |
+| [K560](K560-a-numbered-key-changes-its-place.md) | A numbered key that was lost and repeated was applied after later updates. | fixed | |
+| [M540](M540-verdicts-pass-each-other.md) | A client heard later verdicts before earlier ones. | fixed | |
+| [U690](U690-a-rejection-reordered-an-adapted-cache.md) | A rejected update reordered a cache that an adapter stores. | fixed | |
+| [U691](U691-a-query-was-proved-through-an-interface.md) | A query that wrote through an interface's private method was proved only to read. | fixed | |
 
 ## 4. Other security holes, crashes and hangs
 
@@ -329,6 +333,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E221](E221-a-tasks-work-ended-node-after-node.md) | One task's blocking work ended one node after another. | **partly fixed** | |
 | [E300](E300-spinning-work-stalled-its-own-watch.md) | Blocking work that spun could stall the thread that makes it give way. | fixed | |
 | [S660](S660-a-relay-request-hung-a-starting-node.md) | A node that was asked to relay while it started never finished starting. | fixed | `OpeningPortsTest` |
+| [S692](S692-an-erasure-stalled-after-an-election.md) | An erasure stalled if a new leader cut a replica's log back. | fixed | |
 
 ## 5. Other broken promises
 
@@ -430,6 +435,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [D432](D432-a-repeating-reminder-waits-out-a-wrong-date.md) | A repeating reminder waits out a date that was wrong. | fixed | |
 | [M401](M401-a-stored-view-of-no-journal.md) | A stored view of an empty journal kept its copy from loading. | fixed | |
 | [K440](K440-a-returning-node-drops-its-live-neighbours.md) | A node that returns from isolation drops its live neighbours, and tentative updates are lost. | fixed | |
+| [M580](M580-heartbeats-queue-behind-tail-fetches.md) | Heartbeats queued behind a message for each shard that opened. | fixed | |
+| [P-670](P-670-a-numbered-key-stays-in-doubt-after-a-leave.md) | A numbered key stays in doubt once its region has left. | **open** | |
 
 ## 6. Faults of the checks
 
