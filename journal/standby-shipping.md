@@ -49,3 +49,30 @@ The note went too: a leader tells its followers each second how much log to keep
 ## A deposed leader
 
 It finds the standby ahead of its own log, just as a store that has gone back does, and that verdict stops the region. So the verdict passes a read barrier first.
+
+## What it costs
+
+`peak.toml` at 0.1 on 32 quiet cores, with a tenth of its actors, no faults, 55 s of warm-up, 30 s measured and `--untrained`. The runs took turns, without and with `--set standby.at_founding=true`.
+
+| standbys | µs of CPU a call | on time, in each 5 s | windows missed |
+| --- | --- | --- | --- |
+| off | 95.5, 96.7 | 99.86 to 99.95% | 0, 0 |
+| on | 130.2, 120.5 | 99.65 to 99.90% | 5, 5 |
+
+That is 36% and 25% more, against a budget of a quarter, so standbys are off by default. No answer was wrong. Which windows were missed was not recorded, and shipping was not measured apart from the gate.
+
+**The first version cost 64% more** (145 and 238 µs, one run each, for two regions and 12,000 calls a second on four busy cores). Two things were changed after that, and neither was timed alone.
+
+- It was thought that a standby of one group holds no entry back. It held every one, since an entry's needs name its own group beyond what the leader has heard to be stored. Finding held entries by a scan
+  was 683 of the 928 samples of the threads that apply. Now the span's own end counts as stored, and a held entry is found by its key.
+- In that run a region with a hundredth of the calls cost its standby's loops 0.06 cores, and the busy one 0.08. So the cost is in the rounds, and not in the bytes. Spans now leave 40 ms apart, where it was 10 or a little more.
+
+A longer gap is the next thing to try. It adds to every effect abroad.
+
+## On real processes
+
+`./tern promises destroyed` ran eleven times, and `spared` twice, on three regions that shared four busy cores. No promise was broken. In the last eight runs, on the final code, the command had ended 14 to 19 s after the kill.
+Each lost 0 to 6 ordinary updates, the oldest confirmed 26 ms before the kill, and no marked one. The first five lost none, since too few local updates were under way, so the scenario was given more.
+
+Once, a region of two groups was filled under writes while a leader of its own and a node of its holder were killed. It was then cut off for 40 s, wiped, and promoted by two commands at once, after one that was interrupted.
+The export of its actors, which had taken 94,000 updates of 6 kB, was the same before and after. With five regions, one was promoted by its lease while it still ran, and then a second was destroyed and promoted.
