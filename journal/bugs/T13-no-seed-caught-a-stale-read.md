@@ -20,12 +20,14 @@ Of the last row's other seven runs, four broke another invariant first.
 
 **Test** `PlantedBugTest.isCaughtInAnAmbush`.
 
-**Cost** None to the system. Ordinary seeds remain poor at finding a stale read from a replaced host.
+**Cost** None to the system.
 
 **Checked** Running twelve seeds at once changes nothing that is judged: the seeds, their order, the invariant and the run without the bug are the same.
 The ambushes are as strict about the invariants, but not about ordinary seeds. Only the case of `READ_WITHOUT_CHECK` had failed, and it showed a real weakness of those seeds.
 The two other cases were removed while they passed. Put back for one run on `fe7a832a`, all three pass: seed 348 catches `READ_WITHOUT_CHECK`, seed 36 `NO_FENCE`, and seed 199 the market's `REPLY_BEFORE_COMMIT`.
 
 So the three cases are back, beside the ambushes. A change of timing can fail the first again, and the seeds must then be taught that situation.
+
+It did fail again, on `b82ec7cc`, while the ambush still caught the bug at its first seed. So one seed in fifty now ends by stranding a reader, in its own cluster and after its own storm. The test is unchanged.
 
 **Found by** A developer, from a failed run of the tests.

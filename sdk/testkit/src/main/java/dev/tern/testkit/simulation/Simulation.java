@@ -183,6 +183,9 @@ public final class Simulation {
       evicted = cluster.count(HostStats.Event.ACTOR_EVICTED) > 0;
       settle();
       auditMarket();
+      if (seed % 50 == 0) {
+        strandReader();
+      }
       check(readBack());
       auditTasks();
       auditTrades();
@@ -292,6 +295,14 @@ public final class Simulation {
       LongPartition.play(world, nemesis, workload, recorder);
       await(this::openOperations);
     }
+  }
+
+  private void strandReader() {
+    workload.clients().stream()
+        .map(SimClient::region)
+        .filter(region -> region.nodes().size() >= 3)
+        .findFirst()
+        .ifPresent(region -> StrandedClient.play(this, region, StrandedClient::read));
   }
 
   /** After a crash of everything, asks for every receipt's verdict and every actor's state. */
