@@ -39,6 +39,11 @@ final class SegmentPool {
   private final Set<Path> doomed = ConcurrentHashMap.newKeySet();
   private volatile boolean closing;
 
+  /**
+   * After a purge, a power cut must bring no file back. Its first segment syncs earlier deletions.
+   */
+  private volatile boolean syncsDeletions;
+
   /** The log gives its old segments up in one go, and needs as many again before the next time. */
   private int wanted = 1;
 
@@ -90,6 +95,7 @@ final class SegmentPool {
 
   /** Gives up the spares, which hold old entries. */
   void empty() {
+    syncsDeletions = true;
     while (ready.poll() instanceof Path spare) {
       discardLater(spare);
     }
@@ -114,6 +120,9 @@ final class SegmentPool {
   private void discard(Path surplus) {
     try {
       Files.deleteIfExists(surplus);
+      if (syncsDeletions) {
+        DurableFolders.sync(folder);
+      }
       doomed.remove(surplus);
     } catch (IOException e) {
       LOG.warn("Could not delete {}; it goes at the next start: {}", surplus, e + "");
