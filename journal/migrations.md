@@ -28,4 +28,4 @@ The result is encoded and read back, so that no call can tell a migrated collect
 A counter in each shard would have to start from a scan anyway, and follow moves and restores. So the count is a scan, which walks the bytes by the recorded schema and runs no code of the actor.
 It means nothing while an old build can still store old fields, so it is refused until every region runs the last.
 
-That is why a node does not count before it admits the dropping build: it would have to read every region as it starts. Recording the count's result in the topology would close that gap.
+That is why a node does not count before it admits the dropping build: it would have to read every region as it starts. Instead, an actor that was left out [refuses to load](bugs/D700-an-unmigrated-actor-lost-its-value.md).

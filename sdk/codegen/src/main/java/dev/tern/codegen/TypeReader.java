@@ -300,6 +300,7 @@ final class TypeReader {
         addFields(element, type, where, members);
       }
       new MigrationReader(this, model, mistakes).readAll();
+      members.forEach(it -> StoredNames.checkNotDropped(it.storedName(), element, mistakes));
       checkIds(Stream.concat(members.stream(), model.migrated().stream()).toList(), element);
       unfolding.removeLast();
       nesting = outerNesting;
@@ -394,7 +395,6 @@ final class TypeReader {
     byId.put(Field.idOf(Shape.Struct.VARIANT_KEY), "(the name of a variant)");
     byId.put(Field.idIn(Field.LEFT_OUT.tag()), Field.LEFT_OUT.name());
     for (StructModel.Member member : members) {
-      StoredNames.checkNotDropped(member.storedName(), struct, mistakes);
       String other = byId.put(Field.idOf(member.storedName()), member.name());
       if (other != null) {
         report(

@@ -35,11 +35,27 @@ public final class AddedFields {
   /** The values travel with the topology. */
   private static final int MOST_BYTES = 256 << 10;
 
+  private static final String MIGRATED_FROM = "<";
+
   /**
    * @param path the stored name of the type, and then those of fields, with the number of the type
-   *     argument wherever it leads through a collection or an {@code Optional}
+   *     argument wherever it leads through a collection or an {@code Optional}. If a step such as
+   *     {@code <level} ends it, the entry has no value, and says what that field was migrated from.
    */
-  private record Entry(List<String> path, FrozenValue value) {}
+  private record Entry(List<String> path, FrozenValue value) {
+    boolean notesMigration() {
+      return path.getLast().startsWith(MIGRATED_FROM);
+    }
+  }
+
+  /** A field of one build, which an earlier build computed from {@code source}. */
+  private record MigratedField(Shape.Struct owner, Field field, String source) {
+    boolean isStillComputed() {
+      return fieldOf(owner, source) instanceof Field old
+          && old.targets()
+              .containsAll(field.isMigrated() ? field.targets() : List.of(field.storedName()));
+    }
+  }
 
   /** An entry, and the field of one build that it leads to. */
   private record Found(Entry entry, Shape.Struct owner, Field field) {}
@@ -64,11 +80,16 @@ public final class AddedFields {
         .filter(it -> it.entry.value.isMade() && it.equals(chosen.get(it.field)))
         .forEach(
             it -> values.add(Objects.requireNonNull(it.owner.codec()), it.entry.value.field()));
+    findMigrated(type.storedName(), type.state()).stream()
+        .filter(it -> !it.isStillComputed())
+        .forEach(
+            it -> values.require(Objects.requireNonNull(it.owner.codec()), it.field, it.source));
     return values;
   }
 
   /**
    * These, and the fields that a build adds to a recorded schema. Their values are yet to be made.
+   * The recorded schema's migrations are noted too, since some actor may have missed them.
    */
   AddedFields following(Schema recorded, Schema build) {
     if (recorded.equals(build)) {
@@ -80,10 +101,15 @@ public final class AddedFields {
       for (StoredType now : built.stream().filter(it -> it.name().equals(old.name())).toList()) {
         IdentityHashMap<Field, Found> had = byField(find(old.name(), old.state()));
         IdentityHashMap<Field, Found> has = byField(find(now.name(), now.state()));
+        List<MigratedField> noted = findMigrated(old.name(), old.state());
         new PairWalk(
-                (path, _, was, field) -> {
+                (path, owner, was, field) -> {
+                  for (String source : sourcesOf(was, owner, noted)) {
+                    next.add(new Entry(append(path, MIGRATED_FROM + source), FrozenValue.UNMADE));
+                  }
+                  boolean resumed = field.isMigrated() && owner.dropped().contains(field.name());
                   FrozenValue wanted =
-                      was == null
+                      was == null && !resumed
                           ? FrozenValue.UNMADE
                           : had.get(was) instanceof Found it ? it.entry.value : null;
                   if (wanted != null && !covers(has.get(field), wanted)) {
@@ -94,6 +120,32 @@ public final class AddedFields {
       }
     }
     return new AddedFields(next);
+  }
+
+  private static List<String> sourcesOf(
+      @Nullable Field field, Shape.Struct owner, List<MigratedField> noted) {
+    return field == null
+        ? List.of()
+        : Stream.concat(
+                owner.fields().get().stream()
+                    .filter(it -> it.targets().contains(field.storedName()))
+                    .map(Field::storedName),
+                noted.stream().filter(it -> it.field.equals(field)).map(MigratedField::source))
+            .toList();
+  }
+
+  private List<MigratedField> findMigrated(String type, Shape.Struct state) {
+    List<MigratedField> all = new ArrayList<>();
+    for (Entry entry : entries) {
+      String last = entry.path.getLast();
+      Entry toField = new Entry(entry.path.subList(0, entry.path.size() - 1), entry.value);
+      if (entry.path.getFirst().equals(type)
+          && entry.notesMigration()
+          && follow(toField, state) instanceof Found it) {
+        all.add(new MigratedField(it.owner, it.field, last.substring(MIGRATED_FROM.length())));
+      }
+    }
+    return all;
   }
 
   private static boolean covers(@Nullable Found found, FrozenValue wanted) {
@@ -127,7 +179,7 @@ public final class AddedFields {
 
   /** Makes the values that are lacking, for the fields that these types have. */
   AddedFields withValuesOf(Collection<ActorType<?>> types) {
-    if (entries.stream().allMatch(it -> it.value.isMade())) {
+    if (entries.stream().allMatch(it -> it.value.isMade() || it.notesMigration())) {
       return this;
     }
     List<Entry> next = new ArrayList<>(entries);
@@ -197,7 +249,7 @@ public final class AddedFields {
   }
 
   private interface FieldVisitor {
-    /** {@code was} is null for a field that the older struct lacks. */
+    /** {@code was} is null for a field that {@code owner}, the older struct, lacks. */
     void visit(List<String> path, Shape.Struct owner, @Nullable Field was, Field now);
   }
 
@@ -216,7 +268,7 @@ public final class AddedFields {
           Field was = fieldOf(from, field.storedName());
           List<String> further = append(path, field.storedName());
           if (!to.isUnion()) {
-            visitor.visit(further, to, was, field);
+            visitor.visit(further, from, was, field);
           }
           if (was != null) {
             walk(further, was.shape(), field.shape());
@@ -227,10 +279,10 @@ public final class AddedFields {
         walk(append(path, String.valueOf(i)), old.arguments().get(i), now.arguments().get(i));
       }
     }
+  }
 
-    private static List<String> append(List<String> path, String step) {
-      return Stream.concat(path.stream(), Stream.of(step)).toList();
-    }
+  private static List<String> append(List<String> path, String step) {
+    return Stream.concat(path.stream(), Stream.of(step)).toList();
   }
 
   boolean isEmpty() {

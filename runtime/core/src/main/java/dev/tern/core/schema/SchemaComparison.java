@@ -241,7 +241,7 @@ final class SchemaComparison {
 
   /** A value that is saved with the new fields loses the old one, so they must come together. */
   private void compareMigrations(String path, Shape.Struct recorded, Field old, Field now) {
-    List<String> targets = List.of(now.migratedTo().split(","));
+    List<String> targets = now.targets();
     if (old.isMigrated() && !old.migratedTo().equals(now.migratedTo())) {
       stranded(
           "%s has been migrated to %s, and some actors no longer have it"
@@ -258,6 +258,9 @@ final class SchemaComparison {
 
   private void compareNewFields(String path, Shape.Struct old, Shape.Struct now) {
     for (Field field : now.fields().get()) {
+      if (resumesMigration(field, old, now)) {
+        continue;
+      }
       if (drops(old.dropped(), field.name())) {
         conflicts.add(
             new Conflict(
@@ -277,6 +280,14 @@ final class SchemaComparison {
         }
       }
     }
+  }
+
+  /** Such a field stays dropped, and is read only where its successors were never stored. */
+  private static boolean resumesMigration(Field field, Shape.Struct old, Shape.Struct now) {
+    return field.isMigrated()
+        && old.dropped().contains(field.name())
+        && now.dropped().contains(field.name())
+        && old.fields().get().stream().map(Field::name).toList().containsAll(field.targets());
   }
 
   private void compareFields(String path, Field old, Field now) {

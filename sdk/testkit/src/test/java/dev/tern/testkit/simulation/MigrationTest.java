@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.codec.Migrations;
@@ -37,6 +38,7 @@ final class MigrationTest {
   private static final String NEW =
       "long xp; @MigratedFrom(\"level\") static long xp(int level) { return 300 / level; }";
   private static final String DONE = "@Dropped(\"level\") :: long xp = 7;";
+  private static final String RESUMED = "@Dropped(\"level\") :: " + NEW;
 
   @ParameterizedTest
   @CsvSource(
@@ -118,6 +120,76 @@ final class MigrationTest {
                 scenario.inWest, CompiledActors.request(now, "h5", "points", new Output())))
         .isEqualTo(60L);
     assertThat(scenario.cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anActorThatMissedAMigrationRefusesCallsUntilItIsResumed(Instances kind) {
+    String set = "@Update void set(int to) {} @Query long points() { return xp; }";
+    String dropped = "@Dropped(\"level\")";
+    ActorType<?> old =
+        CompiledActors.type("Hero", kind, OLD + "@Update void set(int to) { level = to; }");
+    ActorType<?> done = CompiledActors.type(dropped, "Hero", kind, "long xp;" + set);
+    ActorType<?> resumed = CompiledActors.type(dropped, "Hero", kind, NEW + set);
+    var points = CompiledActors.request(done, "h", "points", new Output());
+    Scenario scenario = new Scenario(Wiring.DIRECT);
+    restart(scenario, old, scenario.cluster.nodes());
+    scenario.settled(
+        scenario.inWest, CompiledActors.request(old, "h", "set", new Output().writeInt(5)));
+    restart(scenario, CompiledActors.type("Hero", kind, NEW + set), scenario.cluster.nodes());
+    restart(scenario, done, scenario.cluster.nodes());
+
+    List<Answer> answers = scenario.call(scenario.inWest, points);
+    scenario.world.runUntil(() -> !answers.isEmpty(), 60_000);
+    assertThat(answers.getFirst())
+        .isInstanceOfSatisfying(
+            Answer.Refused.class, it -> assertThat(it.reason()).contains("cannot read the state"));
+
+    restart(scenario, resumed, scenario.cluster.nodes());
+    assertThat(migrate(scenario, resumed, false).migrated()).isOne();
+    restart(scenario, done, scenario.cluster.nodes());
+
+    assertThat(scenario.confirmed(scenario.inWest, points)).isEqualTo(60L);
+    assertThat(scenario.cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
+  }
+
+  @Test
+  void aMissedMigrationIsKnownAfterLaterBuildsAndAfterARestore() {
+    String later = DONE + " int gems;";
+    for (SchemaHistory history :
+        List.of(
+            after(OLD, NEW, DONE, later),
+            after(OLD, NEW, DONE, later, RESUMED + " int gems;", later),
+            after(NEW, later).afterRestoring(after(OLD)),
+            after(later).afterRestoring(after(OLD, NEW)))) {
+      assertThatThrownBy(() -> shown(hero(later), newState(OLD), history))
+          .hasMessageContaining("Hero.level has not been migrated");
+      assertThat(shown(hero(later), newState(DONE), history)).contains("xp=7");
+    }
+    assertThat(shown(hero(NEW), newState(OLD), after(OLD, NEW, DONE, NEW))).isEqualTo("{xp=100}");
+  }
+
+  @Test
+  void aSecondMigrationDoesNotHideThatTheFirstWasMissed() {
+    String second =
+        "@Dropped(\"level\") :: long rank; @MigratedFrom(\"xp\") static long rank(long xp) { return xp; }";
+    String both =
+        "@Dropped(\"level\") :: long rank; @MigratedFrom({\"level\", \"xp\"}) static long rank(int level, long xp) { return level > 0 ? 300 / level : xp; }";
+    SchemaHistory history = after(OLD, NEW, DONE, second, both);
+
+    assertThatThrownBy(() -> shown(hero(second), newState(OLD), history))
+        .hasMessageContaining("Hero.level has not been migrated");
+    assertThat(shown(hero(second), newState(DONE), history)).isEqualTo("{rank=7}");
+    assertThat(shown(hero(both), newState(OLD), history)).isEqualTo("{rank=100}");
+  }
+
+  @Test
+  void anOldFieldWithinTheValueThatAFieldWasAddedWithIsCounted() {
+    String pet = "static class P { %s } P pet = new P();";
+    ActorType<?> now = hero(pet.formatted(NEW));
+
+    assertThat(Migrations.dueIn(now.state(), newState(""))).containsExactly("P.level");
+    assertThat(Migrations.dueIn(now.state(), newState(pet.formatted(NEW)))).isEmpty();
   }
 
   private static void restart(Scenario scenario, ActorType<?> type, List<SimNode> nodes) {

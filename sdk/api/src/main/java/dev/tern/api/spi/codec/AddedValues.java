@@ -1,6 +1,7 @@
 package dev.tern.api.spi.codec;
 
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -12,11 +13,33 @@ import org.jspecify.annotations.Nullable;
  * without them. It is filled once, and then only read, by any thread.
  */
 public final class AddedValues {
+  /** A field that earlier builds computed from {@code source}, which this build cannot do. */
+  private record Required(Field field, String source) {
+    /** It may itself have been migrated since. */
+    boolean isMetBy(int tag) {
+      return Field.idIn(tag) == Field.idIn(field.tag())
+          || field.targets().stream().anyMatch(it -> Field.idOf(it) == Field.idIn(tag));
+    }
+
+    Malformed refusal() {
+      return new Malformed(
+          "%1$s.%2$s has not been migrated to %3$s; add its @MigratedFrom method to the build again, keep @Dropped(\"%2$s\"), and run 'tern migrate'"
+              .formatted(field.owner(), source, field.name()));
+    }
+  }
+
   private final IdentityHashMap<Codec<?>, List<byte[]>> byStruct = new IdentityHashMap<>();
+  private final IdentityHashMap<Codec<?>, List<Required>> required = new IdentityHashMap<>();
 
   /** Adds a field as it would be stored: its header, and its value. */
   public void add(Codec<?> struct, byte[] field) {
     byStruct.computeIfAbsent(struct, _ -> new ArrayList<>()).add(field);
+  }
+
+  /** Refuses a struct that lacks this field, since its migration from {@code source} has ended. */
+  public void require(Codec<?> struct, Field field, String source) {
+    required.computeIfAbsent(struct, _ -> new ArrayList<>()).add(new Required(field, source));
+    byStruct.computeIfAbsent(struct, _ -> new ArrayList<>());
   }
 
   /**
@@ -25,6 +48,7 @@ public final class AddedValues {
    *
    * @param in has just been read to the struct's end
    * @param start where its fields begin, of which it has {@code count}
+   * @throws Malformed if it lacks one that is {@linkplain #require required}
    */
   public static @Nullable Input lackingFrom(Codec<?> struct, Input in, int start, int count) {
     Input stored = new Input(in.array(), start, in.position() - start);
@@ -36,10 +60,15 @@ public final class AddedValues {
       return null;
     }
     List<byte[]> lacking = new ArrayList<>(all.byStruct.get(struct));
+    List<Required> unmet = new ArrayList<>(all.required.getOrDefault(struct, List.of()));
     for (int left = count; left > 0; left--) {
       int tag = stored.readInt();
       lacking.removeIf(it -> Field.idIn(new Input(it).readInt()) == Field.idIn(tag));
+      unmet.removeIf(it -> it.isMetBy(tag));
       Field.skip(tag, stored);
+    }
+    if (!unmet.isEmpty()) {
+      throw unmet.getFirst().refusal();
     }
     Output fields = new Output();
     Sizes.write(lacking.size(), fields);

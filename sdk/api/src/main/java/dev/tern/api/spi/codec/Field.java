@@ -4,6 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * One field of a struct, and the header that goes before its value.
@@ -51,6 +52,11 @@ public record Field(
 
   public boolean isMigrated() {
     return !migratedTo.isEmpty();
+  }
+
+  /** The stored names of the fields that are computed from it. */
+  public List<String> targets() {
+    return isMigrated() ? List.of(migratedTo.split(",")) : List.of();
   }
 
   /**

@@ -73,7 +73,7 @@ public final class Migrations {
     if (!stored.sameKind(declared) || !holdsStruct(stored)) {
       Signatures.skip(stored, in, depth);
     } else if (declared.bare() instanceof Shape.Struct struct) {
-      walkFields(struct.readableFields(), in, depth, due);
+      walkFields(struct, in, depth, due);
     } else {
       for (int left = Sizes.read(in); left > 0; left--) {
         for (int i = 0; i < stored.arguments().size(); i++) {
@@ -83,7 +83,8 @@ public final class Migrations {
     }
   }
 
-  private static void walkFields(List<Field> fields, Input in, int depth, Set<String> due) {
+  private static void walkFields(Shape.Struct struct, Input in, int depth, Set<String> due) {
+    List<Field> fields = struct.readableFields();
     int count = Structs.begin(in, depth);
     List<String> stored = new ArrayList<>();
     for (int left = count; left > 0; left--) {
@@ -97,12 +98,16 @@ public final class Migrations {
       }
       walk(Signatures.read(tag & 0xFF, in, 0), declared, in, depth + 1, due);
     }
-    // It may lack the old field too, and be read with the value that this was added with.
-    for (Field old : fields) {
-      if (count != Sizes.NULL
-          && old.isMigrated()
-          && !stored.containsAll(List.of(old.migratedTo().split(",")))) {
-        due.add(nameOf(old));
+    if (count == Sizes.NULL || struct.isUnion()) {
+      return;
+    }
+    // What it lacks is read with the value that it was added with, which may be or hold an old
+    // field.
+    for (Field field : fields) {
+      if (!stored.containsAll(field.targets())) {
+        due.add(nameOf(field));
+      } else if (!field.isMigrated() && !stored.contains(field.storedName())) {
+        due.addAll(within(field.shape()));
       }
     }
   }
