@@ -33,6 +33,34 @@ Both took 50 GiB. **The gain has a price:** in its quietest run 99.9% of calls w
 The bench put 55 to 57% of those late calls down to cold reads, and a third to shard moves.
 Our guess, not tested: a dozing host reads a call at the beat, so one that needs a load misses that commit, and waits for a second long beat. Loads should then end the doze. [That proved right](dozing.md#cold-calls-waited-for-two-beats).
 
+## The peak at 0.1, with cold calls on time
+
+That guess was right. `ce0e72a4` [wakes earlier for loads](dozing.md), and has [one round a beat](one-round-a-beat.md), [marks in turns](marks-in-turns.md) and [idle copies](idle-copies.md). Standbys were off.
+
+| commit | waited | calls a CPU-second | windows missed, of 531 | median, ms | longest waits, s |
+| --- | --- | --- | --- | --- | --- |
+| `5bddda89` | 9 | 5,968 | 9 | 6.7 | 2.65, 2.70, 3.34 |
+| `ce0e72a4` | 17 | 9,007 | none | 9.6 | 0.74, 1.38, 1.27 |
+| `5bddda89` | 4 | 6,123 | 4 | 6.6 | 3.34, 2.83, 3.10 |
+| `ce0e72a4` | 2 | 9,317 | none | 9.5 | 0.77, 1.33, 1.31 |
+| `5bddda89` | 5 | 6,193 | 9 | 6.5 | 3.24, 2.72, 3.33 |
+| `ce0e72a4` | 19 | 8,569 | 16: 34% slow syncs, 26% cold reads | 9.4 | 0.93, 1.29, 1.25 |
+
+A call takes 107 to 117 µs, of which the JIT has 9 to 11. Twice the release would be 82. Memory fell from 50 to 31 GiB only because the newer bench gives smaller heaps.
+
+## Players at 4
+
+These runs were of the whole of `players.toml`, on a machine that was often starved. None passed. `37e1edcc` is from before the long beat learned to give way to a busy loop, which its last run led to.
+
+| commit | waited | calls a CPU-second | windows missed, of 6 | p50 / p99, ms |
+| --- | --- | --- | --- | --- |
+| `5bddda89` | 55 | 74,458 | 5 | 6.8 / 29 |
+| `37e1edcc` | 680 | 62,192 | void | 50 / 1,081 |
+| `5bddda89` | 312 | 69,855 | 6 | 26 / 528 |
+| `37e1edcc` | 418 | 62,594 | 6 | 15 / 54 |
+| `5bddda89` | 91 | 71,211 | 4 | 7.6 / 25 |
+| `37e1edcc` | 16 | 95,477 | 3 | 11.3 / 20.5 |
+
 ## The lobby at 0.5
 
 `edbb9cd7` has [runs](runs.md), [the neighbour's memory](neighbour-memory.md), [credit](credit.md) and [results ahead](results-ahead.md). It does not [doze](dozing.md).
