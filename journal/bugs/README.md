@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) say what to do about those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 422 bugs, 383 are fixed, 26 are partly fixed and 5 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
+Of 423 bugs, 383 are fixed, 26 are partly fixed and 6 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -461,6 +461,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [T17](T17-a-late-pong-passed-for-the-next.md) | A transport test took a late answer for the next one. | fixed | |
 | [T200](T200-a-stalled-link-was-judged-healthy.md) | The seeds judged a link healthy that was ten seconds late. | fixed | |
 | [T300](T300-two-seeds-asked-too-much.md) | Two seeds failed for what their own scripts had done. | fixed | |
+| [T702](T702-two-feeds-end-at-different-versions.md) | In some standby seeds, two change feeds end at different versions. | **open** | |
 
 ## Other names of the same bugs
 
