@@ -75,3 +75,14 @@ These runs were of the whole of `players.toml`, on a machine that was often star
 | `edbb9cd7` | 5 | 100.000%, 98.3% | 1.31 | 27,953 | 7, in 27 windows: 97% slow syncs. The control missed in all of them too. |
 
 The run that was stopped also had to train its AOT cache, on a starved machine. Its output was lost, so a hang is not ruled out.
+
+`5d05a27b` is the build of the last table of the peak, with two small fixes.
+
+| commit | waited | calls a CPU-second | rules missed |
+| --- | --- | --- | --- |
+| `5bddda89` | 242 | 20,951 | 7 to 10 |
+| `5d05a27b` | 12 | 29,110 | 7, in 29 windows of 388: 96% slow syncs |
+| `5bddda89` | 98 | 22,478 | void; 7 to 10 |
+| `5d05a27b` | 12 | 28,158 | 7, in 41 windows: 95% slow syncs |
+| `5bddda89` | 5 | 25,220 | 7 to 9 |
+| `5d05a27b` | 9 | 29,225 | 7, in 24 windows: 96% shard moves |
