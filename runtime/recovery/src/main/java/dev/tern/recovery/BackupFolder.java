@@ -65,7 +65,7 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
     if (!files.exists(MANIFEST)) {
       throw new RecoveryFailed(
           path
-              + " has no manifest, so it is not a backup, or one that never finished. Use another.");
+              + " has no manifest, so it is not a backup, or one that never finished. Use another. If it is a folder of backups, name one of those in it.");
     }
     Input in = manifest();
     int format = in.readVarInt();

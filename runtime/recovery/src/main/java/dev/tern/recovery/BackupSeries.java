@@ -87,7 +87,8 @@ public record BackupSeries(Path root) {
     int complete = 0;
     for (BackupReader backup : list()) {
       Path path = backup.folder().path();
-      if (path.equals(added) || !backup.manifest().isOf(newest.topology())) {
+      // One that a wrong clock has dated ahead must not take the place of those that came after it.
+      if (path.compareTo(added) >= 0 || !backup.manifest().isOf(newest.topology())) {
         continue;
       }
       if (complete < others) {
