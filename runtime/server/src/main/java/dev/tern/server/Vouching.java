@@ -1,6 +1,7 @@
 package dev.tern.server;
 
 import dev.tern.core.cluster.Membership;
+import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Shipping;
@@ -15,7 +16,9 @@ final class Vouching {
   private static final String LOST =
       "this region has been declared lost, and will never serve again; stop its nodes";
   private static final String MAY_BE_LOST =
-      "waiting for the directory to say whether this region has been declared lost. If it has, it would confirm updates of actors that live elsewhere. If the directory stays out of reach, make sure that nobody has run 'tern lose' or 'tern promote' for this region, as by 'tern status' in another, and add --not-lost";
+      "waiting for the directory to say whether this region has been declared lost. If it has, it would confirm updates of actors that live elsewhere. If the directory stays out of reach, make sure that nobody has run 'tern lose' for this region, as by 'tern status' in another, and add --not-lost";
+  private static final String MAY_BE_PROMOTED =
+      "waiting for the directory to say whether this region has been promoted. It has a standby, which may be serving its actors by now, so --not-lost is not enough. Mend its links to the other regions, or run 'tern promote' through one of them";
 
   /** The request itself must be answered within 1.5 s. */
   private static final int PATIENCE_MS = 1200;
@@ -60,6 +63,9 @@ final class Vouching {
 
   private Progress finish(Result<Topology> latest) {
     refuseIfEnded(latest instanceof Result.Ok<Topology>(Topology it) ? it : host.topology());
+    if (latest instanceof Result.Failed && mayHaveStandby()) {
+      return new Progress(false, MAY_BE_PROMOTED);
+    }
     if (latest instanceof Result.Failed && !notLost) {
       return new Progress(false, MAY_BE_LOST);
     }
@@ -68,6 +74,13 @@ final class Vouching {
         ? new Progress(
             false, "waiting shards confirm again; the directory has yet to take the word")
         : new Progress(true, "the shards that were waiting confirm again");
+  }
+
+  /** The log has met every term that became ready, even if this host's topology is older. */
+  private boolean mayHaveStandby() {
+    Standby plan = host.topology().standby(host.region());
+    return loop.stores().store().shipping() instanceof Shipping own
+        && (plan.phase() != Standby.Phase.OFF || own.seen().term() > plan.term());
   }
 
   private void refuseIfEnded(Topology topology) {
