@@ -60,6 +60,8 @@ record CopyCallHandler(
     }
     if (attempt.isQuery()) {
       receipts.show(attempt, query(attempt));
+    } else if (!call.named() && numbered.lookUpWouldStall(call)) {
+      attempt.answer(StreamQueues.LOOKUP_GIVEN_UP);
     } else if (position == null && call.named()) {
       receipts.recall(attempt.call(), memory -> updateNamed(attempt, memory));
     } else if (position == null) {

@@ -12,6 +12,11 @@ import java.util.ArrayDeque;
  * to say whether they are repeats. One stream's wait holds up no other.
  */
 final class StreamQueues {
+  static final Answer LOOKUP_GIVEN_UP =
+      new Answer.Refused(
+          Answer.Cause.STORE_UNAVAILABLE,
+          "the region's store must say whether this call is a repeat, and is not answering; try again shortly");
+
   /** Then an update is refused, so that a store that is away stops none of those behind it. */
   private static final int LOOKUP_WAIT_MS = 500;
 
@@ -73,10 +78,7 @@ final class StreamQueues {
           return;
         }
         shard.site().stats().add(HostStats.Event.OUTCOME_READ_GIVEN_UP);
-        head.attempt()
-            .refuse(
-                Answer.Cause.STORE_UNAVAILABLE,
-                "the region's store must say whether this call is a repeat, and is not answering; try again shortly");
+        head.attempt().answer(LOOKUP_GIVEN_UP);
       }
       queue.remove().step().end();
     }

@@ -29,6 +29,9 @@ final class VerdictArchive {
 
   private static final int MOST_DELETED_UNREAD = 4096;
 
+  /** By then the calls that wait for a read have run out of time. */
+  private static final int OVERDUE_MS = 2500;
+
   /** What the archive holds of one client's numbers from {@code start} up to {@code end}. */
   static final class Excerpt {
     final VerdictRuns runs = new VerdictRuns();
@@ -36,10 +39,12 @@ final class VerdictArchive {
     long end;
     private final long client;
     private final long wantedEnd;
+    private final long askedMs;
     private final List<Consumer<Excerpt>> waiting = new ArrayList<>(1);
     private int readsLeft;
 
-    private Excerpt(long client, long start, long end) {
+    private Excerpt(long client, long start, long end, long askedMs) {
+      this.askedMs = askedMs;
       this.client = client;
       this.start = start;
       this.end = end;
@@ -88,6 +93,12 @@ final class VerdictArchive {
     }
   }
 
+  /** Whether some read has taken longer than a call can wait. */
+  boolean overdue() {
+    return !reading.isEmpty()
+        && shard.site().loop().millis() - reading.getFirst().askedMs > OVERDUE_MS;
+  }
+
   /** Reads the page of a number, and up to so many in all. The excerpt is good for that turn. */
   void read(ClientVerdicts account, long number, int pages, Consumer<Excerpt> then) {
     long start = VerdictRun.spanOf(number);
@@ -99,7 +110,7 @@ final class VerdictArchive {
       }
     }
     shard.site().stats().add(HostStats.Event.ARCHIVE_READ);
-    Excerpt excerpt = new Excerpt(account.client, start, end);
+    Excerpt excerpt = new Excerpt(account.client, start, end, shard.site().loop().millis());
     excerpt.waiting.add(then);
     reading.add(excerpt);
     for (Extent extent : account.extents()) {

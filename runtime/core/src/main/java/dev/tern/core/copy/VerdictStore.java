@@ -160,6 +160,14 @@ final class VerdictStore {
         || !account.mayHaveArchived(call.sequence());
   }
 
+  /**
+   * Whether a {@link #lookUp} would wait behind reads that are overdue. It would hold its call long
+   * after that was answered, and had given its memory back to the host's budget.
+   */
+  boolean lookUpWouldStall(CallId call) {
+    return archive.overdue() && !atHand(call);
+  }
+
   /** Gives what the archive holds around an update, at once if that is nothing. */
   void lookUp(CallId call, Consumer<@Nullable VerdictRuns> then) {
     if (!atHand(call) && accounts.find(call.client()) instanceof ClientVerdicts account) {

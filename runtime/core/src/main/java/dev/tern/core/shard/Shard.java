@@ -44,6 +44,7 @@ public final class Shard {
   private final MissedPushes lapses;
   private final ShardExit exit;
   private final BudgetShare tracking;
+  private final ScheduledTurns scheduled = new ScheduledTurns(this::run);
   private final OutcomeStore memories = new OutcomeStore(this);
   private final ForgottenCalls forgotten = new ForgottenCalls(this);
   private final ShardFlags flags = new ShardFlags(this);
@@ -391,7 +392,7 @@ public final class Shard {
 
   /** Runs a turn later, unless the shard is lost by then. */
   public void schedule(long delayMs, Runnable turn) {
-    site.loop().scheduleMs(delayMs, () -> run(turn));
+    site.loop().scheduleMs(delayMs, scheduled.add(turn));
   }
 
   /**
@@ -420,6 +421,7 @@ public final class Shard {
   /** Ends the epoch here. What is not yet sealed is never written. */
   public void close() {
     closed = true;
+    scheduled.close();
     forgotten.close();
     try {
       tracking.end();

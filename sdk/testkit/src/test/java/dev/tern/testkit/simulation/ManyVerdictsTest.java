@@ -53,6 +53,8 @@ final class ManyVerdictsTest {
   private static final Build TYPE = new Build(Instances.MULTI);
 
   private final Set<ByteBuffer> archivedPages = new HashSet<>();
+  private final List<Runnable> heldScans = new ArrayList<>();
+  private boolean holdsScans;
   private long archivedBytes;
   private int largestCopyBytes;
 
@@ -66,6 +68,17 @@ final class ManyVerdictsTest {
                 public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
                   commit.accept(new Meter());
                   store.commit(group, commit, done);
+                }
+
+                @Override
+                public void scan(
+                    Mark mark, byte[] from, byte[] to, int maxBytes, Consumer<Result<Page>> done) {
+                  Runnable scan = () -> store.scan(mark, from, to, maxBytes, done);
+                  if (holdsScans) {
+                    heldScans.add(() -> loop.execute(scan));
+                  } else {
+                    scan.run();
+                  }
                 }
               };
             }
@@ -125,6 +138,32 @@ final class ManyVerdictsTest {
     assertThat(scenario.cluster.count(HostStats.Event.ARCHIVE_READ)).isPositive();
     assertConfirmed(again.getLast(), 2501);
     assertThat(sum(scenario.inWest)).isEqualTo(5000);
+  }
+
+  @Test
+  void repeatsDoNotPileUpBehindAReadOfTheArchiveThatIsOverdue() {
+    scenario.partition();
+    CallId archived = idOf(send(scenario.inEast, 5000, _ -> update).get(2500));
+    scenario.inEast.process().kill();
+    scenario.heal();
+    scenario.world.runForMs(5000);
+    SimClient client = connect(scenario.east);
+    holdsScans = true;
+    client.caller().call(update, archived, 0, _ -> {});
+    scenario.world.runForMs(15_000);
+
+    List<Answer> again = new ArrayList<>();
+    client.caller().call(update, archived, 0, again::add);
+    scenario.world.runForMs(15_000);
+    assertThat(((Answer.Refused) again.getLast()).reason())
+        .contains("whether this call is a repeat");
+
+    holdsScans = false;
+    heldScans.forEach(Runnable::run);
+    scenario.world.runForMs(1000);
+    client.caller().call(update, archived, 0, again::add);
+    scenario.world.runForMs(2000);
+    assertConfirmed(again.getLast(), 2501);
   }
 
   @Test
@@ -205,17 +244,19 @@ final class ManyVerdictsTest {
   @Test
   void aCopyTurnsNewClientsAwayBeforeItsHeaderOutgrowsABatch() {
     scenario.restartEastWithoutPages();
-    List<Answer> heard = new ArrayList<>();
-    for (int client = 1; client <= 101_000; client++) {
-      scenario.inEast.caller().call(update, CallId.numbered(client, 1), 0, heard::add);
-      if (client % 1000 == 0) {
-        scenario.world.runForMs(20);
-      }
-    }
-    scenario.world.runForMs(5000);
+    List<Answer> heard = updateAsClients(101_000);
 
     assertThat(heard).filteredOn(Answer.Refused.class::isInstance).hasSize(1000);
     assertThat(sum(scenario.inWest)).isEqualTo(100_000);
+  }
+
+  @Test
+  void withPagesItTakesThemAllAndItsHeaderStaysSmall() {
+    List<Answer> heard = updateAsClients(101_000);
+
+    assertThat(heard).filteredOn(Answer.Confirmed.class::isInstance).hasSize(101_000);
+    assertThat(sum(scenario.inWest)).isEqualTo(101_000);
+    assertThat(largestCopyBytes).isLessThan(1 << 20);
   }
 
   @Test
@@ -283,6 +324,18 @@ final class ManyVerdictsTest {
 
     assertThat(versions)
         .containsExactlyInAnyOrderElementsOf(LongStream.rangeClosed(1, 69).boxed().toList());
+  }
+
+  private List<Answer> updateAsClients(int count) {
+    List<Answer> heard = new ArrayList<>();
+    for (int client = 1; client <= count; client++) {
+      scenario.inEast.caller().call(update, CallId.numbered(client, 1), 0, heard::add);
+      if (client % 1000 == 0) {
+        scenario.world.runForMs(20);
+      }
+    }
+    scenario.world.runForMs(5000);
+    return heard;
   }
 
   /** Makes the calls, and returns what each has heard and will hear. */

@@ -22,7 +22,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What tracks of updates that never were can make a host hold, send and write. */
 final class RogueTracksTest {
@@ -116,23 +116,35 @@ final class RogueTracksTest {
 
   @Test
   void tracksDoNotHaveALargeHeaderSavedEachTime() {
-    swellHeader();
+    scenario.restartEastWithoutPages();
+    openManyAccounts();
     long savesBefore = saves();
 
-    for (int i = 0; i < 100; i++) {
-      rogue.send(track(LOBBY, -1 - i, 1, 1, List.of()));
-      scenario.world.runForMs(20);
-    }
-    scenario.world.runForMs(1000);
+    trackAsNewClients(100);
 
     assertThat(rogue.heard).hasSize(100);
     assertThat(saves() - savesBefore).isLessThan(30);
   }
 
+  @Test
+  void tracksDoNotHaveTheAccountsPagesWrittenEachTime() {
+    openManyAccounts();
+    long writesBefore = count(HostStats.Event.RECORD_PAGE_WRITTEN);
+
+    trackAsNewClients(100);
+
+    assertThat(writesBefore).isPositive();
+    assertThat(rogue.heard).hasSize(100);
+    assertThat(count(HostStats.Event.RECORD_PAGE_WRITTEN) - writesBefore).isLessThan(30);
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aLossIsToldOnlyOnceItIsSavedThoughTheSavePauses(boolean toARepeat) {
-    swellHeader();
+  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+  void aLossIsToldOnlyOnceItIsSavedThoughTheSavePauses(boolean toARepeat, boolean withPages) {
+    if (!withPages) {
+      scenario.restartEastWithoutPages();
+    }
+    openManyAccounts();
     rogue.send(track(LOBBY, -1, 1, 1, List.of()));
     scenario.world.runUntil(() -> !rogue.heard.isEmpty(), 1000);
     rogue.heard.clear();
@@ -153,8 +165,15 @@ final class RogueTracksTest {
     assertThat(answers).containsExactly(VerdictRun.LOST);
   }
 
-  private void swellHeader() {
-    scenario.restartEastWithoutPages();
+  private void trackAsNewClients(int count) {
+    for (int i = 0; i < count; i++) {
+      rogue.send(track(LOBBY, -1 - i, 1, 1, List.of()));
+      scenario.world.runForMs(20);
+    }
+    scenario.world.runForMs(1000);
+  }
+
+  private void openManyAccounts() {
     for (int client = 1; client <= 15_000; client++) {
       scenario.inEast.caller().call(DOOMED, CallId.numbered(client, 1), 0, _ -> {});
       scenario.world.runForMs(client % 1000 == 0 ? 20 : 0);
