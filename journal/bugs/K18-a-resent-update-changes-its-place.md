@@ -49,6 +49,10 @@ it was enough that the whole region lost power within a commit's time of the ans
 So it outlives the power cut, and keeps its place. `#withNoOtherRegionInReachItKeepsItsPlaceThroughAPowerCut` failed before, and passes.
 The cost is one commit for such an HTTP update, and for the answers of that copy that follow it. Other updates wait for no disk.
 
+**And again** It now waits for its journal also while another region is in reach, since that region may lose power too, or its link may just have failed.
+That wait lasts at most 12 ms, so the answer still comes within 20 ms on slow disks. Only that update's answer waits: those of streams and queries pass it.
+`#andSoItDoesIfAnotherRegionOnlySeemedInReach` and `#itsWaitForSlowDisksIsBriefAndHoldsUpNoStream` failed before, and pass.
+
 ## What no server can do
 
 Let the host answer update A, and let all that knows of A then be erased. In a second history A is never sent. Both now get update B, and then A with the same bytes.
@@ -61,4 +65,4 @@ Beyond a power cut's reach there is only a disk, or another region's acknowledge
 | the region loses power before the commit, and | why the answer does not wait |
 | --- | --- |
 | its store is slow or away, and no other region gets the note | Promise 5 demands an answer with neither. |
-| another region seemed in reach, but lost power too, or the link had failed in the last 1.5 s | To cover it, every such update of a healthy cluster would wait for a disk. |
+| the commit takes over 12 ms, and another region seemed in reach, but lost power too, or the link had failed in the last 1.5 s | The answer is due within 20 ms on slow disks too, and by then there is neither. |

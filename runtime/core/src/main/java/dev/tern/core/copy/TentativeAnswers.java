@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds a copy's tentative answers until the updates that they show would outlive this host: a
  * neighbour has them, or the store. A neighbour is not enough for an update that {@linkplain
- * UnjournaledKeys#onlyTheStoreCanPlace only the store can place}, unless the store is slow.
+ * UnjournaledKeys#onlyTheStoreCanPlace only the store can place}, unless the store is slow. Its
+ * answer waits on alone, and only briefly while another region can keep a note of its key.
  *
  * <p>With no word from a neighbour, they leave all the same if the store proves slow. It does so if
  * it passes a fence check while their commit is overdue. If it too says nothing, the fault may be
@@ -31,6 +32,9 @@ final class TentativeAnswers {
   private static final int JOURNAL_WAIT_MS = 1000;
 
   private static final int LOOK_AGAIN_MS = 25;
+
+  /** Leaves time for the answer to reach its caller within 20 ms, however slow the disks are. */
+  private static final int BRIEF_WAIT_MS = 12;
 
   /** A call that has waited for other things is given its answer this long before it times out. */
   private static final int SPARE_MS = 50;
@@ -48,12 +52,13 @@ final class TentativeAnswers {
     final long commit = shard.openCommit();
     final long beganMs = loop.millis();
     final List<Held> held = new ArrayList<>(1);
+    final List<Held> heldForStore = new ArrayList<>(0);
     TailPart.@Nullable Builder unsent;
     boolean offered;
     boolean withNeighbour;
-    boolean needsStore;
 
     boolean overdue;
+    boolean waitedBriefly;
     boolean checking;
     boolean storeProvedSlow;
     long untilMs = beganMs + JOURNAL_WAIT_MS;
@@ -83,7 +88,23 @@ final class TentativeAnswers {
     }
 
     boolean safe() {
-      return (withNeighbour && !needsStore) || commit <= journaledCommit;
+      return withNeighbour || journaled();
+    }
+
+    boolean journaled() {
+      return commit <= journaledCommit;
+    }
+
+    void send(List<Held> answers) {
+      answers.forEach(it -> TentativeAnswers.this.send(it, commit));
+      answers.clear();
+    }
+
+    void endBriefWait() {
+      if (shard.site().unjournaledKeys().canBeNotedAbroad(shard.number())) {
+        waitedBriefly = true;
+        giveWhatWaitedForStore();
+      }
     }
 
     boolean waitedLongEnough(long nowMs) {
@@ -92,7 +113,9 @@ final class TentativeAnswers {
     }
 
     void checkStoreIfDue(long nowMs) {
-      if (!checking && !safe() && nowMs - beganMs >= CommitPipeline.SLOW_MS) {
+      if (!checking
+          && (!safe() || !heldForStore.isEmpty())
+          && nowMs - beganMs >= CommitPipeline.SLOW_MS) {
         checking = true;
         shard.afterCheck(
             () -> {
@@ -110,6 +133,9 @@ final class TentativeAnswers {
 
   /** Oldest first. An update is of no use to a successor without those before it. */
   private final ArrayDeque<Group> groups = new ArrayDeque<>(1);
+
+  /** Groups that have given all their answers but those that are held for the store. */
+  private final ArrayDeque<Group> awaitingStore = new ArrayDeque<>(0);
 
   private final ArrayDeque<NotedKey> noted = new ArrayDeque<>(0);
   private long awaitedCommit = -1;
@@ -149,18 +175,21 @@ final class TentativeAnswers {
       send(new Held(attempt, answer, issuedAtS), awaitedCommit);
       return;
     }
+    List<Held> held = newest.held;
     if (!attempt.isQuery()) {
       attempt.expose();
-      if (shard.site().unjournaledKeys().onlyTheStoreCanPlace(attempt.call())
-          && !shard.lane().slow()) {
-        newest.needsStore = true;
+      if (UnjournaledKeys.onlyTheStoreCanPlace(attempt.call()) && !shard.lane().slow()) {
+        held = newest.heldForStore;
+        if (held.isEmpty()) {
+          shard.schedule(BRIEF_WAIT_MS, newest::endBriefWait);
+        }
         lookSoon();
       }
       if (attempt.call().weightBytes() + AnswerCodec.payloadBytes(answer) > LIGHT_BYTES) {
         attempt.keepOnly(answer, id);
       }
     }
-    newest.held.add(new Held(attempt, answer, issuedAtS));
+    held.add(new Held(attempt, answer, issuedAtS));
     newest.untilMs = Math.min(newest.untilMs, attempt.deadlineMs() - SPARE_MS);
   }
 
@@ -202,6 +231,17 @@ final class TentativeAnswers {
     while (groups.peek() instanceof Group oldest && oldest.safe()) {
       giveOldest();
     }
+    giveWhatWaitedForStore();
+  }
+
+  private void giveWhatWaitedForStore() {
+    while (awaitingStore.peek() instanceof Group oldest
+        && (oldest.journaled()
+            || ((oldest.waitedBriefly || oldest.waitedLongEnough(loop.millis()))
+                && shard.tenure().held()))) {
+      awaitingStore.remove();
+      oldest.send(oldest.heldForStore);
+    }
   }
 
   /** Ends the waits that have lasted long enough. */
@@ -211,11 +251,12 @@ final class TentativeAnswers {
         && (oldest.safe() || (oldest.waitedLongEnough(nowMs) && shard.tenure().held()))) {
       giveOldest();
     }
+    giveWhatWaitedForStore();
     lookSoon();
   }
 
   private void lookSoon() {
-    if (!looking && !groups.isEmpty()) {
+    if (!looking && !(groups.isEmpty() && awaitingStore.isEmpty())) {
       looking = true;
       shard.schedule(LOOK_AGAIN_MS, this::lookAgain);
     }
@@ -226,12 +267,15 @@ final class TentativeAnswers {
     look();
     long nowMs = loop.millis();
     groups.forEach(group -> group.checkStoreIfDue(nowMs));
+    awaitingStore.forEach(group -> group.checkStoreIfDue(nowMs));
   }
 
   private void giveOldest() {
     Group oldest = groups.remove();
-    oldest.held.forEach(it -> send(it, oldest.commit));
-    oldest.held.clear();
+    oldest.send(oldest.held);
+    if (!oldest.heldForStore.isEmpty()) {
+      awaitingStore.add(oldest);
+    }
   }
 
   private void send(Held it, long commit) {

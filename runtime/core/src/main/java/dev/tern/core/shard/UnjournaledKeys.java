@@ -82,13 +82,16 @@ public final class UnjournaledKeys {
   }
 
   /**
-   * Whether a power cut of this region would leave nothing to keep an update's repeat from taking a
-   * later place: it belongs to no stream, and no other region is in reach to keep a note.
+   * Whether a power cut that also takes the notes would leave nothing to keep an update's repeat
+   * from taking a later place: it has a key, and belongs to no stream.
    */
-  public boolean onlyTheStoreCanPlace(CallMessage.Call update) {
-    return update.position() == null
-        && concern(update)
-        && ownersAbroad(update.actor().shard()).isEmpty();
+  public static boolean onlyTheStoreCanPlace(CallMessage.Call update) {
+    return update.position() == null && concern(update);
+  }
+
+  /** Whether another region seems to be in reach, to keep the notes of this shard. */
+  public boolean canBeNotedAbroad(int shard) {
+    return !ownersAbroad(shard).isEmpty();
   }
 
   /**

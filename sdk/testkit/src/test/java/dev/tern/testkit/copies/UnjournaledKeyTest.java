@@ -116,18 +116,45 @@ final class UnjournaledKeyTest {
     world.runForMs(5000);
     ticker.near.store().slowDown(20);
     assertThat(overHttp(first, false)).isInstanceOf(Answer.Tentative.class);
-    SimStore.Copy synced = ticker.near.store().copy();
-    ticker.near.nodes().forEach(SimNode::crash);
-    world.runForMs(1000);
-    ticker.near.store().putBack(synced);
-    ticker.near.nodes().forEach(SimNode::start);
-    ticker.cluster.links().remove(partition);
-    world.runForMs(30_000);
+    cutPowerAndHeal(partition);
 
     assertThat(overHttp(ticker.tick(true), true)).isInstanceOf(Answer.Confirmed.class);
     assertThat(overHttp(first, true)).isInstanceOf(Answer.Confirmed.class);
     assertThat(ticker.latest(TickerRef.Requests.late(KEY))).isZero();
     assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(2);
+  }
+
+  /** The link fails too late for the host to know, so the note never arrives. */
+  @Test
+  void andSoItDoesIfAnotherRegionOnlySeemedInReach() {
+    overHttp(ticker.tick(true), true);
+    Request first = ticker.tick(true);
+    ticker.near.store().slowDown(3);
+    SimLinks.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
+    assertThat(overHttp(first, false)).isInstanceOf(Answer.Tentative.class);
+    cutPowerAndHeal(partition);
+
+    assertThat(overHttp(ticker.tick(true), true)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(overHttp(first, true)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(ticker.latest(TickerRef.Requests.late(KEY))).isZero();
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10", "30", "60"})
+  void itsWaitForSlowDisksIsBriefAndHoldsUpNoStream(int syncMs) {
+    overHttp(ticker.tick(true), true);
+    ticker.near.store().slowDown(syncMs);
+    List<Answer> keyed = new ArrayList<>();
+    List<Answer> streamed = new ArrayList<>();
+    ticker.client.caller().callOnce(ticker.tick(true), false, keyed::add);
+    ticker.client.caller().call(ticker.tick(false), streamed::add);
+
+    world.runForMs(8);
+    assertThat(streamed).singleElement().isInstanceOf(Answer.Tentative.class);
+    assertThat(keyed).isEmpty();
+    world.runForMs(12);
+    assertThat(keyed).first().isInstanceOf(Answer.Tentative.class);
   }
 
   /** The first host may yet journal it. */
@@ -180,6 +207,16 @@ final class UnjournaledKeyTest {
     ticker.cut((from, to) -> from == other.process() && to == owner.process());
 
     assertThat(overHttp(ticker.tick(true), true)).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  private void cutPowerAndHeal(SimLinks.Cut partition) {
+    SimStore.Copy synced = ticker.near.store().copy();
+    ticker.near.nodes().forEach(SimNode::crash);
+    world.runForMs(1000);
+    ticker.near.store().putBack(synced);
+    ticker.near.nodes().forEach(SimNode::start);
+    ticker.cluster.links().remove(partition);
+    world.runForMs(30_000);
   }
 
   private void loseWithItsHost(Request update, int stallMs, boolean restarts) {
