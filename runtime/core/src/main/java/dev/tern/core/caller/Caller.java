@@ -37,10 +37,6 @@ public final class Caller implements Tern {
   private static final Answer CLOSED =
       new Answer.Refused(Answer.Cause.NOT_OWNER, "this caller is closed; use another");
 
-  private static final Answer OTHER_REGION =
-      new Answer.InDoubt(
-          "this key was numbered for another region, and only that can tell whether it was applied; ask there, or read the actor");
-
   private final Loop loop;
   private final Routes routes;
   private final CallerSettings settings;
@@ -359,12 +355,21 @@ public final class Caller implements Tern {
       Consumer<Answer> listener) {
     int region = routes.region();
     if (!fresh && mayBeTentative(request) && region != 0 && region != key.region()) {
-      decline(listener, OTHER_REGION);
+      repeatElsewhere(request, key, listener);
     } else if (prepare(request, key.id(), key.floorOfId(), place, interest, listener)
         instanceof PendingCall call) {
       call.key = key;
       call.calledBefore = !fresh;
       courier.open(call);
+    }
+  }
+
+  private void repeatElsewhere(Request request, NumberedKey key, Consumer<Answer> listener) {
+    ActorId actor = actorOf(request);
+    if (!routes.topology().is(key.region(), Topology.Standing.LEFT)) {
+      decline(listener, ForeignKeyRepeat.OTHER_REGION);
+    } else if (admits(actor, request, listener)) {
+      courier.open(ForeignKeyRepeat.atHeir(actor, request, key, listener));
     }
   }
 

@@ -15,6 +15,7 @@ import dev.tern.core.access.GuardedCaller;
 import dev.tern.core.access.KeyPattern;
 import dev.tern.core.access.SubjectQuotas;
 import dev.tern.core.access.VerifiedToken;
+import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.caller.UpdateStream;
 import dev.tern.core.directory.Topology.Standing;
@@ -117,7 +118,7 @@ final class ManyPlayersTest {
   }
 
   @Test
-  void anHeirAnswersTheirReceiptsAndLeavesTheirKeysInDoubt() {
+  void anHeirAnswersTheirReceiptsAndTheRepeatsOfTheirKeys() {
     List<List<Answer>> calls = play(scenario.inEast, CROWD, 1);
     scenario.east.nodes().getFirst().requestLeave("west");
     assertThat(scenario.world.runUntil(() -> scenario.east.is(Standing.LEFT), 60_000)).isTrue();
@@ -126,8 +127,38 @@ final class ManyPlayersTest {
     for (List<Answer> call : calls.subList(0, 100)) {
       assertThat(scenario.inquire(scenario.inWest, call)).isInstanceOf(Answer.Confirmed.class);
     }
-    assertThat(scenario.settled(scenario.inWest, tick(1, 1, 1))).isInstanceOf(Answer.InDoubt.class);
+    assertThat(scenario.settled(scenario.inWest, tick(1, 1, 1)))
+        .usingRecursiveComparison()
+        .isEqualTo(calls.getFirst().getLast());
+    assertThat(scenario.settled(scenario.inWest, tick(1, 2, 1))).isInstanceOf(Answer.InDoubt.class);
     assertThat(ticks()).isEqualTo(CROWD);
+  }
+
+  @Test
+  void ofTheKeysSentDuringALeaveAnHeirConfirmsThoseAppliedAndRejectsNone() {
+    List<Request> sent = new ArrayList<>();
+    Caller gateway = scenario.inEast.caller();
+    scenario.east.nodes().getFirst().requestLeave("west");
+    for (int player = 1; player <= 10_000 && !scenario.east.is(Standing.LEFT); player++) {
+      sent.add(tick(player, 1, 1));
+      NumberedKey key = new NumberedKey(east, player, 1, 1);
+      gateway.call(sent.getLast(), key, true, gateway.newStream(), _ -> {});
+      scenario.world.runForMs(2);
+    }
+    scenario.world.runForMs(3000);
+    long applied = ticks();
+
+    List<Answer> repeats = new ArrayList<>();
+    sent.forEach(it -> scenario.inWest.caller().call(it, repeats::add));
+    scenario.world.runForMs(3000);
+
+    assertThat(repeats)
+        .hasSameSizeAs(sent)
+        .hasOnlyElementsOfTypes(Answer.Confirmed.class, Answer.InDoubt.class);
+    assertThat(repeats.stream().filter(Answer.Confirmed.class::isInstance).count())
+        .isPositive()
+        .isEqualTo(applied);
+    assertThat(ticks()).isEqualTo(applied);
   }
 
   @Test
