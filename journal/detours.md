@@ -32,6 +32,19 @@ Three regions of one node, with twelve callers in virginia of frankfurt's actors
 
 A call took 233 ms by the detour and 104 ms directly. No call failed on the way back, of about 550 after each healing.
 
+## A link that refuses
+
+A refused dial is also how a node learns that a process has died, and elections and failovers start from that.
+
+| option | why, or why not |
+| --- | --- |
+| Ask a relay before reporting the refusal | Every death in another region would be noticed a detour's dial later. Not built. |
+| Report it, and race a relayed dial against the next direct ones | A node that restarts would often welcome the relay first, and be reached the long way for 10 s, with a warning. Not built. |
+| **Report it, ask a relay, and then dial directly once more** | Chosen (`RefusalCheck`). A node that was up before a dial began cannot be why that dial was refused. |
+
+Once one peer has found this out, the others of its process dial through that relay at once. The checks share the budget of one dial every 300 ms for each region.
+`RefusingLinkTest` has it on real sockets. The link emulator cannot refuse, so it was not timed on a cluster.
+
 ## The tests that cut one link
 
 Eight cuts in tests relied on one link to keep two regions apart. Cutting all of a region's links would have changed some: in one, a region leaves to its heir while its letters cannot reach a third.
@@ -40,5 +53,5 @@ So the link emulator has `--no-detour`, which also holds back a relay's dials be
 ## Not done
 
 - The simulator does not run `transport`, so its seeds still have cuts that nothing goes round. That is the harder case for the protocols.
-- A link that refuses connections, or is merely slow or lossy, is not gone round.
+- A link that is merely slow or lossy is not gone round.
 - The nearest relay need not give the shortest detour.

@@ -63,6 +63,7 @@ final class ConnectAttempt extends ByteToMessageDecoder {
   private @Nullable Channel channel;
   private boolean awaitingTunnel;
   private boolean over;
+  private boolean foundNoNode;
 
   private ConnectAttempt(
       Endpoint endpoint, Address address, Address hop, Hello hello, Listener listener) {
@@ -112,6 +113,11 @@ final class ConnectAttempt extends ByteToMessageDecoder {
 
   long ageMs() {
     return endpoint.millis() - startedMs;
+  }
+
+  /** Whether it was declined by a closed port, a hang-up or a proxy's failure, and by no node. */
+  boolean foundNoNode() {
+    return foundNoNode;
   }
 
   /** The token in this dial's hello. */
@@ -300,6 +306,7 @@ final class ConnectAttempt extends ByteToMessageDecoder {
   /** The node that was dialled has failed us. If that is a relay, the target may well be up. */
   private void decline(@Nullable String refusal) {
     if (relay() == null) {
+      foundNoNode = refusal == null;
       declinedByTarget(refusal);
     } else {
       giveUp();

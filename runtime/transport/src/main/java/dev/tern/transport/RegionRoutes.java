@@ -73,11 +73,17 @@ final class RegionRoutes {
   synchronized void reachedThrough(Address relay, Address target, long nowMs) {
     Link link = to(target);
     if (!link.isDetoured(nowMs)) {
-      LOG.warn("The link to {} is silent; going round it through {}", target.region(), relay);
+      LOG.warn("The link to {} is not sound; going round it through {}", target.region(), relay);
     }
     link.relay = relay;
     link.relayedAtMs = nowMs;
     link.soundSinceMs = nowMs;
+  }
+
+  /** Every peer is to use this relay, which counts as proven while the first dial may take. */
+  synchronized void refusesAllBut(Address relay, Address target, long nowMs) {
+    reachedThrough(relay, target, nowMs);
+    to(target).relayedAtMs = nowMs + ConnectAttempt.TIMEOUT_MS;
   }
 
   /** Notes that a relayed connection is still being answered. */

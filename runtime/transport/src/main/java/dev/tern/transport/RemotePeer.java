@@ -16,8 +16,9 @@ import org.slf4j.LoggerFactory;
  * starts fresh dials beside the old connection, and the first that gets through takes over. A busy
  * peer loses nothing that way, and a healed link does not wait out TCP's backoff.
  *
- * <p>A node also dials a silent peer in another region through a node of a third. It goes back to
- * the direct way once {@link RegionRoutes} finds that sound.
+ * <p>A node also dials a silent peer in another region through a node of a third, and likewise one
+ * whose link a {@link RefusalCheck} has found to refuse connections. It goes back to the direct way
+ * once {@link RegionRoutes} finds that sound.
  */
 final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectAttempt.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(RemotePeer.class);
@@ -44,6 +45,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
   private final List<ConnectAttempt> dials = new ArrayList<>();
   private final RegionRoutes routes;
   private final boolean mayDetour;
+  private final RefusalCheck refusalCheck;
   private @Nullable Connection connection;
 
   /** The node that carries the connection, unless that is direct. */
@@ -64,6 +66,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
     TransportSettings settings = endpoint.transport().settings();
     routes = endpoint.transport().routes;
     mayDetour = settings.node() && settings.isFar(address.region());
+    refusalCheck = new RefusalCheck(endpoint, address, this::goRound);
   }
 
   @Override
@@ -200,8 +203,25 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
     }
   }
 
+  private void goRound(Address relay) {
+    if (connection == null) {
+      routes.refusesAllBut(relay, address, endpoint.millis());
+      backingOff = false;
+      dial();
+    }
+  }
+
+  private boolean isGoingRound() {
+    return dials.stream().anyMatch(it -> it.relay() != null)
+        && routes.relayTo(address, endpoint.millis()) != null;
+  }
+
   @Override
   public void declined(ConnectAttempt dial, @Nullable String refusal) {
+    if (dial.foundNoNode() && isGoingRound()) {
+      dials.remove(dial); // The relay will say whether the node is down.
+      return;
+    }
     if (refusal != null && !refusal.equals(lastRefusal)) {
       lastRefusal = refusal;
       LOG.warn("{} declined the connection: {}", address, refusal);
@@ -219,6 +239,9 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
     backingOff = true;
     endpoint.scheduleMs(backoffMs, () -> backingOff = false);
     backoffMs = Math.min(2 * backoffMs, MOST_BACKOFF_MS);
+    if (mayDetour && dial.foundNoNode()) {
+      refusalCheck.startIfDue();
+    }
     endpoint.disconnected(address);
   }
 

@@ -24,6 +24,8 @@ final class TunnelProxy implements AutoCloseable {
   private final AtomicInteger era = new AtomicInteger();
 
   private final Predicate<String> cuttable;
+  private final List<Socket> cuttableSockets = new CopyOnWriteArrayList<>();
+  private volatile boolean refusing;
 
   private interface Job {
     void run() throws IOException;
@@ -54,7 +56,17 @@ final class TunnelProxy implements AutoCloseable {
     era.incrementAndGet();
   }
 
+  /** A cut that hangs up, as a firewall that rejects does. */
+  void refuse() throws IOException {
+    refusing = true;
+    cut();
+    for (Socket socket : cuttableSockets) {
+      socket.close();
+    }
+  }
+
   void heal() {
+    refusing = false;
     era.incrementAndGet();
   }
 
@@ -69,6 +81,13 @@ final class TunnelProxy implements AutoCloseable {
     }
     requests.add(request.toString());
     boolean spared = !cuttable.test(request.toString());
+    if (!spared) {
+      cuttableSockets.add(near);
+      if (refusing) {
+        near.close();
+        return;
+      }
+    }
     BooleanSupplier whole = () -> spared || (born % 2 == 0 && era.get() == born);
     if (whole.getAsBoolean()) {
       String[] target = request.toString().split("[ :]", -1);
