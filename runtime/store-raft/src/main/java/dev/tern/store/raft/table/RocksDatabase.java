@@ -64,6 +64,12 @@ final class RocksDatabase implements AutoCloseable {
    */
   private static final int KIND_BYTES = SHARD_BYTES + 1;
 
+  /** Snapshots carry the files between releases, so this must not rise with RocksDB's default. */
+  private static final int FILE_FORMAT = 6;
+
+  /** Errors of the system that say nothing against the files. RocksDB has no codes for them. */
+  private static final List<String> NO_DAMAGE = List.of("Too many open files", "Permission denied");
+
   private static final int TIERS = 8;
 
   /**
@@ -136,6 +142,7 @@ final class RocksDatabase implements AutoCloseable {
     BlockBasedTableConfig format =
         new BlockBasedTableConfig()
             .setBlockCache(cache.rocks())
+            .setFormatVersion(FILE_FORMAT)
             .setBlockSize(BLOCK_BYTES)
             .setFilterPolicy(filter)
             .setIndexType(IndexType.kTwoLevelIndexSearch)
@@ -189,7 +196,7 @@ final class RocksDatabase implements AutoCloseable {
     return e.getStatus() != null
             && e.getStatus().getCode() == Status.Code.IOError
             && e.getStatus().getSubCode() != Status.SubCode.NoSpace
-            && !String.valueOf(e.getMessage()).contains("Too many open files")
+            && NO_DAMAGE.stream().noneMatch(String.valueOf(e.getMessage())::contains)
         ? new CorruptData("RocksDB could not read its files: " + e.getMessage(), e)
         : failure(e);
   }
