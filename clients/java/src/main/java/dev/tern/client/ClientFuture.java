@@ -8,6 +8,9 @@ import java.util.concurrent.TimeoutException;
 
 /** A future that a client's thread completes, and so must never wait for. */
 final class ClientFuture<T> extends CompletableFuture<T> {
+  static final String WAITED =
+      "a continuation or a listener waited for a call, on the thread that must bring its answer; chain the call with thenCompose, or leave that thread with thenApplyAsync";
+
   private final Endpoint completer;
 
   ClientFuture(Endpoint completer) {
@@ -40,8 +43,7 @@ final class ClientFuture<T> extends CompletableFuture<T> {
 
   private void requireMayWait() {
     if (!isDone() && completer.inLoop()) {
-      throw new IllegalStateException(
-          "a continuation or a listener waited for a call, on the thread that must bring its answer; chain the call with thenCompose, or leave that thread with thenApplyAsync");
+      throw new IllegalStateException(WAITED);
     }
   }
 }

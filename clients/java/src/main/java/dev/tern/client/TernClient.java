@@ -75,6 +75,7 @@ public final class TernClient implements Tern, AutoCloseable {
   private final AtomicInteger handedOver = new AtomicInteger();
   private final AtomicBoolean closed = new AtomicBoolean();
   private final StateReader states;
+  private final DeadlockBreaker deadlocks;
   private volatile int birthRegion;
   private volatile SchemaHistory schemas = SchemaHistory.NONE;
 
@@ -90,9 +91,9 @@ public final class TernClient implements Tern, AutoCloseable {
     this.transport = transport;
     this.endpoint = endpoint;
     this.routes = routes;
+    this.deadlocks = new DeadlockBreaker(endpoint::execute, Duration.ofSeconds(1));
     this.caller = new Caller(endpoint, endpoint, routes, settings);
-    this.states =
-        new StateReader((call, then) -> handOver(() -> caller.callOnce(call, false, then), then));
+    this.states = new StateReader(this::callForStates);
     endpoint.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
     routes.onChange(this::routesChanged);
   }
@@ -183,7 +184,11 @@ public final class TernClient implements Tern, AutoCloseable {
 
   @Override
   public <T> CompletableFuture<T> newFuture() {
-    return new ClientFuture<>(endpoint);
+    CompletableFuture<T> future = new ClientFuture<>(endpoint);
+    if (endpoint.inLoop() && !closed.get()) {
+      deadlocks.add(future);
+    }
+    return future;
   }
 
   /** An operator's view of a type's actors, such as {@code PlayerType.INSTANCE}. */
@@ -242,6 +247,13 @@ public final class TernClient implements Tern, AutoCloseable {
           handedOver.decrementAndGet();
           call.run();
         });
+  }
+
+  /** Goes through a future of this client's, so that a wait on its own thread is broken. */
+  private void callForStates(Request call, Consumer<Answer> then) {
+    CompletableFuture<Answer> answer = newFuture();
+    var _ = answer.exceptionally(it -> new Answer.InDoubt(ClientFuture.WAITED)).thenAccept(then);
+    handOver(() -> caller.callOnce(call, false, answer::complete), answer::complete);
   }
 
   private void routesChanged() {

@@ -1,0 +1,36 @@
+package dev.tern.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.api.InDoubt;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+
+final class DeadlockBreakerTest {
+  @Test
+  void aWaitForAllOfFailsTheCallsOfItsOwnTurnAndNoOthers() {
+    try (ExecutorService loop = Executors.newSingleThreadExecutor()) {
+      DeadlockBreaker breaker = new DeadlockBreaker(loop, Duration.ofMillis(10));
+      var earlier = new CompletableFuture<Long>();
+      CompletableFuture.runAsync(() -> breaker.add(earlier), loop).join();
+
+      Runnable waits =
+          () -> {
+            var first = new CompletableFuture<Long>();
+            var second = new CompletableFuture<Long>();
+            breaker.add(first);
+            breaker.add(second);
+            CompletableFuture.allOf(first, second.thenApply(it -> it + 1)).join();
+          };
+
+      assertThatThrownBy(CompletableFuture.runAsync(waits, loop)::join)
+          .hasCauseInstanceOf(InDoubt.class)
+          .hasMessageContaining("thenCompose");
+      assertThat(earlier).isNotDone();
+    }
+  }
+}
