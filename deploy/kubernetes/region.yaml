@@ -20,6 +20,16 @@ spec:
   ports:
     - { name: https, port: 7101 }
 ---
+# Where oregon answers once it has been promoted onto these nodes. Until then nothing listens.
+apiVersion: v1
+kind: Service
+metadata:
+  name: oregon-promoted
+spec:
+  selector: { app: tern, region: virginia }
+  ports:
+    - { name: https, port: 7101, targetPort: promoted }
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:

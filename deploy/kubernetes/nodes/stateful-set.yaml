@@ -31,6 +31,7 @@ spec:
           ports:
             - { name: tern, containerPort: 7100 }
             - { name: https, containerPort: 7101 }
+            - { name: promoted, containerPort: 7201 }
           resources:
             # No limit on CPU: a throttled node looks paused to the others.
             requests: { cpu: "4", memory: 8Gi }
