@@ -120,9 +120,11 @@ final class QueryProof {
     called.add(query.name());
     classes.stream().filter(it -> !isOfJdk(it)).flatMap(this::callbacksOf).forEach(called::add);
     // Encoding the result calls these.
-    classes.forEach(
-        type ->
-            type.getRecordComponents().forEach(it -> called.add(it.getSimpleName().toString())));
+    for (ExecutableElement accessor : classes.stream().flatMap(this::accessorsOf).toList()) {
+      if (obstacleIn(accessor, actor, called) instanceof TreePath obstacle) {
+        return obstacle;
+      }
+    }
     Set<String> seen = new HashSet<>();
     while (!called.isEmpty()) {
       String name = called.remove();
@@ -134,6 +136,12 @@ final class QueryProof {
       }
     }
     return null;
+  }
+
+  private Stream<ExecutableElement> accessorsOf(TypeElement type) {
+    return type.getRecordComponents().stream()
+        .flatMap(it -> methodsNamed(it.getSimpleName().toString()))
+        .filter(it -> it.getEnclosingElement().equals(type));
   }
 
   /** A library's class has no source, and the bodies of an enum's constants are no members. */

@@ -260,6 +260,22 @@ class QueryProofTest {
         .contains("query first", "Collections.sort(names)");
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', 0", "'public List<String> runes() { runes.clear(); return runes; }', 1"})
+  void onlyARecordsOwnMethodCountsAsItsAccessor(String accessor, int warnings) {
+    Compilation compilation =
+        Compilation.ofHero(
+            """
+            record Sword(List<String> runes) { %s }
+            final List<String> names = new ArrayList<>();
+            @Update void runes() { names.clear(); }
+            @Query Sword sword() { return new Sword(names); }"""
+                .formatted(accessor));
+
+    assertThat(compilation.complaints()).isEmpty();
+    assertThat(compilation.unproved()).hasSize(warnings);
+  }
+
   /** The bodies for which the proof comes out so. */
   private static List<String> proved(boolean outcome, String... bodies) {
     String queries =
