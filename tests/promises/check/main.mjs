@@ -4,6 +4,7 @@ import fs from "node:fs";
 import os from "node:os";
 import path from "node:path";
 import { judge } from "./judge/judge.mjs";
+import { OUTAGE_HEADINGS } from "./judge/outages.mjs";
 import { buildActors } from "./record/cluster.mjs";
 import { SCENARIOS } from "./record/scenarios.mjs";
 import { recordScenario } from "./record/play.mjs";
@@ -51,6 +52,11 @@ async function main(args) {
   const { table, details, brokenIds } = report(judged);
   fs.writeFileSync(path.join(folder, "report.txt"), `${table}\n\n${details}\n`);
   console.log(`\n${table}\n\nMore examples, grouped by cause, are in ${path.join(folder, "report.txt")}`);
+  const outages = [...judged.values()].flatMap((it) => it.outages);
+  if (outages.length > 0) {
+    console.log("\nThe seconds in which a call in virginia failed:\n");
+    for (const row of [OUTAGE_HEADINGS, OUTAGE_HEADINGS.map(() => "---"), ...outages]) console.log(`| ${row.join(" | ")} |`);
+  }
   if (notMade.length > 0) console.log(`NOT CHECKED: ${notMade.join(" ")}`);
   console.log(brokenIds.length > 0 ? `BROKEN: ${brokenIds.join(" ")}` : "No promise was seen broken.");
   return brokenIds.length > 0 ? 1 : notMade.length > 0 ? 2 : 0;

@@ -149,10 +149,12 @@ function dutiesRecord() {
     R98: due(650, 7, "R98", 1, 2, 4, 5),
     R99: due(700, 8, "R99", 1, 2, 4, 5, 7),
     R100: due(750, 9, "R100", 1, 2, 4, 5, 7, 8),
+    R116: due(775, 10, "R116", 1, 2, 4, 5, 7, 8, 9),
+    pair: { event: "pair", faults: ["link", "backup"], backups: ["whole"], from: 0, mended: 150, until: 200 },
     replaced: { event: "replaced", region: "west", at: 800 },
     inOldRegion: at(900, "west", append(old, 6, { tag: "hostile", status: "refused" })),
     status: { event: "status", node: "east-1", at: 1000, lacking: true, problems: [{ runbook: "TernNodeDown" }, { runbook: "TernReplicaMissing" }] },
-    lastLedger: last(ledger, [1, 2, 4, 5, 7, 8, 9]),
+    lastLedger: last(ledger, [1, 2, 4, 5, 7, 8, 9, 10]),
     lastBoard: last(board, [1]),
     lastFar: last(far, [1]),
     finished,
@@ -166,7 +168,8 @@ const DUTY_FLAWS = [
   ["R89", "a replaced region confirms", (r) => set(r.inOldRegion, confirmed(6))],
   ["R90", "a failover waits for the cut to heal", (r) => (r.failover.end += 150)],
   ["R91", "a restarted region confirms nothing", (r) => set(r.restart, failed("refused"))],
-  ...["R98", "R99", "R100"].map((line) => [line, "an update that was due is refused", (r) => set(r[line], failed("refused"))]),
+  ["R116", "a backup lacks a region that is within reach", (r) => set(r.pair, { backups: ["lacks oregon"] })],
+  ...["R98", "R99", "R100", "R116"].map((line) => [line, "an update that was due is refused", (r) => set(r[line], failed("refused"))]),
   ["R92", "a group that lacks a replica is called well", (r) => r.status.problems.pop()],
 ];
 

@@ -7,8 +7,9 @@ import { backlogs, large } from "./backlogs.mjs";
 import { backup, lost } from "./backups.mjs";
 import { clients } from "./clients.mjs";
 import { abandoned, alone, five, replaced } from "./duties.mjs";
+import { pairs } from "./every-pair.mjs";
 import { away, detour, gone, zone } from "./pairs.mjs";
 import { players, runaway } from "./players.mjs";
 import { destroyed, leased, outlived, spared } from "./standbys.mjs";
 
-export const WIDER_SCENARIOS = { clients, backup, lost, players, runaway, backlogs, large, abandoned, alone, replaced, five, zone, away, detour, gone, destroyed, spared, outlived, leased };
+export const WIDER_SCENARIOS = { clients, backup, lost, players, runaway, backlogs, large, abandoned, alone, replaced, five, zone, away, detour, gone, destroyed, spared, outlived, leased, pairs };
