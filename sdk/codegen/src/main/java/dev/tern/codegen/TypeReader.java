@@ -170,7 +170,7 @@ final class TypeReader {
     } else if (element.getKind() == ElementKind.ENUM) {
       return enumeration(element);
     } else if (isFromJdk(element)) {
-      return unsupported(type, where, SUPPORTED);
+      return unsupported(type, where, remedyFor(qualified));
     }
     for (TypeMirror argument : type.getTypeArguments()) {
       if (argument.getKind() == TypeKind.WILDCARD) {
@@ -185,6 +185,17 @@ final class TypeReader {
       }
     }
     return Subtypes.isUnion(element) ? union(type, where) : struct(type, where);
+  }
+
+  private static String remedyFor(String jdkClass) {
+    return switch (jdkClass) {
+      case "java.util.Collection", "java.lang.Iterable" -> "Declare it as a List or a Set";
+      case "java.util.Queue", "java.util.LinkedList", "java.util.Stack" ->
+          "Declare it as a Deque, and make it an ArrayDeque";
+      case "java.util.PriorityQueue" -> "Use a TreeSet or a TreeMap";
+      case "java.util.Date", "java.util.Calendar" -> "Use an Instant or a ZonedDateTime";
+      default -> SUPPORTED;
+    };
   }
 
   private ValueType adapted(DeclaredType type, ListedAdapters.Choice choice, Element where) {
@@ -358,7 +369,7 @@ final class TypeReader {
       report(
           field,
           "Tern cannot restore the final field " + field.getSimpleName(),
-          "Remove final, which suits only collections, or make it static if it is a constant");
+          "Remove final, which suits only the JDK's collections, or make it static if it is a constant");
     }
     return new StructModel.Member(
         field.getSimpleName().toString(),

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tern.core.data.FeedBatch;
 import dev.tern.local.LocalClusterException;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,8 +51,7 @@ final class FollowCommand implements Callable<Integer> {
         "/v1/admin/changes/" + CallCommand.escape(typeName) + (fromNow ? "?from=now" : "");
     Duration patience = once ? Duration.ofMinutes(1) : Duration.ofDays(1);
     try (StateRequests requests = new StateRequests(where, authority, patience)) {
-      String cursor =
-          cursorFile != null && Files.exists(cursorFile) ? Files.readString(cursorFile) : "";
+      String cursor = cursorFile != null && Files.exists(cursorFile) ? read(cursorFile) : "";
       boolean roundCaughtUp = false;
       while (!(once && roundCaughtUp)) {
         var batch = requests.ask(path, cursor.getBytes(StandardCharsets.UTF_8));
@@ -83,6 +83,15 @@ final class FollowCommand implements Callable<Integer> {
       end++;
     }
     return Arrays.copyOfRange(lines, end + 1, lines.length);
+  }
+
+  /** An editor may have added a byte order mark and a line's end. */
+  static String read(Path file) throws IOException {
+    try {
+      return Files.readString(file).replace("\uFEFF", "").strip();
+    } catch (CharacterCodingException e) {
+      throw new LocalClusterException(file + " is not in UTF-8. Save it as that.", e);
+    }
   }
 
   private static void replace(Path file, String cursor) throws IOException {

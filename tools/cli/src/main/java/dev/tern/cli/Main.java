@@ -12,6 +12,8 @@ import dev.tern.cli.recovery.StandbyCommand;
 import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.RecoveryFailed;
 import dev.tern.server.config.BadConfig;
+import java.net.URI;
+import java.net.URISyntaxException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,6 +22,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
 
 /** The entry point. Exits with 0 on success, 1 on failure, and 2 if the command line is wrong. */
 @Command(
@@ -99,9 +102,28 @@ public final class Main {
 
   private static CommandLine configured(CommandLine commands) {
     return commands
+        .registerConverter(URI.class, Main::httpAddress)
         .setExpandAtFiles(false)
         .setExecutionStrategy(Main::runIfDecoded)
         .setExecutionExceptionHandler(Main::explain);
+  }
+
+  /** No scheme is assumed, since a token must not go out in the clear by a slip. */
+  private static URI httpAddress(String typed) {
+    String advice =
+        "'%s' is no address such as http://127.0.0.1:7101 or https://tern.example:7101"
+            .formatted(typed);
+    try {
+      URI url = new URI(typed.strip());
+      if (url.getHost() == null
+          || url.getPort() > 65_535
+          || !String.valueOf(url.getScheme()).matches("(?i)https?")) {
+        throw new TypeConversionException(advice);
+      }
+      return url;
+    } catch (URISyntaxException _) {
+      throw new TypeConversionException(advice);
+    }
   }
 
   /** The JVM puts U+FFFD for whatever the locale cannot decode, so different keys would meet. */

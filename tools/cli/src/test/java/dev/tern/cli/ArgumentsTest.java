@@ -1,10 +1,16 @@
 package dev.tern.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,6 +36,26 @@ final class ArgumentsTest {
 
     CallCommand call = parsed.subcommand().commandSpec().commandLine().getCommand();
     assertThat(call.arguments).containsExactly("@@ana");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"localhost:1", "127.0.0.1:1", "http://", "http://127.0.0.1:71010", ""})
+  void whatIsNoHttpAddressIsRefusedWithAnExample(String url) {
+    assertThat(refusalOf("get", "--url", url, "Player/ana")).contains("such as http://");
+  }
+
+  @Test
+  void aCursorIsReadAsAnEditorSavesIt(@TempDir Path folder) throws IOException {
+    Path file = Files.writeString(folder.resolve("cursor"), "\uFEFFAfWX-x_c\r\n");
+
+    assertThat(FollowCommand.read(file)).isEqualTo("AfWX-x_c");
+  }
+
+  @Test
+  void aCursorInAnotherEncodingIsRefusedWithTheCause(@TempDir Path folder) throws IOException {
+    Path file = Files.writeString(folder.resolve("cursor"), "AfWX-x_c", StandardCharsets.UTF_16);
+
+    assertThatThrownBy(() -> FollowCommand.read(file)).hasMessageContaining("UTF-8");
   }
 
   private static String refusalOf(String... words) {
