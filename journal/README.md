@@ -99,6 +99,11 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Marks in turns](marks-in-turns.md)
 - [One round a beat](one-round-a-beat.md)
 - [Real players in the bench](real-players.md)
+- [Five sites, and half of a thousand machines](thousand-machines.md)
+- [Less inlining, and huge pages: neither is in use](inlining-and-huge-pages.md)
+- [A second trial, from the documents alone](second-trial.md)
+- [Shards follow capacity](mixed-machines.md)
+- [Built, and not landed](unlanded.md)
 
 ## Writing and running actors
 

@@ -330,3 +330,18 @@ With 50 µs handlers the worst 10 s kept 90% of the best goodput at any load (`b
 For the baseline, `git worktree add ../tern-baseline baseline` and run the same there, turn about.
 [The bench](../docs/bench.md) says how to run across machines. The Pekko benchmark is not part of this repository;
 [the journal](baseline.md) describes it.
+
+## The peak on five sites
+
+`peak.toml` at scale 1 ran on 30 servers of 6 cores, [twice](full-size.md#five-sites), with `92cea2f1`. It used 47 cores, and the tunnels 17 more. No answer was wrong, but **only about half of
+players' updates were on time**: the hypervisor took 12 to 16 cores, and a commit took 11 ms. So spare cores do not make up for stolen ones, and we have found no size that passes on such machines.
+The longest waits were 7 to 10 s in a kill, a pause, a power loss and a rolling restart.
+
+## A fifth of the peak on five sites
+
+`peak.toml` at 0.2 ran on 15 servers of 4 cores, once with each of two builds. Neither passed, and most late calls overlapped time stolen by the hypervisor.
+
+| build | windows missed, of 1,149 | calls a CPU-second | longest wait in the kill, the pause and the power loss |
+| --- | --- | --- | --- |
+| before the work on lateness | 489 | | |
+| `70c94a46` | 290 | 9,079 | 2.06, 3.36 and 2.13 s |

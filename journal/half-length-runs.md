@@ -86,3 +86,14 @@ The run that was stopped also had to train its AOT cache, on a starved machine. 
 | `5d05a27b` | 12 | 28,158 | 7, in 41 windows: 95% slow syncs |
 | `5bddda89` | 5 | 25,220 | 7 to 9 |
 | `5d05a27b` | 9 | 29,225 | 7, in 24 windows: 96% shard moves |
+
+## The lobby at a third of its length, on noisy cores
+
+`lobby.toml` at 0.5, `27236d3c` in turn with `5bddda89`. No run broke a rule of safety, and none passed.
+
+| | `5bddda89` | `27236d3c` |
+| --- | --- | --- |
+| seconds that the machine's cores waited | 525; 183; 247 | 163; 121; 206 |
+| calls a CPU-second | 19,667; 23,116; 22,418 | 26,950; 27,213; 27,480 |
+| scores that succeeded | 71%; 91%; 88% | all |
+| verdict | all void | 29, 67 and 98 windows of 319 missed, mostly by the generator's lag; the last missed rule 8 too |

@@ -64,4 +64,9 @@ A member that was away need not pass the guard again when it meets the new run, 
 - B stops cleanly, and the member that holds its record fails before B is back.
 - B crashes again between its first question and its admission.
 
+In the first case the region refuses tentative calls too. We looked for a way to serve them, by reasoning alone, and found none that keeps promise 3.
+In the second history above, B and C may also have taken A's shards, and accepted updates or shown later views. A would then show a view that lacks them, as in
+[M10](bugs/M10-two-hosts-serve-one-copy.md) while B is down and [M53](bugs/M53-a-restarted-node-backs-a-replaced-coordinator.md) once it is back. That A's lease never ran out until B fell silent
+does not help, for B may only have been cut off from A, and have lost its power later.
+
 Each waited before too. `tern status` names the member that is awaited, and the command that declares it gone.

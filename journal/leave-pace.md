@@ -20,9 +20,19 @@ A region should leave at 20,000 actors a second. One loop handed over 240,000 in
 We blamed the 24 shards, each of which mostly waits for round trips. That was at best half right: the bench scales its links too, and 75 Mbit/s carry only about 8,000 of these actors a second.
 With more under way they queued for seconds, each was repeated 1.6 times, and calls failed behind them. So `HandoverRate` watches the quickest acknowledgement of each round, and backs off once that is 30 ms late. No call then failed.
 
+## Through a crash and a cut
+
+The adopted code was run once with three regions of three nodes, all on three cores with the generator: `ownership.toml` at scale 0.015, with four fifths of the actors in the leaver, 400 calls a second, wide links and `leave_s = 5`.
+One of the leaver's nodes was killed, and the leaver was cut from its heir for 3 s.
+
+About 138,000 actors, 9,000 of them shared, left in 34 s, or 4,000 a second. The five rules of safety held, and no shard lingered. But only 76% of the bystanders' calls were on time, mostly behind lagging loops.
+So few cores cannot show the aim either way.
+
+`HinderedLeaveTest` has the same faults in virtual time, and holds that a stalled leave names its heir.
+
 ## Not done
 
 - The old code was not run on the wide link, so what the wider window gains by itself is not known.
 - 12,600 a second from one loop is the most that was seen, and about 91% of calls were on time in its worst 15 s. Three loops should reach 27,000 at the default pace, but that needs more cores than these runs had.
 - The run on the wide link was cut short by its time limit just after the leave, so it has no read-back and no verdict. The third run passed, with 99.24% of bystanders on time, against 99.80% in the first.
-- No run had a crash or a cut during the leave.
+- The faster pace has had no run with a crash or a cut, and its diff no longer applies cleanly.

@@ -68,8 +68,28 @@ Verdicts now leave in the sockets' turns, as watched values do. That was not mea
 | 410 | 226, 177, 173 | 228, 222, 230 |
 
 That is 3 million updates with no trend on disk, and a growth of the heap that was slowing. But records last 20 minutes. A second bench on the same cores then starved the run, and its generator never caught up.
-Meanwhile the first node's heap rose to 648 MB, mostly arrays of bytes. We did not find whose. But reading showed that a record which already had a page could grow past the pages' budget, and it no longer can.
+Meanwhile the first node's heap rose to 648 MB, mostly arrays of bytes. Reading showed that a record which already had a page could grow past the pages' budget, and it no longer can.
 Players who give calls up in doubt take new streams, so overload multiplies accounts.
+
+## Who held the bytes
+
+That hole in the budget was a wrong guess. With it mended, we overloaded the lobby on purpose: 6,000 players, 30,000 updates a second, three cores, and heaps of 800 MiB.
+The cause that a dump showed is [S880](bugs/S880-timers-keep-ended-epochs.md). Each row is one run, on a machine whose other load varied, and the last also has that day's other changes.
+
+| the first host's live arrays of bytes, MB | after about 1.5 minutes | 3.5 | 5.5 |
+| --- | --- | --- | --- |
+| before | not noted | 242, at 4 | 570, and then it exited |
+| before, again | 237 | 338 | stopped by us |
+| after | 166 | 231 | 284, and 325 a minute later |
+
+**So it grows more slowly, and is not level.** In the last dump no timer held any pages. These are the other holders.
+
+- One ended epoch, with 16 MiB of pages, which `JournalMirror.overdue` kept.
+- The pages of the live epoch, up to 81 MiB. They have a budget.
+- JRaft's pool of buffers on each thread, 38 to 71 MiB. We did not try to turn it off.
+- The node's own reserve, 49 MiB, which is meant to be there.
+
+An account that has verdicts in the archive cannot move to a page. Overload gives many players such, and one host had about 30,000 accounts outside pages. That makes each save large, and we suspect that it keeps the overload going.
 
 ## A full node
 

@@ -23,4 +23,7 @@ it made four round trips of up to 240 ms in turn. A call is answered within 2 s,
 `./tern promises restarts upgrade` was run once with the fix, on cores that other work kept saturated for 66 of the upgrade's 90 s. No answer was wrong or late, but R60 was broken: 30 of 22,889 calls were in doubt.
 Of those, 17 said that their node was behind ([L9](L9-late-answers-at-a-restart-and-in-a-flood.md)), and 10 had this bug's reason. They were not traced, so the run shows neither that the fix is enough nor that it is not.
 
+**Seen again** `LOAD=0.15 ./tern promises upgrade` was run once with nine nodes on three cores, saturated for 83 of 111 s. No answer was wrong, but 33 of 4,789 calls failed, plain reads among them.
+The report's examples all fell within 5 s of a node's return, while the next one was being restarted and the cores were over 95% busy. That looks like L9 and not like this bug, but they were not traced further.
+
 **Found by** The tester who ran the check of the promises.

@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5`, and those that were found whil
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) say what to do about those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 423 bugs, 383 are fixed, 26 are partly fixed and 6 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
+Of 426 bugs, 386 are fixed, 28 are partly fixed and 4 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -233,6 +233,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M540](M540-verdicts-pass-each-other.md) | A client heard later verdicts before earlier ones. | fixed | |
 | [U690](U690-a-rejection-reordered-an-adapted-cache.md) | A rejected update reordered a cache that an adapter stores. | fixed | |
 | [U691](U691-a-query-was-proved-through-an-interface.md) | A query that wrote through an interface's private method was proved only to read. | fixed | |
+| [D940](D940-a-backup-dated-ahead-pushes-out-later-ones.md) | A backup that was dated ahead pushed out those that came after it. | fixed | |
+| [T900](T900-a-word-revives-a-promoted-site.md) | An operator's word revives a site that has been promoted. | fixed | |
 
 ## 4. Other security holes, crashes and hangs
 
@@ -336,6 +338,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S660](S660-a-relay-request-hung-a-starting-node.md) | A node that was asked to relay while it started never finished starting. | fixed | `OpeningPortsTest` |
 | [S692](S692-an-erasure-stalled-after-an-election.md) | An erasure stalled if a new leader cut a replica's log back. | fixed | |
 | [S701](S701-a-power-cut-brought-an-erased-log-back.md) | A power cut could bring an erased log file back. | fixed | |
+| [S880](S880-timers-keep-ended-epochs.md) | Timers kept ended epochs, and an overloaded host ran out of heap. | **partly fixed** | |
 
 ## 5. Other broken promises
 
@@ -438,7 +441,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M401](M401-a-stored-view-of-no-journal.md) | A stored view of an empty journal kept its copy from loading. | fixed | |
 | [K440](K440-a-returning-node-drops-its-live-neighbours.md) | A node that returns from isolation drops its live neighbours, and tentative updates are lost. | fixed | |
 | [M580](M580-heartbeats-queue-behind-tail-fetches.md) | Heartbeats queued behind a message for each shard that opened. | fixed | |
-| [P-670](P-670-a-numbered-key-stays-in-doubt-after-a-leave.md) | A numbered key stays in doubt once its region has left. | **open** | |
+| [P-670](P-670-a-numbered-key-stays-in-doubt-after-a-leave.md) | A numbered key stays in doubt once its region has left. | **partly fixed** |  |
 
 ## 6. Faults of the checks
 
