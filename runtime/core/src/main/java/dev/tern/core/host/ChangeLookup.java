@@ -147,7 +147,9 @@ final class ChangeLookup {
             List.copyOf(rows.values()),
             next,
             next == end ? 0 : wantedBytes + UNSETTLED_BYTES + Limits.KEY_BYTES);
-    shard.afterCommit(() -> then.accept(page));
+    int bytes = read.roomBytes() - roomBytes;
+    shard.afterCommit(
+        () -> shard.exit().whenFitToShow(attempt.call().actor(), bytes, () -> then.accept(page)));
   }
 
   private void tellOfGap() {

@@ -125,7 +125,9 @@ final class ShardScans {
     if (obstacle() instanceof Answer refusal) {
       attempt.answer(refusal);
     } else if (from == null || readsLeft == 0) {
-      then.accept(new ShardRows(rows, from, topology().regions().size()));
+      ShardRows page = new ShardRows(rows, from, topology().regions().size());
+      int bytes = rows.stream().mapToInt(ActorRow::sizeBytes).sum();
+      shard.exit().whenFitToShow(attempt.call().actor(), bytes, () -> then.accept(page));
     } else if (!attempt.answered()) {
       shard.scanInTurn(
           new Output().writeRaw(HOMES).writeRaw(from).toBytes(),

@@ -1,6 +1,7 @@
 package dev.tern.core.shard;
 
 import dev.tern.api.Instances;
+import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
@@ -45,12 +46,20 @@ public final class ShardExit {
   }
 
   /**
-   * Lets a marked call at its actor's home go on, and has its answer wait. Returns false if it has
-   * been refused.
+   * Lets a call go on at the place where it runs, and has its answer wait if it is marked. Every
+   * query of a marked class is, the runtime's own too. Returns false if it has been refused.
    */
   public boolean admits(CallAttempt attempt) {
+    ActorMethod method = attempt.method();
+    if (!(attempt.isQuery()
+        ? standby.viewsMustSurvive(attempt.call().actor())
+        : method.survivesRegion())) {
+      return true;
+    }
+    // An operator must be able to read a state also where nothing could be promoted.
     boolean plainRead =
-        attempt.isQuery() && attempt.method().type().instances() == Instances.SINGLE;
+        attempt.isQuery()
+            && (method.type().instances() == Instances.SINGLE || !method.survivesRegion());
     if (!plainRead && standby.trouble() instanceof Answer refusal) {
       attempt.answer(refusal);
       return false;
@@ -154,6 +163,21 @@ public final class ShardExit {
       needs = lastWrites.length == 0 ? fenced : lastWrites[slotOf(attempt.call().actor())];
     }
     gate.whenSurvives(needs, 0, answer);
+  }
+
+  /** Shows what has been read of many actors of this one's type, once a query of each could. */
+  public void whenFitToShow(ActorId ofType, int bytes, Runnable show) {
+    if (standby.viewsMustSurvive(ofType) && gate.plan().phase() == Standby.Phase.READY) {
+      // A read of the store can see a commit of which this host has yet to be told.
+      shard.afterCommit(
+          () ->
+              gate.whenSurvives(
+                  Arrays.stream(lastWrites).reduce(fenced, LogVector::merge),
+                  bytes,
+                  () -> shard.run(show)));
+    } else {
+      show.run();
+    }
   }
 
   private static int slotOf(ActorId actor) {

@@ -39,12 +39,10 @@ public final class HostStandby {
     cluster.onChange(lease::wake);
     cluster.onChange(new StandbyKeeper(loop, store, directory, cluster, gate)::wake);
     for (ActorType<?> type : catalog.types()) {
-      for (ActorMethod method : type.methods()) {
-        if (method.survivesRegion() && type.instances() == Instances.MULTI) {
+      if (type.survivesRegionAsAWhole()) {
+        markedWhole.add(type.id());
+        if (type.instances() == Instances.MULTI) {
           markedShared.add(type.id());
-        }
-        if (method.survivesRegion() && method.kind() == ActorMethod.Kind.QUERY) {
-          markedWhole.add(type.id());
         }
       }
     }

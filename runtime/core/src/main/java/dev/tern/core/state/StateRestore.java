@@ -89,6 +89,11 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
   }
 
   @Override
+  public boolean survivesRegion() {
+    return type.survivesRegionAsAWhole();
+  }
+
+  @Override
   public boolean mayBeTentative() {
     return false;
   }

@@ -71,7 +71,9 @@ public final class TaskFinisher implements ResidentTasks {
     }
     ActorId actor = attempt.call().actor();
     int region = shard.site().cluster().region();
-    running.call(attempt, region, actorDeleted, () -> TaskStorage.inRegion(shard, actor));
+    if (shard.exit().admits(attempt)) {
+      running.call(attempt, region, actorDeleted, () -> TaskStorage.inRegion(shard, actor));
+    }
   }
 
   @Override

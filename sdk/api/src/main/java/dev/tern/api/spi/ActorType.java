@@ -157,6 +157,11 @@ public interface ActorType<A> {
     return false;
   }
 
+  /** Whether every method is marked {@link dev.tern.api.Survives}, as by a mark on the class. */
+  default boolean survivesRegionAsAWhole() {
+    return !methods().isEmpty() && methods().stream().allMatch(ActorMethod::survivesRegion);
+  }
+
   /** Whether the method, or the class, is marked {@link dev.tern.api.Survives}. */
   default boolean survivesRegion(int methodId) {
     return false;
