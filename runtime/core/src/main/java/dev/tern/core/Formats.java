@@ -6,10 +6,10 @@ package dev.tern.core;
  */
 public final class Formats {
   /** Messages between nodes, and between clients and nodes. */
-  public static final Span WIRE = new Span(6, 6);
+  public static final Span WIRE = new Span(7, 7);
 
   /** A node's data folder: its logs and tables, and the records in them. */
-  public static final Span DISK = new Span(3, 6);
+  public static final Span DISK = new Span(3, 7);
 
   /** A backup's files, and the records in them. */
   public static final Span BACKUP = new Span(1, 5);
