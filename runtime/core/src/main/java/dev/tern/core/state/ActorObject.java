@@ -11,6 +11,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.api.spi.codec.Codec;
 import dev.tern.api.spi.codec.HalfCharacters;
+import dev.tern.api.spi.codec.RoundTripCheck;
 import dev.tern.api.spi.codec.StateWriting;
 import dev.tern.api.spi.codec.UnknownFields;
 import dev.tern.core.ActorId;
@@ -345,7 +346,9 @@ final class ActorObject {
 
   private boolean readsBack(StateWriting writing) {
     try {
-      new RoundTripCheck(type, scratch, writing).require(actor(), unknownFields);
+      Object whole = actor();
+      new RoundTripCheck<>(type::writeState, type::readState, unknownFields)
+          .require(whole, scratch, writing, Limits.STATE_BYTES);
       return true;
     } catch (RunStopped e) {
       spoil(e, StopCause.During.SAVING, null);
