@@ -42,6 +42,16 @@ internal static class ValueTests
         Same(script.Asked(2).Requests[1]["args"]![0]!["suit"], "WANDS");
     }
 
+    public static async Task AFieldThatALaterBuildHasRenamedIsNotTakenForZero()
+    {
+        using var script = new Script();
+        Task<Loot> call = MirrorRef.Of(script.Client, "m").GetType_(new Gem());
+
+        script.Asked().Answer(""" "status":"confirmed","result":{"$type":"Gem","suit":"WANDS","jewel":2} """);
+
+        await Fails<UnreadableResultException>(call, "Gem.gem is missing");
+    }
+
     public static async Task AResultThatIsNoLongerKeptIsNotTakenForZero()
     {
         using var script = new Script();

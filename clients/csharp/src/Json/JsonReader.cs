@@ -23,6 +23,15 @@ namespace Tern.Json
         /// <summary>Enters an object.</summary>
         public void BeginObject() => Expect('{');
 
+        /// <summary>A node sends every field, a null one too. One that did not come has another name in its build, or none.</summary>
+        public static void Require(bool came, string field)
+        {
+            if (!came)
+            {
+                throw new FormatException($"{field} is missing; write the types again from the build that the cluster runs");
+            }
+        }
+
         /// <summary>The name of the object's next member, whose value must be read next. Null at its end.</summary>
         public string? NextName()
         {

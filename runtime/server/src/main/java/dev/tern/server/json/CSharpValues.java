@@ -175,9 +175,12 @@ final class CSharpValues {
   private void defineClass(String name, Shape.Struct struct) {
     CSharpNames members = new CSharpNames(name);
     StringBuilder properties = new StringBuilder();
+    StringBuilder checks = new StringBuilder();
     StringBuilder reads = new StringBuilder();
     StringBuilder writes = new StringBuilder();
-    for (Field field : struct.fields().get()) {
+    List<Field> fields = struct.fields().get();
+    for (int i = 0; i < fields.size(); i++) {
+      Field field = fields.get(i);
       Form form = of(field.shape());
       String property = members.capitalized(field.name());
       String initial =
@@ -185,8 +188,11 @@ final class CSharpValues {
       properties.append(
           "    public %s %s { get; set; }%s\n".formatted(form.type, property, initial));
       reads.append(
-          "case \"%s\": it.%s = %s.Read(json); break;\n"
-              .formatted(field.name(), property, form.codec));
+          "case \"%s\": it.%s = %s.Read(json); came[%d] = true; break;\n"
+              .formatted(field.name(), property, form.codec, i));
+      checks.append(
+          "    global::Tern.Json.JsonReader.Require(came[%d], \"%s.%s\");\n"
+              .formatted(i, name, field.name()));
       writes.append(
           "    %s.Write(json.Name(\"%s\"), it.%s);\n"
               .formatted(form.codec, field.name(), property));
@@ -201,6 +207,8 @@ final class CSharpValues {
         internal static %1$s ReadRest(global::Tern.Json.JsonReader json)
         {
             var it = new %1$s();
+            global::System.Span<bool> came = stackalloc bool[%4$d];
+            came.Clear();
             while (json.NextName() is string name)
             {
                 switch (name)
@@ -208,7 +216,7 @@ final class CSharpValues {
         %2$s            default: json.Skip(); break;
                 }
             }
-            return it;
+        %5$s    return it;
         }
 
         internal static void WriteRest(global::Tern.Json.JsonWriter json, %1$s it)
@@ -216,7 +224,8 @@ final class CSharpValues {
         %3$s    json.EndObject();
         }
         """
-            .formatted(qualifier + name, reads.toString().indent(12), writes));
+            .formatted(
+                qualifier + name, reads.toString().indent(12), writes, fields.size(), checks));
   }
 
   private static String emptyOf(Form form) {

@@ -52,4 +52,26 @@ class DescriptionsTest {
         .map(field -> names.of(new Shape.Struct("Spot", () -> List.of(field))))
         .containsExactly("Spot", "Spot2", "Spot");
   }
+
+  @Test
+  void soAreTwoThatDifferOnlyFurtherDown() {
+    StructNames names = new StructNames();
+    List<Shape> stats =
+        List.of(
+            holding("Stats", Shape.Primitive.FLOAT),
+            holding("Stats", Shape.Primitive.DOUBLE),
+            new Shape.OrNull(holding("Stats", Shape.Primitive.FLOAT)),
+            new Shape.EnumOf("Stats", List.of("A"), List.of("A"), List.of()),
+            new Shape.EnumOf("Stats", List.of("B"), List.of("B"), List.of()),
+            holding("Stats", Shape.Primitive.DOUBLE));
+
+    assertThat(stats)
+        .map(it -> names.of(holding("Profile", new Shape.ListOf(it, false))))
+        .containsExactly("Profile", "Profile2", "Profile3", "Profile4", "Profile5", "Profile2");
+  }
+
+  private static Shape.Struct holding(String name, Shape content) {
+    List<Field> fields = List.of(Field.of(name, "it", content));
+    return new Shape.Struct(name, () -> fields);
+  }
 }
