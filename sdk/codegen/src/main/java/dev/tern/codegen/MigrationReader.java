@@ -66,7 +66,8 @@ record MigrationReader(TypeReader types, StructModel struct, CompileErrors mista
       for (int i = 0; i < names.size(); i++) {
         ValueType type = types.read(method.getParameters().get(i));
         sources.add(
-            new Member(names.get(i), names.get(i), type, owner, type.java(), false, false, false));
+            new Member(
+                names.get(i), names.get(i), type, owner, type.java(), false, false, false, false));
       }
       struct.migrations().add(new StructModel.Migration(owner, target, sources));
     }

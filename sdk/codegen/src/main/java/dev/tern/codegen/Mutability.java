@@ -46,7 +46,9 @@ final class Mutability {
   boolean mayShare(TypeName actor) {
     Places places = new Places();
     places.add(new ValueType.Struct(actor), false, false, false);
-    return places.anyOpen.stream().anyMatch(places.several::contains);
+    // An adapted class may extend any other. The actor itself is one of the kinds.
+    return (places.anyAdapted && places.met.size() > 2)
+        || places.anyOpen.stream().anyMatch(places.several::contains);
   }
 
   /** The kinds of mutable object, by how many places there are for them. */
@@ -56,6 +58,8 @@ final class Mutability {
 
     /** Those with a place that can be given any object, unlike a final field. */
     final Set<String> anyOpen = new HashSet<>();
+
+    boolean anyAdapted;
 
     void add(ValueType type, boolean repeated, boolean ownsIt, boolean frozen) {
       ValueType bare = type.bare();
@@ -73,21 +77,28 @@ final class Mutability {
         StructModel struct = structs.get(name);
         struct
             .members()
-            .forEach(it -> add(it.type(), repeated, struct.keepsClassOf(it), it.frozen()));
+            .forEach(
+                it ->
+                    add(
+                        it.type(),
+                        repeated,
+                        struct.keepsClassOf(it) && !it.mayBeGiven(),
+                        it.frozen()));
       }
       boolean holdsMany = !(bare instanceof ValueType.Maybe || bare instanceof ValueType.Union);
       bare.contents().forEach(it -> add(it, repeated || holdsMany, false, false));
       if (bare instanceof ValueType.Adapted it && isMutable(it)) {
+        anyAdapted |= isAdapted(it);
         add(it.stored(), repeated, false, false);
       }
     }
   }
 
-  /** The same for two types if they are read back as the same. */
+  /** The same for two types if one object can be of both, as a list can be a deque. */
   private static String kindOf(ValueType type) {
     List<String> contents = type.contents().stream().map(Mutability::kindOf).toList();
     return switch (type.bare()) {
-      case ValueType.Container it -> it.family() + contents.toString();
+      case ValueType.Container it -> (it.family().keyed() ? "keyed" : "sequence") + contents;
       case ValueType.Maybe _ -> contents.toString();
       case ValueType other -> other.java().toString();
     };

@@ -59,8 +59,10 @@ final class ReadBackProof {
   private boolean readable(StructModel.Member member, StructModel struct) {
     if (member.refilled() && member.type() instanceof ValueType.Container container) {
       // SourceChecks has seen that it starts as the class that it is read as, unless it is
-      // inherited.
-      return member.owner().equals(struct.rawName()) && contentsReadable(container);
+      // inherited. Two final fields that hold one collection may not load.
+      return member.owner().equals(struct.rawName())
+          && !member.mayBeGiven()
+          && contentsReadable(container);
     }
     return readable(member.type());
   }

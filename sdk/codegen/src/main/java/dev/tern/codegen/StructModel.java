@@ -27,6 +27,7 @@ record StructModel(
    * @param frozen whether it is a component that its record always copies into an unmodifiable
    *     collection
    * @param inSource whether its declaration is among the sources, where it is checked
+   * @param mayBeGiven whether it is final, and yet may start as a collection that another holds
    */
   record Member(
       String name,
@@ -36,7 +37,8 @@ record StructModel(
       TypeName erased,
       boolean refilled,
       boolean frozen,
-      boolean inSource) {}
+      boolean inSource,
+      boolean mayBeGiven) {}
 
   /** The static method of {@code owner} that computes a member from fields that are gone. */
   record Migration(ClassName owner, Member target, List<Member> sources) {}

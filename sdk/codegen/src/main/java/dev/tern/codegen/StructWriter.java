@@ -20,6 +20,7 @@ import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Migrations;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Sizes;
+import dev.tern.api.spi.codec.StructMigration;
 import dev.tern.api.spi.codec.Structs;
 import dev.tern.api.spi.codec.UnknownFields;
 import dev.tern.codegen.StructModel.Member;
@@ -214,9 +215,8 @@ final class StructWriter {
     } else {
       method.addStatement("$T value = target != null ? target : new $T()", name, name);
     }
-    for (Member old : struct.migrated()) {
-      method.addStatement("$T $LOld = $L", old.type().java(), old.name(), absent(old));
-      method.addStatement("boolean $LFound = false", old.name());
+    if (!struct.migrations().isEmpty()) {
+      method.addStatement("$1T migration = new $1T(in, depth + 1)", StructMigration.class);
     }
     struct
         .migrations()
@@ -249,9 +249,9 @@ final class StructWriter {
         .endControlFlow()
         .endControlFlow()
         .addStatement(
-            "fields = fields == in && known < $L ? $T.lackingFrom(this, in, start, stored) : null",
-            struct.members().size(),
-            AddedValues.class)
+            "fields = fields != in ? $1T.again(fields)$W: known < $2L ? $1T.lackingFrom(this, in, start, stored) : null",
+            AddedValues.class,
+            struct.members().size())
         .addStatement("left = fields == null ? 0 : $T.read(fields)", Sizes.class)
         .endControlFlow();
     struct.migrations().forEach(it -> migrate(it, method));
@@ -278,32 +278,37 @@ final class StructWriter {
     method
         .beginControlFlow("case $L ->", Field.idOf(old.storedName()))
         .addStatement("known--")
-        .beginControlFlow("if (!$T.isMark(tag))", Migrations.class)
-        .addStatement(
-            "$LOld = $L.read($L.open(tag, fields), depth + 1)",
-            old.name(),
-            codec(old),
-            fields.get(old))
-        .addStatement("$LFound = true", old.name())
-        .endControlFlow()
+        .addStatement("migration.read($L, $L, tag, fields)", fields.get(old), codec(old))
         .endControlFlow();
   }
 
   private void migrate(StructModel.Migration migration, MethodSpec.Builder method) {
     Member target = migration.target();
-    List<String> olds = migration.sources().stream().map(Member::name).toList();
-    method
-        .beginControlFlow(
-            "if (!$LKept && ($LFound))", target.name(), String.join("Found || ", olds))
-        .addStatement(
-            "$T from = $T.asStored($L, $T.$L($LOld), depth + 1)",
-            Input.class,
-            Migrations.class,
+    method.beginControlFlow(
+        "if (!$LKept && migration.begin($L) instanceof $T run)",
+        target.name(),
+        migration.sources().stream().distinct().map(fields::get).collect(CodeBlock.joining(", ")),
+        StructMigration.MethodRun.class);
+    for (Member old : migration.sources().stream().distinct().toList()) {
+      method
+          .addStatement("$T $LOld = $L", old.type().java(), old.name(), absent(old))
+          .addStatement("$1LOld = run.argument($2L, $1LOld)", old.name(), fields.get(old));
+    }
+    CodeBlock computed =
+        CodeBlock.of(
+            "$L, $L, $T.$L($L)",
+            fields.get(target),
             codec(target),
             migration.owner(),
             target.name(),
-            String.join("Old, ", olds))
-        .addStatement(set(target))
+            migration.sources().stream()
+                .map(it -> it.name() + "Old")
+                .collect(Collectors.joining(", ")));
+    method
+        .addStatement(
+            target.refilled()
+                ? CodeBlock.of("run.finishInto($L, $L)", get(target), computed)
+                : assign(target, CodeBlock.of("run.finish($L)", computed)))
         .endControlFlow();
   }
 
@@ -330,17 +335,16 @@ final class StructWriter {
   }
 
   private CodeBlock set(Member member) {
-    if (struct.isRecord()) {
-      return CodeBlock.of("$L = $L.read(from, depth + 1)", local(member), codec(member));
-    } else if (member.refilled()) {
-      return CodeBlock.of("$L.refill($L, from, depth + 1)", codec(member), get(member));
-    }
+    return member.refilled()
+        ? CodeBlock.of("$L.refill($L, from, depth + 1)", codec(member), get(member))
+        : assign(member, CodeBlock.of("$L.read(from, depth + 1)", codec(member)));
+  }
+
+  private CodeBlock assign(Member member, CodeBlock value) {
     // Without the cast a handle would be given a box, and take its slow way of converting it.
-    return CodeBlock.of(
-        "$L.set(value, ($T) $L.read(from, depth + 1))",
-        handles.get(member),
-        member.type().java(),
-        codec(member));
+    return struct.isRecord()
+        ? CodeBlock.of("$L = $L", local(member), value)
+        : CodeBlock.of("$L.set(value, ($T) $L)", handles.get(member), member.type().java(), value);
   }
 
   private CodeBlock absent(Member member) {

@@ -2,6 +2,7 @@ package dev.tern.codegen;
 
 import com.palantir.javapoet.ClassName;
 import com.palantir.javapoet.TypeName;
+import com.sun.source.tree.NewClassTree;
 import com.sun.source.tree.VariableTree;
 import com.sun.source.util.Trees;
 import dev.tern.api.spi.codec.Field;
@@ -381,7 +382,18 @@ final class TypeReader {
         trees != null
             && type.bare() instanceof ValueType.Container
             && FrozenComponents.includes(field, trees, elements),
-        trees != null && trees.getTree(field) != null);
+        trees != null && trees.getTree(field) != null,
+        isFinal && !startsAsNew(field));
+  }
+
+  private boolean startsAsNew(Element field) {
+    return StructModel.isOfTern(field)
+        || (trees != null
+            && trees.getTree(field) instanceof VariableTree declaration
+            && (declaration.getInitializer() instanceof NewClassTree
+                || CollectionFamily.SET
+                    .madeBy(String.valueOf(declaration.getInitializer()))
+                    .ofEnum()));
   }
 
   /**

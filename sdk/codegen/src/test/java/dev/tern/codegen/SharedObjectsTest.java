@@ -44,7 +44,7 @@ class SharedObjectsTest {
           List<Sword> a; List<Rack> b;                  | b = List.of(new Rack()); (a = b.get(0).all).add(null) | a == b.get(0).all && b.get(0).view.size() == 1
           List<Long> a, b;                              | a = b = List.of()                                 | a != b
           Set<Long> a, b;                               | a = b = Collections.emptySet()                    | a != b
-          List<Long> a; Deque<Long> b;                  | var l = new LinkedList<Long>(); a = l; b = l      | a != b
+          enum E { X } static class H { final EnumSet<E> a = EnumSet.noneOf(E.class), b = a; } H h; | h = new H() | h.a == h.b
           """)
   void itComesBackAsItWasHeld(String fields, String act, String look) {
     var hero =
@@ -127,6 +127,30 @@ class SharedObjectsTest {
 
     assertThat(hero.type().alwaysReadsBack()).isFalse();
     assertThatThrownBy(() -> hero.rewrite(act(hero))).hasMessageContaining("two final fields");
+  }
+
+  @Test
+  void norCanTwoThatHoldAnEnumMap() {
+    var hero =
+        hero(
+            """
+            enum E { X }
+            static class Pet { final EnumMap<E, Long> buffs = new EnumMap<>(E.class); }
+            Pet pet = new Pet(); final EnumMap<E, Long> buffs = pet.buffs; @Update void act() {}
+            """);
+
+    assertThat(hero.type().alwaysReadsBack()).isFalse();
+    assertThatThrownBy(() -> hero.rewrite(hero.initialState()))
+        .hasMessageContaining("two final fields");
+  }
+
+  @Test
+  void whatIsHeldAsAListAndAsADequeIsNotSaved() {
+    var hero =
+        hero(
+            "List<Long> a; Deque<Long> b; @Update void act() { var l = new LinkedList<Long>(); a = l; b = l; }");
+
+    assertThatThrownBy(() -> act(hero)).hasMessageContaining("would be read back as two");
   }
 
   @Test

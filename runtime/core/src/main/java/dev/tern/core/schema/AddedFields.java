@@ -187,9 +187,14 @@ public final class AddedFields {
       List<Found> all = find(type.storedName(), type.state());
       IdentityHashMap<Field, FrozenValue> made = new IdentityHashMap<>();
       byField(all).forEach((field, it) -> made.put(field, it.entry.value));
-      for (Found it : all.stream().filter(it -> !it.entry.value.isMade()).toList()) {
+      for (Found it :
+          all.stream().filter(it -> !it.entry.value.isMade() && !it.field.isMigrated()).toList()) {
         if (!made.get(it.field).isMade()) {
-          made.put(it.field, FrozenValue.make(type, it.owner, it.field));
+          List<Field> added =
+              it.owner.fields().get().stream()
+                  .filter(field -> made.get(field) instanceof FrozenValue value && !value.isMade())
+                  .toList();
+          made.putAll(FrozenValue.make(type, it.owner, added));
         }
         next.set(next.indexOf(it.entry), new Entry(it.entry.path, made.get(it.field)));
         if (next.stream().mapToInt(entry -> entry.value.sizeBytes()).sum() > MOST_BYTES) {

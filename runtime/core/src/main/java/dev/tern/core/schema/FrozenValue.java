@@ -2,23 +2,27 @@ package dev.tern.core.schema;
 
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
-import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.RunStopped;
+import dev.tern.api.spi.codec.AddedField;
 import dev.tern.api.spi.codec.Field;
+import dev.tern.api.spi.codec.RoundTripCheck;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Sizes;
-import dev.tern.api.spi.codec.StateWriting;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** The initial value of one added field, as it would be stored with its header. */
+/** The initial value of one added field, as the topology holds it. */
 final class FrozenValue {
   /** Until a node has made it, the initial value in the code stands. */
   static final FrozenValue UNMADE = new FrozenValue(new byte[0]);
@@ -37,15 +41,54 @@ final class FrozenValue {
   }
 
   /**
-   * For the field of a class this runs its constructor, so the type should be a guarded one.
+   * The values of fields that are added to one record or class, all from one new object. For a
+   * class this runs its constructor, so the type should be a guarded one.
    *
-   * @throws IllegalArgumentException if that fails, or the value would not come back
+   * @throws IllegalArgumentException if that fails, or a value would not come back
    */
-  static FrozenValue make(ActorType<?> type, Shape.Struct owner, Field field) {
+  static IdentityHashMap<Field, FrozenValue> make(
+      ActorType<?> type, Shape.Struct owner, List<Field> added) {
+    IdentityHashMap<Field, FrozenValue> made = new IdentityHashMap<>();
+    if (!owner.isClass()) {
+      added.forEach(it -> made.put(it, of(zeroOf(it))));
+      return made;
+    }
+    Map<Integer, AddedField> all = AddedField.allIn(newObject(type, owner, added.getFirst()));
+    requireApartFromStored(owner, added, all);
+    added.forEach(it -> made.put(it, of(all.get(it.tag()).toBytes())));
+    return made;
+  }
+
+  private static FrozenValue of(byte[] field) {
+    return new FrozenValue(readAll(new DeflaterInputStream(new ByteArrayInputStream(field))));
+  }
+
+  /** A field that is stored, or computed from one, no longer holds what it started with. */
+  private static void requireApartFromStored(
+      Shape.Struct owner, List<Field> added, Map<Integer, AddedField> all) {
+    List<String> computed =
+        owner.readableFields().stream().flatMap(it -> it.targets().stream()).toList();
+    Map<Boolean, List<Field>> startsAnew =
+        owner.fields().get().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    it -> added.contains(it) && !computed.contains(it.storedName())));
+    for (Field field : startsAnew.get(true)) {
+      for (Field stored : startsAnew.get(false)) {
+        if (all.get(field.tag()).sharesWith(all.get(stored.tag()))) {
+          throw refusal(
+              field,
+              "it shares an object with " + stored.name() + ", which is stored already",
+              null);
+        }
+      }
+    }
+  }
+
+  private static byte[] newObject(ActorType<?> type, Shape.Struct owner, Field field) {
     for (int tries = 1; ; tries++) {
       try {
-        byte[] made = owner.isClass() ? fieldIn(newObject(type, owner), field) : zeroOf(field);
-        return new FrozenValue(readAll(new DeflaterInputStream(new ByteArrayInputStream(made))));
+        return savedNewObject(type, owner);
       } catch (RunStopped e) {
         if (tries == TRIES) {
           throw refusal(field, String.valueOf(e.getMessage()), e);
@@ -63,38 +106,15 @@ final class FrozenValue {
         cause);
   }
 
-  /** Where a record's accessor undoes what its constructor does, only its bytes bring it back. */
-  private static byte[] newObject(ActorType<?> type, Shape.Struct owner) {
-    byte[] byFields = rewrite(type, owner, NO_FIELDS, StateWriting.byFields());
-    if (Arrays.equals(byFields, rewrite(type, owner, byFields, StateWriting.byFields()))) {
-      return byFields;
-    }
-    byte[] shown = rewrite(type, owner, NO_FIELDS, StateWriting.byAccessors());
-    if (!Arrays.equals(byFields, rewrite(type, owner, shown, StateWriting.byFields()))) {
-      throw new Malformed("loading would change a new " + owner.name());
-    }
-    return shown;
-  }
-
-  private static byte[] rewrite(
-      ActorType<?> type, Shape.Struct owner, byte[] struct, StateWriting way) {
-    Output out = new Output();
-    out.setStateWriting(way);
-    type.rewrite(owner, new Input(struct), out);
-    return out.toBytes();
-  }
-
-  private static byte[] fieldIn(byte[] struct, Field field) {
-    Input in = new Input(struct);
-    Sizes.read(in);
-    while (true) {
-      int start = in.position();
-      int tag = in.readInt();
-      Field.skip(tag, in);
-      if (tag == field.tag()) {
-        return Arrays.copyOfRange(struct, start, in.position());
-      }
-    }
+  /** Only the type may make objects, so bytes stand for the object that they load as. */
+  private static byte[] savedNewObject(ActorType<?> type, Shape.Struct owner) {
+    Output saved = new Output();
+    new RoundTripCheck<byte[]>(
+            (object, out) -> type.rewrite(owner, new Input(object), out),
+            in -> in.readRaw(in.remaining()),
+            null)
+        .store(NO_FIELDS, saved);
+    return saved.toBytes();
   }
 
   /** A record's new component is zero, null, or empty if it cannot be null. */
@@ -119,9 +139,8 @@ final class FrozenValue {
     return deflated.length;
   }
 
-  /** The header and the value. */
-  byte[] field() {
-    return readAll(new InflaterInputStream(new ByteArrayInputStream(deflated)));
+  AddedField field() {
+    return AddedField.read(readAll(new InflaterInputStream(new ByteArrayInputStream(deflated))));
   }
 
   private static byte[] readAll(InputStream ofMemory) {
@@ -140,12 +159,12 @@ final class FrozenValue {
     out.writeBytes(deflated);
   }
 
-  /** Two machines need not compress alike. */
+  /** Two machines need not compress alike, and disk format 6 has no shared places. */
   @Override
   public boolean equals(Object other) {
     return other instanceof FrozenValue it
         && (Arrays.equals(deflated, it.deflated)
-            || (isMade() && it.isMade() && Arrays.equals(field(), it.field())));
+            || (isMade() && it.isMade() && field().hasValueOf(it.field())));
   }
 
   @Override

@@ -1,9 +1,13 @@
 package dev.tern.api.spi.codec;
 
 import dev.tern.api.Adapter;
+import dev.tern.api.ValueAdapter;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import java.util.Collection;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,11 +72,38 @@ public record AdaptedCodec<T, S>(
     return Stream.concat(Stream.of(adapted), stored.loadedClasses());
   }
 
+  boolean isValue() {
+    return adapter instanceof ValueAdapter;
+  }
+
   private @Nullable T restore(@Nullable S form) {
+    if (form == null) {
+      return null;
+    }
+    int written = sizeOf(form);
+    T value;
+    int read = written;
     try {
-      return form == null ? null : Objects.requireNonNull(adapter.fromStored(form));
+      value = Objects.requireNonNull(adapter.fromStored(form));
+      if ((value instanceof Set || value instanceof Map) && sizeOf(value) < written) {
+        // The adapter need not store one element for each.
+        read = sizeOf(adapter.toStored(value));
+      }
     } catch (RuntimeException objection) {
       throw Structs.declined(adapted.getSimpleName(), objection);
     }
+    if (read < written) {
+      throw Keys.merged(written, read, "the keys of a " + adapted.getSimpleName());
+    }
+    return value;
+  }
+
+  private static int sizeOf(Object value) {
+    return switch (value) {
+      case Collection<?> items -> items.size();
+      case Map<?, ?> map -> map.size();
+      case Object[] items -> items.length;
+      default -> 0;
+    };
   }
 }

@@ -28,11 +28,10 @@ public final class AddedValues {
     }
   }
 
-  private final IdentityHashMap<Codec<?>, List<byte[]>> byStruct = new IdentityHashMap<>();
+  private final IdentityHashMap<Codec<?>, List<AddedField>> byStruct = new IdentityHashMap<>();
   private final IdentityHashMap<Codec<?>, List<Required>> required = new IdentityHashMap<>();
 
-  /** Adds a field as it would be stored: its header, and its value. */
-  public void add(Codec<?> struct, byte[] field) {
+  public void add(Codec<?> struct, AddedField field) {
     byStruct.computeIfAbsent(struct, _ -> new ArrayList<>()).add(field);
   }
 
@@ -59,11 +58,11 @@ public final class AddedValues {
     if (!all.byStruct.containsKey(struct)) {
       return null;
     }
-    List<byte[]> lacking = new ArrayList<>(all.byStruct.get(struct));
+    List<AddedField> lacking = new ArrayList<>(all.byStruct.get(struct));
     List<Required> unmet = new ArrayList<>(all.required.getOrDefault(struct, List.of()));
     for (int left = count; left > 0; left--) {
       int tag = stored.readInt();
-      lacking.removeIf(it -> Field.idIn(new Input(it).readInt()) == Field.idIn(tag));
+      lacking.removeIf(it -> it.id() == Field.idIn(tag));
       unmet.removeIf(it -> it.isMetBy(tag));
       Field.skip(tag, stored);
     }
@@ -72,10 +71,28 @@ public final class AddedValues {
     }
     Output fields = new Output();
     Sizes.write(lacking.size(), fields);
-    lacking.forEach(fields::writeRaw);
+    lacking.forEach(it -> it.write(fields));
     Input added = new Input(fields.array(), 0, fields.size());
     added.setAddedValues(all);
     added.setUnknownFields(UnknownFields.keptWith(in));
+    if (AddedField.linksAmong(lacking) instanceof Links links) {
+      added.setSharing(SharedReading.ofFields(links));
+    }
     return added;
+  }
+
+  /**
+   * What {@link #lackingFrom} gave, which has been read to its end, once more. Null unless a final
+   * field {@linkplain SharedReading came too late}.
+   */
+  public static @Nullable Input again(Input added) {
+    if (!(added.sharing() instanceof SharedReading sharing && sharing.startFieldsAgain())) {
+      return null;
+    }
+    Input again = new Input(added.array(), 0, added.position());
+    again.setAddedValues(added.addedValues());
+    again.setUnknownFields(added.unknownFields());
+    again.setSharing(sharing);
+    return again;
   }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record CollectionCodec<E, C extends Collection<E>>(
     Shape shape, Codec<E> element, IntFunction<C> factory, Class<?> loadedAs)
-    implements CompoundCodec<C> {
+    implements RefillingCodec<C> {
 
   public static <E, C extends Collection<E>> CollectionCodec<E, C> list(
       Codec<E> element, IntFunction<C> factory) {
@@ -44,7 +44,7 @@ public record CollectionCodec<E, C extends Collection<E>>(
     writeForRefill(items, out, depth);
   }
 
-  /** Writes the collection of a final field, which keeps its class when it is loaded. */
+  @Override
   public void writeForRefill(@Nullable C items, Output out, int depth) {
     if (items == null) {
       Sizes.write(Sizes.NULL, out);
@@ -78,18 +78,11 @@ public record CollectionCodec<E, C extends Collection<E>>(
     return fill(target != null ? target : factory.apply(Sizes.capacityFor(size)), size, in, depth);
   }
 
-  /** Reads into the collection that a final field already holds. */
-  @SuppressWarnings("ReferenceEquality")
-  public void refill(C items, Input in, int depth) {
-    C found =
-        in.sharing() instanceof SharedReading sharing
-            ? sharing.refill(this, items, in, depth)
-            : readInto(items, in, depth);
-    if (found != items) {
-      items.clear();
-      if (found != null) {
-        items.addAll(found);
-      }
+  @Override
+  public void replaceContents(C own, @Nullable C other) {
+    own.clear();
+    if (other != null) {
+      own.addAll(other);
     }
   }
 

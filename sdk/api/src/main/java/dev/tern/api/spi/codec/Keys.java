@@ -9,16 +9,20 @@ final class Keys {
   private Keys() {}
 
   /**
-   * Objects if keys that were written as two have been read as one. That takes the application's
-   * {@code equals}, which another build may have changed. Tern's own values that are read as equal
-   * were equal as they were written, as when a JSON caller lists a string twice.
+   * Objects if keys that were written as two have been read as one. Another build may have changed
+   * their {@code equals}, or their class: the bytes show no adapter, and do not tell an array from
+   * a list. Only strings, numbers and their like may be listed twice, as by a JSON caller.
    */
   static void requireAll(int written, int read, Codec<?> key) {
-    if (read < written && holdsStruct(key.shape())) {
-      throw new Malformed(
-          "%d different values of %s are read as %d; keep what tells them apart in its equals"
-              .formatted(written, key.shape().describe(), read));
+    if (read < written && (holdsStruct(key.shape()) || key.loadedClasses().findAny().isPresent())) {
+      throw merged(written, read, key.shape().describe());
     }
+  }
+
+  static Malformed merged(int written, int read, String keys) {
+    return new Malformed(
+        "%d different values of %s are read as %d; keep what tells them apart in its equals"
+            .formatted(written, keys, read));
   }
 
   /** Whether each element lies where it would be put now. */

@@ -27,6 +27,8 @@ public record Links(int[] places, int[] previous) {
 
   static final int FIRST = -1;
 
+  static final Links NONE = new Links(new int[0], new int[0]);
+
   /** Reads the links of the state that follows, if it has any. The input is left where it was. */
   static @Nullable Links of(Input state) {
     Input in = new Input(state.array(), state.position(), state.remaining());

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record MapCodec<K, V, M extends Map<K, V>>(
     Shape shape, Codec<K> key, Codec<V> value, IntFunction<M> factory, Class<?> loadedAs)
-    implements CompoundCodec<M> {
+    implements RefillingCodec<M> {
 
   public MapCodec(Codec<K> key, Codec<V> value, IntFunction<M> factory) {
     this(
@@ -38,7 +38,7 @@ public record MapCodec<K, V, M extends Map<K, V>>(
     writeForRefill(map, out, depth);
   }
 
-  /** Writes the map of a final field, which keeps its class when it is loaded. */
+  @Override
   public void writeForRefill(@Nullable M map, Output out, int depth) {
     if (map == null) {
       Sizes.write(Sizes.NULL, out);
@@ -76,18 +76,11 @@ public record MapCodec<K, V, M extends Map<K, V>>(
     return fill(target != null ? target : factory.apply(Sizes.capacityFor(size)), size, in, depth);
   }
 
-  /** Reads into the map that a final field already holds. */
-  @SuppressWarnings("ReferenceEquality")
-  public void refill(M map, Input in, int depth) {
-    M found =
-        in.sharing() instanceof SharedReading sharing
-            ? sharing.refill(this, map, in, depth)
-            : readInto(map, in, depth);
-    if (found != map) {
-      map.clear();
-      if (found != null) {
-        map.putAll(found);
-      }
+  @Override
+  public void replaceContents(M own, @Nullable M other) {
+    own.clear();
+    if (other != null) {
+      own.putAll(other);
     }
   }
 

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of {@link dev.tern.api.MigratedFrom}. A mark is written in place of each old field. A
@@ -24,14 +23,6 @@ public final class Migrations {
 
   public static void writeMark(Field old, Output out) {
     out.writeInt(Field.idIn(old.tag()) << 8 | Signatures.MIGRATED);
-  }
-
-  /** Where to read a computed value from, so that it is just as a later load will give it. */
-  public static <T> Input asStored(Codec<T> codec, @Nullable T value, int depth) {
-    Output out = new Output();
-    out.setStateWriting(StateWriting.byFields());
-    codec.write(value, out, depth);
-    return new Input(out.array(), 0, out.size());
   }
 
   /** What an old field is called when an operator is told of it. */

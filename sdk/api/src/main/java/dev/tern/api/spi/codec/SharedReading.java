@@ -2,8 +2,15 @@ package dev.tern.api.spi.codec;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.codec.SharedWriting.Note;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +38,14 @@ public final class SharedReading {
     }
   }
 
+  /**
+   * An object at one of its places.
+   *
+   * @param places how many the whole state has for it
+   * @param placesHere how many of those are this one, since what holds it is itself held twice
+   */
+  record Linked(Object object, int places, int placesHere) {}
+
   private final int[] linkedPlaces;
 
   /** For each linked place, the index of the first one with the same object. */
@@ -40,6 +55,18 @@ public final class SharedReading {
 
   /** By their places, the objects whose final fields came too late. */
   private final Map<Integer, Object> holders = new HashMap<>();
+
+  /** By the index of an object's first place, how many it has. */
+  private final int[] placeCounts;
+
+  /** By their places, objects that exist already, and are not to be read. */
+  private Map<Integer, Note> given = Map.of();
+
+  /** Those of them that were met at a final field, which cannot take them. */
+  private final Set<Object> untaken = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
+  /** How many places the innermost object that is being read has. */
+  private int placesOfHolder = 1;
 
   private int nextPlace;
   private int nextLink;
@@ -52,6 +79,46 @@ public final class SharedReading {
     linkedPlaces = links.places();
     first = links.firsts();
     shared = new Shared[linkedPlaces.length];
+    placeCounts = new int[linkedPlaces.length];
+    for (int index : first) {
+      placeCounts[index]++;
+    }
+  }
+
+  /** For the fields of a struct that has been begun, and so has taken the first place. */
+  static SharedReading ofFields(Links links) {
+    SharedReading reading = new SharedReading(links);
+    reading.pass(1);
+    return reading;
+  }
+
+  /** Whether those fields must be read a second time, which this then prepares for. */
+  boolean startFieldsAgain() {
+    if (isSecondReading || (!holdsLateField && holders.isEmpty())) {
+      return false;
+    }
+    startAgain();
+    pass(1);
+    return true;
+  }
+
+  /** Reads a state, which is to hold these objects at their places wherever it can. */
+  static <A> @Nullable A readAround(List<Note> given, CompoundCodec<A> codec, Input in) {
+    if (given.isEmpty()) {
+      return readState(codec, null, in);
+    }
+    SharedReading reading = new SharedReading(Links.of(in) instanceof Links it ? it : Links.NONE);
+    reading.given =
+        given.stream().collect(Collectors.toMap(Note::place, it -> it, (outer, _) -> outer));
+    Input pass = new Input(in.array(), in.position(), in.remaining());
+    pass.setUnknownFields(in.unknownFields());
+    A state = reading.readAll(codec, null, pass);
+    return reading.untaken.isEmpty()
+        ? state
+        : readAround(
+            given.stream().filter(it -> !reading.untaken.contains(it.object())).toList(),
+            codec,
+            in);
   }
 
   /**
@@ -86,6 +153,7 @@ public final class SharedReading {
   private Input copyOf(Input in) {
     Input copy = new Input(in.array(), in.position(), in.remaining());
     copy.setSharing(this);
+    copy.setUnknownFields(in.unknownFields());
     copy.setAddedValues(in.addedValues());
     return copy;
   }
@@ -107,14 +175,19 @@ public final class SharedReading {
     if (Sizes.skipNull(in)) {
       return null;
     }
+    if (givenAtNextPlace(codec) instanceof Object existing) {
+      pass(Signatures.skip(codec.shape(), in, depth));
+      return (T) existing;
+    }
     Shared it = sharedAtNextPlace(codec);
     if (it == null) {
-      return readOwn(codec, target, in, depth);
+      return readOwn(codec, target, placesOfHolder, in, depth);
     }
     if (it.isRead) {
       pass(Signatures.skip(codec.shape(), in, depth));
     } else {
-      it.object = readOwn(codec, it.object != null ? (T) it.object : target, in, depth);
+      T into = it.object != null ? (T) it.object : target;
+      it.object = readOwn(codec, into, placeCounts[first[nextLink]], in, depth);
       it.isRead = true;
     }
     return (T) it.object;
@@ -126,6 +199,10 @@ public final class SharedReading {
    */
   @SuppressWarnings("ReferenceEquality")
   <T> @Nullable T refill(CompoundCodec<T> codec, T own, Input in, int depth) {
+    if (givenAtNextPlace(codec) instanceof Object existing) {
+      untaken.add(existing);
+      return read(codec, own, in, depth);
+    }
     int link = nextLink;
     T found = read(codec, own, in, depth);
     if (found != null && found != own) {
@@ -139,6 +216,23 @@ public final class SharedReading {
     return found;
   }
 
+  int nextLink() {
+    return nextLink;
+  }
+
+  /** The objects at the linked places that have been read since that one was the next. */
+  List<Linked> linkedSince(int firstLink) {
+    List<Linked> linked = new ArrayList<>();
+    for (int link = firstLink; link < nextLink; link++) {
+      for (Shared it = shared[first[link]]; it != null; it = it.asOtherType) {
+        if (it.object != null) {
+          linked.add(new Linked(it.object, placeCounts[first[link]], placesOfHolder));
+        }
+      }
+    }
+    return linked;
+  }
+
   /** Counts places that are not read, and returns whether any of them is linked. */
   boolean pass(int placeCount) {
     int before = nextLink;
@@ -150,18 +244,28 @@ public final class SharedReading {
   }
 
   @SuppressWarnings("unchecked") // The second reading meets the same type at the same place.
-  private <T> @Nullable T readOwn(CompoundCodec<T> codec, @Nullable T target, Input in, int depth) {
+  private <T> @Nullable T readOwn(
+      CompoundCodec<T> codec, @Nullable T target, int places, Input in, int depth) {
     int place = nextPlace;
     pass(1);
     boolean ofOuter = holdsLateField;
     holdsLateField = false;
     T into = target == null && isSecondReading ? (T) holders.get(place) : target;
+    int placesOfOuter = placesOfHolder;
+    placesOfHolder = places;
     T value = codec.readInto(into, in, depth);
+    placesOfHolder = placesOfOuter;
     if (holdsLateField) {
       holders.put(place, value);
     }
     holdsLateField = ofOuter;
     return value;
+  }
+
+  private @Nullable Object givenAtNextPlace(CompoundCodec<?> codec) {
+    return !given.isEmpty() && given.get(nextPlace) instanceof Note it && it.isLoadedBy(codec)
+        ? it.object()
+        : null;
   }
 
   private @Nullable Shared sharedAtNextPlace(CompoundCodec<?> codec) {

@@ -1,5 +1,6 @@
 package dev.tern.api.spi.codec;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -14,6 +15,23 @@ import org.jspecify.annotations.Nullable;
 public final class SharedWriting {
   /** An object's first identity hash costs as much as this many comparisons, and most are new. */
   private static final int MOST_COMPARED_IN_PAIRS = 96;
+
+  /** A mutable object, at one of its places. */
+  record Note(Object object, Codec<?> codec, int place) {
+    /** Whether it is an object of a class, and no record, collection or array. */
+    boolean isOfClass() {
+      return codec instanceof AdaptedCodec<?, ?> adapted
+          ? !adapted.isValue()
+          : codec.shape() instanceof Shape.Struct struct && struct.isClass();
+    }
+
+    /** Whether a load could have made this very object with another codec. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isLoadedBy(Codec<?> other) {
+      return (codec == other || Links.sameType(codec, other))
+          && (!(other instanceof RefillingCodec<?> it) || object.getClass() == it.loadedAs());
+    }
+  }
 
   private Object[] objects = new Object[16];
   private Codec<?>[] codecs = new Codec<?>[16];
@@ -67,6 +85,14 @@ public final class SharedWriting {
     places[count++] = place;
   }
 
+  List<Note> notes() {
+    List<Note> notes = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      notes.add(new Note(objects[i], codecs[i], places[i]));
+    }
+    return notes;
+  }
+
   /** Null if no object is held twice. */
   @Nullable Links links() {
     int[] earlier = count <= MOST_COMPARED_IN_PAIRS ? earlierByPairs() : earlierByHash();
@@ -108,9 +134,30 @@ public final class SharedWriting {
     while (other != Links.FIRST
         && codecs[other] != codecs[i]
         && !Links.sameType(codecs[other], codecs[i])) {
+      requireOneClass(codecs[other], codecs[i]);
       other = earlier[other];
     }
     return other;
+  }
+
+  /**
+   * Objects to a {@code LinkedList} that is held as a list and as a deque, say. Two types that
+   * differ only in their arguments share an object only if it is an empty constant.
+   */
+  private static void requireOneClass(Codec<?> one, Codec<?> other) {
+    if (!one.loadedClasses().findFirst().equals(other.loadedClasses().findFirst())
+        && Stream.of(one, other)
+            .noneMatch(it -> it instanceof AdaptedCodec<?, ?> adapted && adapted.isValue())) {
+      throw new IllegalArgumentException(
+          "one object is held as a %s and as a %s, and would be read back as two; give both places one type, or store a copy"
+              .formatted(describe(one), describe(other)));
+    }
+  }
+
+  private static String describe(Codec<?> codec) {
+    return codec instanceof AdaptedCodec<?, ?> it
+        ? it.adapted().getSimpleName()
+        : codec.shape().describe();
   }
 
   /** For each note, the last earlier one of the same object. Null if there is none at all. */

@@ -30,11 +30,17 @@ public final class Structs {
 
   /** Reads a struct, and writes it as if it were a state. */
   public static <T> void rewrite(Codec<T> codec, Input in, Output out) {
-    writeState(codec, codec.read(in, 0), out, false);
+    writeSharingState(
+        codec, SharedReading.readState((CompoundCodec<T>) codec, null, in), out, false);
   }
 
   /** As {@link #writeState}, for an actor that may hold an object twice. */
   public static <A> void writeSharingState(
+      Codec<A> codec, A actor, Output out, boolean alwaysReadsBack) {
+    writeWithLinks(codec, actor, out, alwaysReadsBack);
+  }
+
+  static <A> SharedWriting writeWithLinks(
       Codec<A> codec, A actor, Output out, boolean alwaysReadsBack) {
     int start = out.size();
     SharedWriting sharing = new SharedWriting();
@@ -47,6 +53,7 @@ public final class Structs {
     if (sharing.links() instanceof Links links) {
       links.insertInto(out, start);
     }
+    return sharing;
   }
 
   /**
