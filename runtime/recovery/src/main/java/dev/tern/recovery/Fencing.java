@@ -25,13 +25,17 @@ final class Fencing {
   private final RecoveryClient envoy;
   private final RegionFence fence;
   private final Topology.Region region;
+  private final String machines;
   private final List<Topology.Region> others;
+  private final List<Topology.Region> stopped;
   private final int needed;
 
   Fencing(RecoveryClient envoy, RegionFence fence, Topology topology, Topology.Region region) {
     this.envoy = envoy;
     this.fence = fence;
     this.region = region;
+    this.machines = topology.siteOf(region).name();
+    this.stopped = topology.runningOn(machines);
     this.others =
         topology.regions().stream()
             .filter(it -> it.id() != region.id() && !it.standing().gone())
@@ -62,7 +66,7 @@ final class Fencing {
             latest ->
                 latest.gone(region.id()) && !latest.is(region.id(), Topology.Standing.FENCING)
                     ? completedFuture(null)
-                    : fence.powerOff(region.name()).thenRunAsync(() -> {}, envoy.loop()::execute));
+                    : fence.powerOff(machines).thenRunAsync(() -> {}, envoy.loop()::execute));
   }
 
   /** Whether every shard of a region has durably bound itself to the topology. */
@@ -84,7 +88,8 @@ final class Fencing {
 
   /** A region that has just restarted does not answer until it has read its store. */
   private CompletableFuture<List<Topology.Region>> reachEnough() {
-    return ShardSweep.together(others, envoy::reaches)
+    return ShardSweep.together(
+            others, it -> stopped.contains(it) ? completedFuture(false) : envoy.reaches(it))
         .thenApply(
             answered -> {
               List<Topology.Region> reached = those(others, answered);

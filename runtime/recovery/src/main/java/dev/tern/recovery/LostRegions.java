@@ -37,9 +37,7 @@ public final class LostRegions {
                         // This also spares a new region of the name, if the command is repeated
                         // after it has joined.
                         if (alive) {
-                          throw new RecoveryFailed(
-                              name
-                                  + " answers, so it is not lost. Have it leave, which loses nothing, or else stop its nodes first.");
+                          throw answers(region);
                         }
                         requireOtherActive(topology, region);
                         return fenceAndLose(envoy, fence, topology, region);
@@ -49,13 +47,33 @@ public final class LostRegions {
 
   private static CompletableFuture<Topology> fenceAndLose(
       RecoveryClient envoy, RegionFence fence, Topology topology, Topology.Region region) {
-    return new Fencing(envoy, fence, topology, region)
-        .run(() -> envoy.amend(latest -> shun(latest, region.id())))
+    return SiteGuard.alive(envoy, topology, topology.runningOn(topology.siteOf(region).name()))
+        .thenCompose(
+            alive -> {
+              if (!alive.isEmpty()) {
+                throw alive.contains(region)
+                    ? answers(region)
+                    : SiteGuard.wouldStop(alive.getFirst(), topology, region);
+              }
+              return new Fencing(envoy, fence, topology, region)
+                  .run(() -> envoy.amend(latest -> shun(latest, region)));
+            })
         .thenCompose(_ -> envoy.amend(latest -> lose(latest, region.id())));
   }
 
-  private static List<Topology.Region> shun(Topology topology, int id) {
-    Topology.Region region = requireNonNull(topology.region(id));
+  private static RecoveryFailed answers(Topology.Region region) {
+    return new RecoveryFailed(
+        region.name()
+            + " answers, so it is not lost. Have it leave, which loses nothing, or else stop its nodes first.");
+  }
+
+  private static List<Topology.Region> shun(Topology topology, Topology.Region fenced) {
+    Topology.Region region = requireNonNull(topology.region(fenced.id()));
+    if (region.standby().siteTerm() != fenced.standby().siteTerm()) {
+      throw new RecoveryFailed(
+          region.name()
+              + " has been promoted meanwhile, and runs on other machines. See 'tern status'.");
+    }
     if (region.standing().gone()) {
       return topology.regions();
     }

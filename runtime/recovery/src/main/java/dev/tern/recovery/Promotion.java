@@ -3,6 +3,7 @@ package dev.tern.recovery;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tern.core.directory.SiteDuties;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Standby.Phase;
 import dev.tern.core.directory.Topology;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,28 +49,50 @@ public final class Promotion {
     this.siteTerm = region.standby().siteTerm();
   }
 
-  /**
-   * Completes once every shard of the region is served at its new site. Any region that was
-   * promoted onto its machines has gone down with them, and is promoted too.
-   *
-   * @param fence null to wait out the region's lease instead
-   */
+  /** As the other, for a region that must not be one that still answers. */
   public static CompletableFuture<Topology> run(
       RecoveryClient envoy, String name, @Nullable RegionFence fence, StandbySites sites) {
-    Function<Topology.Region, CompletableFuture<Topology>> replace =
-        region -> new Promotion(envoy, fence, sites, region).replaceSite();
+    return run(envoy, name, fence, sites, false);
+  }
+
+  /**
+   * Completes once every shard of the region is served at its new site. Any region that was
+   * promoted onto its machines has gone down with them, and is promoted too. Nothing is changed
+   * unless all of them can be.
+   *
+   * @param fence null to wait out the region's lease instead
+   * @param evenIfAlive whether they are promoted although other regions still hear them
+   */
+  public static CompletableFuture<Topology> run(
+      RecoveryClient envoy,
+      String name,
+      @Nullable RegionFence fence,
+      StandbySites sites,
+      boolean evenIfAlive) {
     return latest(envoy)
+        .thenCompose(before -> toMove(envoy, before, LostRegions.member(before, name)))
         .thenCompose(
-            before -> {
-              Topology.Region region = LostRegions.member(before, name);
-              List<Topology.Region> guests = before.guestsOf(region.id());
-              return isDone(envoy, before, region)
-                  .thenCompose(done -> done ? completedFuture(before) : replace.apply(region))
-                  .thenCompose(_ -> ShardSweep.together(guests, replace))
+            moving -> {
+              List<Promotion> all =
+                  moving.stream().map(it -> new Promotion(envoy, fence, sites, it)).toList();
+              List<Integer> ids = moving.stream().map(Topology.Region::id).toList();
+              return ShardSweep.together(all, it -> it.check(ids, evenIfAlive))
+                  .thenCompose(_ -> replaceSites(envoy, all))
                   .thenCompose(
-                      _ -> ShardSweep.together(guests, it -> awaitServing(envoy, it.name())))
-                  .thenCompose(_ -> awaitServing(envoy, name));
-            });
+                      _ ->
+                          ShardSweep.together(
+                              moving.stream().filter(it -> !it.name().equals(name)).toList(),
+                              it -> awaitServing(envoy, it.name())));
+            })
+        .thenCompose(_ -> awaitServing(envoy, name));
+  }
+
+  private static CompletableFuture<List<Topology.Region>> toMove(
+      RecoveryClient envoy, Topology topology, Topology.Region region) {
+    List<Topology.Region> guests = topology.guestsOf(region.id());
+    return isDone(envoy, topology, region)
+        .thenApply(
+            done -> done ? guests : Stream.concat(Stream.of(region), guests.stream()).toList());
   }
 
   private static CompletableFuture<Topology> awaitServing(RecoveryClient envoy, String name) {
@@ -84,9 +108,13 @@ public final class Promotion {
       RecoveryClient envoy, Topology topology, Topology.Region region) {
     Standby plan = region.standby();
     if (plan.phase() == Phase.PROMOTING
-        || !(topology.region(plan.site()) instanceof Topology.Region site)
-        || !site.runsAtHome()) {
+        || !(topology.region(plan.site()) instanceof Topology.Region site)) {
       return completedFuture(false);
+    }
+    if (!site.runsAtHome()) {
+      return site.standing() == Topology.Standing.LEFT
+          ? envoy.reaches(site)
+          : completedFuture(false);
     }
     return RetryPolicy.retry(
         envoy.loop(),
@@ -104,14 +132,84 @@ public final class Promotion {
     return true;
   }
 
-  private CompletableFuture<Topology> replaceSite() {
+  private CompletableFuture<Void> check(List<Integer> moving, boolean evenIfAlive) {
     return unlessReplaced(this::requireReady)
         .thenCompose(_ -> takeover("reach the standby", StandbyTakeover::rehearse))
-        .thenCompose(_ -> fence == null ? completedFuture(null) : unlessReplaced(this::stopOldSite))
-        .thenCompose(_ -> envoy.amend(this::promoting))
-        .thenCompose(_ -> takeover("have the standby take over", StandbyTakeover::run))
+        .thenCompose(_ -> unlessReplaced(it -> requireSilent(it, moving, evenIfAlive)));
+  }
+
+  /** All are given up by one change of the topology, so that none is left on the old machines. */
+  private static CompletableFuture<List<Topology>> replaceSites(
+      RecoveryClient envoy, List<Promotion> all) {
+    CompletableFuture<Void> off = completedFuture(null);
+    for (Promotion each : all) {
+      if (each.fence != null) {
+        off = off.thenCompose(_ -> each.unlessReplaced(each::stopOldSite));
+      }
+    }
+    return off.thenCompose(_ -> envoy.amend(topology -> allPromoting(topology, all)))
+        .thenCompose(_ -> ShardSweep.together(all, Promotion::finish));
+  }
+
+  private static List<Topology.Region> allPromoting(Topology topology, List<Promotion> all) {
+    Topology next = topology;
+    for (Promotion each : all) {
+      next = each.promoting(next);
+    }
+    return next.regions();
+  }
+
+  private CompletableFuture<Topology> finish() {
+    return takeover("have the standby take over", StandbyTakeover::run)
         .thenCompose(_ -> unlessReplaced(this::stopOldSite))
         .thenCompose(_ -> envoy.amend(this::promoted));
+  }
+
+  private CompletableFuture<Void> requireSilent(
+      Topology topology, List<Integer> moving, boolean evenIfAlive) {
+    Topology.Region region = own(topology);
+    List<Topology.Region> together = topology.runningOn(topology.siteOf(region).name());
+    Function<List<Topology.Region>, CompletableFuture<Void>> judge =
+        alive -> {
+          for (Topology.Region it : alive) {
+            if (!moving.contains(it.id()) && fence != null) {
+              throw SiteGuard.wouldStop(it, topology, region);
+            }
+          }
+          if (!alive.contains(region) || region.standby().phase() == Phase.PROMOTING) {
+            return completedFuture(null);
+          }
+          if (!evenIfAlive) {
+            throw new RecoveryFailed(
+                region.name()
+                    + " answers the other regions, and a promotion would lose what it confirmed last. Have it leave, which loses nothing. To promote it all the same, stop its nodes first, or add --accept-data-loss.");
+          }
+          return requireWardsAlive(topology, region);
+        };
+    // If another command has ended meanwhile, it is the new site that was heard.
+    return SiteGuard.alive(envoy, topology, together)
+        .thenCompose(
+            alive ->
+                unlessReplaced(
+                    latest -> requireReady(latest).thenCompose(_ -> judge.apply(alive))));
+  }
+
+  /** No promotion can use machines that have been given up. */
+  private CompletableFuture<Void> requireWardsAlive(Topology topology, Topology.Region region) {
+    Function<Topology.Region, CompletableFuture<Topology.Region>> require =
+        ward ->
+            SiteGuard.alive(envoy, topology, List.of(ward))
+                .thenApply(
+                    alive -> {
+                      if (alive.isEmpty()) {
+                        throw new RecoveryFailed(
+                            "%s does not answer, and %s may hold the only copy of its last updates. First bring it back, promote it, or restore it."
+                                .formatted(ward.name(), region.name()));
+                      }
+                      return ward;
+                    });
+    return ShardSweep.together(new SiteDuties(topology, region).wards(), require)
+        .thenAccept(_ -> {});
   }
 
   private CompletableFuture<Void> requireReady(Topology topology) {
@@ -119,11 +217,11 @@ public final class Promotion {
     return completedFuture(null);
   }
 
-  private List<Topology.Region> promoting(Topology topology) {
+  private Topology promoting(Topology topology) {
     Topology.Region region = own(topology);
     Standby plan = region.standby();
     if (replaced(topology)) {
-      return topology.regions();
+      return topology;
     }
     if (plan.phase() != Phase.READY && plan.phase() != Phase.PROMOTING) {
       throw new RecoveryFailed(
@@ -134,7 +232,18 @@ public final class Promotion {
       throw new RecoveryFailed(
           region.name() + " has no lease, so it may still confirm. Give a command that fences it.");
     }
-    return topology.with(region.with(plan.in(Phase.PROMOTING))).regions();
+    requireHolder(topology, region);
+    return topology.with(region.with(plan.in(Phase.PROMOTING)));
+  }
+
+  /** One that is leaving, or has left, keeps its machines for as long as they are needed. */
+  private static void requireHolder(Topology topology, Topology.Region region) {
+    Topology.Region holder = requireNonNull(topology.region(region.standby().region()));
+    if (holder.standing().lost() || holder.standby().retires(0)) {
+      throw new RecoveryFailed(
+          "%s cannot be promoted: its standby is on the machines of %s, which have been given up. Use 'tern lose' and 'tern restore'."
+              .formatted(region.name(), holder.name()));
+    }
   }
 
   private List<Topology.Region> promoted(Topology topology) {
@@ -142,6 +251,7 @@ public final class Promotion {
     if (replaced(topology)) {
       return topology.regions();
     }
+    requireHolder(topology, region);
     Topology.Region moved = region.withSeeds(sites.seeds(topology, region));
     return topology.with(moved.with(region.standby().promoted())).regions();
   }
@@ -171,15 +281,12 @@ public final class Promotion {
   }
 
   private CompletableFuture<Void> stopOldSite(Topology topology) {
-    Standby plan = own(topology).standby();
-    if (fence != null) {
-      String machines = requireNonNull(topology.region(plan.site() == 0 ? id : plan.site())).name();
-      return fence.powerOff(machines).thenRunAsync(() -> {}, envoy.loop()::execute);
-    }
-    CompletableFuture<Void> over = new CompletableFuture<>();
-    long waitMs = (long) (1000 * LEASE_SLACK * plan.lease().seconds());
-    envoy.loop().scheduleMs(waitMs, () -> over.complete(null));
-    return over;
+    Topology.Region region = own(topology);
+    return fence == null
+        ? envoy.pauseMs((long) (1000 * LEASE_SLACK * region.standby().lease().seconds()))
+        : fence
+            .powerOff(topology.siteOf(region).name())
+            .thenRunAsync(() -> {}, envoy.loop()::execute);
   }
 
   private CompletableFuture<Void> unlessReplaced(Function<Topology, CompletableFuture<Void>> step) {

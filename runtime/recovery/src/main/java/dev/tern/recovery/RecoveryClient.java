@@ -59,6 +59,12 @@ public final class RecoveryClient {
     return loop;
   }
 
+  CompletableFuture<Void> pauseMs(long ms) {
+    CompletableFuture<Void> over = new CompletableFuture<>();
+    loop.scheduleMs(ms, () -> over.complete(null));
+    return over;
+  }
+
   /** The latest topology, or while the directory is down, the one that a host has. */
   CompletableFuture<Topology> look() {
     return askAnyHost(new RecoveryRequest.Look());

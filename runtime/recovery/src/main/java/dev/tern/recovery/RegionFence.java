@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
 @FunctionalInterface
 public interface RegionFence {
   /**
-   * Ends every process of a region, frozen ones too. It must be harmless to repeat. They may start
-   * again afterwards.
+   * Ends every process on a region's own machines, frozen ones too, and so its guests as well. It
+   * must be harmless to repeat. They may start again afterwards.
    *
    * @return completes, on any thread, once none of them runs. If that is not certain, it fails with
    *     a {@link RecoveryFailed}.

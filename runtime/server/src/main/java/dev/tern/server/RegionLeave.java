@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tern.core.Limits;
 import dev.tern.core.cluster.MembershipStatus;
+import dev.tern.core.directory.SiteDuties;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Address;
@@ -44,7 +45,7 @@ record RegionLeave(HostLoop host, String name) {
           throw new IllegalArgumentException(name + " has been declared lost; stop its nodes");
       case LEFT ->
           ask(host.stores()::directoryMembers)
-              .thenApply(members -> afterLeaving(members, heirOf(own, status.topology())));
+              .thenApply(members -> afterLeaving(members, own, status.topology()));
     };
   }
 
@@ -57,11 +58,6 @@ record RegionLeave(HostLoop host, String name) {
     if (heirs.isEmpty()) {
       throw new IllegalArgumentException(name + " is the last region; join another first");
     }
-    List<Topology.Region> guests = topology.guestsOf(host.membership().region());
-    if (!guests.isEmpty()) {
-      throw new IllegalArgumentException(
-          guests.getFirst().name() + " runs on the machines of " + name + "; have it leave first");
-    }
     if (heir != null && !heirs.contains(heir)) {
       throw new IllegalArgumentException(heir + " cannot be the heir; use one of " + heirs);
     }
@@ -69,13 +65,17 @@ record RegionLeave(HostLoop host, String name) {
         .thenApply(_ -> new Progress(false, "marking the region as leaving"));
   }
 
-  private Progress afterLeaving(List<Address> directoryMembers, String heir) {
+  private Progress afterLeaving(
+      List<Address> directoryMembers, Topology.Region own, Topology topology) {
+    if (new SiteDuties(topology, own).beforeDestruction().orElse(null) instanceof String duty) {
+      return new Progress(false, name + " has left, but keep its nodes running: " + duty);
+    }
     return directoryMembers.stream().anyMatch(member -> member.region().equals(name))
         ? new Progress(false, "moving the directory's replica to another region")
         : new Progress(
             true,
             "%s has left, and %s is its heir; its nodes and disks may be destroyed"
-                .formatted(name, heir));
+                .formatted(name, heirOf(own, topology)));
   }
 
   private static String heirOf(Topology.Region own, Topology topology) {
@@ -89,7 +89,10 @@ record RegionLeave(HostLoop host, String name) {
           switch (result) {
             case Result.Ok<T> ok -> answer.complete(ok.value());
             case Result.Failed<T> failed ->
-                answer.completeExceptionally(new IllegalStateException(failed.reason()));
+                answer.completeExceptionally(
+                    failed.forGood()
+                        ? new IllegalArgumentException(failed.reason())
+                        : new IllegalStateException(failed.reason()));
           }
         });
     return answer;

@@ -47,6 +47,7 @@ public final class ClusterResizer {
                     + " is leaving. Finish that with 'tern region leave', and then it can join anew.");
           }
           if (ledger.lost.contains(region)) {
+            requireNoGuest(ledger, region);
             keepAside(ledger, ledger.seatsOf(region));
             forget(ledger, region);
           }
@@ -66,6 +67,17 @@ public final class ClusterResizer {
       cluster.awaitReady(node.name());
       progress.accept(node.name() + " serves");
     }
+  }
+
+  private static void requireNoGuest(ClusterState ledger, String region) {
+    ledger.sites.forEach(
+        (guest, site) -> {
+          if (site.equals(region) && !ledger.lost.contains(guest)) {
+            throw new LocalClusterException(
+                "%s is still on the machines of the lost %s. First promote it, or declare it lost."
+                    .formatted(guest, region));
+          }
+        });
   }
 
   /**
@@ -153,20 +165,31 @@ public final class ClusterResizer {
 
   /**
    * Has {@code up} leave the nodes of lost regions alone, and a {@link #join} replace them. They
-   * are known by their ports, since a namesake may have been started and not yet be a member.
+   * are known by their ports, since a namesake may have been started and not yet be a member. A
+   * promoted region has the ports of its holder, and is known by its name.
    */
   public void noteLost(Topology topology) {
-    Set<Integer> lostPorts =
+    List<Topology.Region> lost =
         topology.regions().stream()
             .filter(it -> it.standing().lost() && it.standing() != Topology.Standing.FENCING)
+            .toList();
+    Set<Integer> lostPorts =
+        lost.stream()
+            .filter(it -> it.standby().site() == 0)
             .flatMap(it -> it.seeds().stream())
             .map(Address::port)
             .collect(Collectors.toSet());
     folder.change(
-        ledger ->
-            ledger.seats.stream()
-                .filter(seat -> lostPorts.contains(ledger.ports().ternOf(seat.ordinal)))
-                .forEach(seat -> ledger.lost.add(seat.region)));
+        ledger -> {
+          ledger.seats.stream()
+              .filter(seat -> lostPorts.contains(ledger.ports().ternOf(seat.ordinal)))
+              .forEach(seat -> ledger.lost.add(seat.region));
+          lost.stream()
+              .filter(it -> topology.latestIncarnation(it.id()) == it.id())
+              .map(Topology.Region::name)
+              .filter(ledger.sites::containsKey)
+              .forEach(ledger.lost::add);
+        });
   }
 
   /** A lost region's disks may have the only copy of what it confirmed after its last backup. */

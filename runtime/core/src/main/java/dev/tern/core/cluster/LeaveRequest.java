@@ -1,12 +1,14 @@
 package dev.tern.core.cluster;
 
 import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.SiteDuties;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Region;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Result;
 import java.util.Comparator;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param heirName null for the nearest region
  * @param distanceMs by region id
+ * @param silent whether a region, by id, does not answer
  */
 record LeaveRequest(
     Directory directory,
     ClusterView chart,
     @Nullable String heirName,
     IntToLongFunction distanceMs,
+    IntPredicate silent,
     Consumer<Result<Topology>> done) {
   private static final int ATTEMPTS = 8;
 
@@ -66,10 +70,13 @@ record LeaveRequest(
               + leaving.name()
               + " is leaving, and only one may at a time. Wait until it has left.");
     } else if (!latest.guestsOf(own.id()).isEmpty()) {
-      fail(
-          "Region "
-              + latest.guestsOf(own.id()).getFirst().name()
-              + " runs on this region's machines. Have it leave first.");
+      refuse(
+          "%s runs on the machines of %s; have it leave first"
+              .formatted(latest.guestsOf(own.id()).getFirst().name(), own.name()));
+    } else if (silentWard(latest, own) instanceof Region ward) {
+      refuse(
+          "%s does not answer, and %s may hold the only copy of its last updates; first bring it back, promote it, or declare it lost and restore it"
+              .formatted(ward.name(), own.name()));
     } else if (heir == null && heirName == null) {
       fail("This is the last region, so its actors would have nowhere to go. Join another first.");
     } else if (heir == null) {
@@ -90,6 +97,19 @@ record LeaveRequest(
         .filter(it -> heirName == null || it.name().equals(heirName))
         .min(Comparator.comparingLong(it -> distanceMs.applyAsLong(it.id())))
         .orElse(null);
+  }
+
+  private @Nullable Region silentWard(Topology latest, Region own) {
+    return new SiteDuties(latest, own)
+        .wards().stream()
+            .filter(it -> it.standing().lost() || silent.test(it.id()))
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Asking again is of no use until the operator has acted. */
+  private void refuse(String reason) {
+    done.accept(new Result.Failed<>(reason, true));
   }
 
   private void fail(String reason) {

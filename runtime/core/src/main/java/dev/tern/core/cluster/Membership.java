@@ -225,7 +225,15 @@ public final class Membership extends ViewRoutes implements Cluster {
    * @param heir the name of the region to inherit, or null for the nearest
    */
   public void requestLeave(@Nullable String heir, Consumer<Result<Topology>> done) {
-    new LeaveRequest(parts.directory(), chart, heir, this::distanceMs, done).start();
+    new LeaveRequest(parts.directory(), chart, heir, this::distanceMs, this::isSilent, done)
+        .start();
+  }
+
+  /** A host that has no shard pings nobody, and cannot tell. */
+  private boolean isSilent(int region) {
+    return abroad.region(region) instanceof RemoteRegion far
+        && !far.pinged().isEmpty()
+        && loop.millis() - far.echoedAtMs() >= OUTAGE_MS;
   }
 
   /** A region that is not answering makes a poor heir, however near it was. */

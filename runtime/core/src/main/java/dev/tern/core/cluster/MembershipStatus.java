@@ -37,5 +37,9 @@ public record MembershipStatus(
    * @param roundTripMs -1 until measured
    * @param silenceMs since any of its hosts last echoed
    */
-  public record Link(int region, String name, long roundTripMs, long silenceMs) {}
+  public record Link(int region, String name, long roundTripMs, long silenceMs) {
+    public boolean answeredWithin(long ms) {
+      return roundTripMs >= 0 && silenceMs < ms;
+    }
+  }
 }

@@ -4,6 +4,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.directory.CheckAnswer;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.DirectoryCheck;
+import dev.tern.core.directory.SiteDuties;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Region;
@@ -14,6 +15,7 @@ import dev.tern.core.schema.SchemaHistory;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -202,9 +204,18 @@ final class TopologyUpdater {
     }
     if (topology.regions().stream()
         .noneMatch(region -> region.name().equals(name) && !region.standing().gone())) {
+      if (!topology.runningOn(name).isEmpty()) {
+        report(
+            "%s is still on the machines of the last region named %s, and its fence would stop these nodes too. First promote it, have it leave, or declare it lost."
+                .formatted(topology.runningOn(name).getFirst().name(), name));
+        return null;
+      }
       problem = "";
       return new Region(topology.regions().size() + 1, name, Standing.ACTIVE, 0, seeds(), token)
-          .with(wantsStandby(topology) ? Standby.NEVER.wanted() : Standby.NEVER);
+          .with(
+              wantsStandby(topology)
+                  ? Standby.NEVER.wanted().with(usualLease(topology))
+                  : Standby.NEVER);
     }
     report(
         "A region named "
@@ -219,6 +230,17 @@ final class TopologyUpdater {
     return members.isEmpty()
         ? settings.standby()
         : members.stream().anyMatch(it -> it.standby().phase() != Standby.Phase.OFF);
+  }
+
+  /** It is bound from the start, since no topology has the region without it. */
+  private static Standby.Lease usualLease(Topology topology) {
+    int seconds =
+        topology.regions().stream()
+            .filter(it -> !it.standing().gone())
+            .mapToInt(it -> it.standby().lease().seconds())
+            .max()
+            .orElse(0);
+    return new Standby.Lease(seconds, seconds > 0);
   }
 
   private void report(String found) {
@@ -238,7 +260,11 @@ final class TopologyUpdater {
     } else if (problem.equals(AWAITS_RESTORE)) {
       problem = "";
     } else if (own.standing() == Standing.LEAVING && emptiedShards() == Limits.SHARDS) {
-      return own.with(Standing.LEFT, own.heir());
+      Optional<String> duty = new SiteDuties(topology, own).beforeLeaving();
+      problem = duty.map(it -> "The region cannot finish leaving: " + it + ".").orElse("");
+      if (duty.isEmpty()) {
+        return own.with(Standing.LEFT, own.heir());
+      }
     }
     if (!own.standing().gone() && roll.steadyMs() >= RESEED_AFTER_MS) {
       long live = own.seeds().stream().filter(roll::answered).count();

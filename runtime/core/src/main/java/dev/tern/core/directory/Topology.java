@@ -101,6 +101,11 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
       return !standing.gone() && !standby.retires(0);
     }
 
+    /** Whether it may be chosen as another's standby or spare. */
+    public boolean canHold() {
+      return standing == Standing.ACTIVE && runsAtHome();
+    }
+
     public Region restoredBy(RestoreAttempt attempt, int nextHeir) {
       return new Region(id, name, Standing.RECOVERING, nextHeir, seeds, token, attempt, standby);
     }
@@ -278,6 +283,22 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
   public List<Region> guestsOf(int id) {
     return regions.stream()
         .filter(it -> !it.standing().gone() && it.standby().site() == id)
+        .toList();
+  }
+
+  /** The region on whose machines this one runs: itself, unless it has been promoted. */
+  public Region siteOf(Region region) {
+    return region(region.standby().site()) instanceof Region holder ? holder : region;
+  }
+
+  /**
+   * The regions that may be running on the machines of a name. A fence knows only the name, so it
+   * stops them all.
+   */
+  public List<Region> runningOn(String machines) {
+    return regions.stream()
+        .filter(it -> !it.standing().gone() || it.standing() == Standing.FENCING)
+        .filter(it -> siteOf(it).name().equals(machines))
         .toList();
   }
 

@@ -2,6 +2,7 @@ package dev.tern.core.recovery;
 
 import dev.tern.api.spi.Malformed;
 import dev.tern.core.Catalog;
+import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Peer;
@@ -56,6 +57,8 @@ public final class RecoveryHandler {
     switch (request.errand()) {
       case RecoveryRequest.Look _ -> look(answer);
       case RecoveryRequest.Propose it -> propose(it.next(), answer);
+      case RecoveryRequest.ListHeard it ->
+          enter(request.shard(), answer, _ -> answer.accept(heardWithin(it.withinMs())));
       case RecoveryRequest.Hold it ->
           enter(request.shard(), answer, contents -> hold(contents.shard(), it, answer));
       case RecoveryRequest.Bind it ->
@@ -111,6 +114,14 @@ public final class RecoveryHandler {
                           new RecoveryResponse.Trouble(
                               "the directory does not answer (" + it.reason() + ")", false);
                     }));
+  }
+
+  private RecoveryResponse heardWithin(int ms) {
+    return new RecoveryResponse.Heard(
+        site.cluster().links().stream()
+            .filter(it -> it.answeredWithin(ms))
+            .map(MembershipStatus.Link::region)
+            .toList());
   }
 
   private void enter(int shard, Consumer<RecoveryResponse> answer, Consumer<ShardContents> turn) {

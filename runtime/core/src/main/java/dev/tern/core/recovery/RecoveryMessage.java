@@ -52,6 +52,7 @@ public sealed interface RecoveryMessage extends Message {
         case RecoveryRequest.Bind it ->
             out.writeByte(8).writeVarLong(it.topologyVersion()).writeBoolean(it.serving());
         case RecoveryRequest.ListTrades _ -> out.writeByte(9);
+        case RecoveryRequest.ListHeard it -> out.writeByte(11).writeVarLong(it.withinMs());
         case RecoveryRequest.Redo it -> {
           it.actor().write(out.writeByte(10).writeVarLong(it.session()));
           out.writeList(it.missed(), TradeRecord::write).writeBoolean(it.handover() != null);
@@ -87,6 +88,7 @@ public sealed interface RecoveryMessage extends Message {
             case 8 -> new RecoveryRequest.Bind(in.readVarLong(), in.readBoolean());
             case 9 -> new RecoveryRequest.ListTrades();
             case 10 -> redoFor(shard, in);
+            case 11 -> new RecoveryRequest.ListHeard(in.readVarInt());
             default -> throw new Malformed("unknown kind of errand");
           };
       return new Request(ticket, region, shard, errand);
@@ -148,6 +150,8 @@ public sealed interface RecoveryMessage extends Message {
         case RecoveryResponse.Trouble it ->
             out.writeByte(5).writeString(it.reason()).writeBoolean(it.lasting());
         case RecoveryResponse.Lapsed _ -> out.writeByte(6);
+        case RecoveryResponse.Heard it ->
+            out.writeByte(8).writeList(it.regions(), (id, to) -> to.writeVarLong(id));
         case RecoveryResponse.Verdicts it ->
             out.writeByte(7)
                 .writeBoolean(it.all())
@@ -181,6 +185,7 @@ public sealed interface RecoveryMessage extends Message {
             case 7 ->
                 new RecoveryResponse.Verdicts(
                     in.readBoolean(), in.readList(it -> VerdictPage.of(it.readBytes())));
+            case 8 -> new RecoveryResponse.Heard(in.readList(Input::readVarInt));
             default -> throw new Malformed("unknown kind of finding");
           };
       return new Reply(ticket, finding);

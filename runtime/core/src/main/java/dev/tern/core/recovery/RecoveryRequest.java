@@ -15,6 +15,9 @@ public sealed interface RecoveryRequest {
   /** Asks for the topology: the latest if the directory answers, and else the host's own. */
   record Look() implements RecoveryRequest {}
 
+  /** Asks a shard's owner which other regions have answered it lately. */
+  record ListHeard(int withinMs) implements RecoveryRequest {}
+
   /** Has the directory install a topology, if its version is the next. */
   record Propose(Topology next) implements RecoveryRequest {}
 

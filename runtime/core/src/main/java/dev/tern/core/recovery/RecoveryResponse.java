@@ -10,6 +10,9 @@ import java.util.List;
 public sealed interface RecoveryResponse {
   record Outlook(Topology topology) implements RecoveryResponse {}
 
+  /** Regions, by id. */
+  record Heard(List<Integer> regions) implements RecoveryResponse {}
+
   /** One page of a session. */
   sealed interface Page extends RecoveryResponse {
     long session();

@@ -23,19 +23,29 @@ record HolderChoice(
 
   /** Whether a region may go on as a holder, however long it has been silent. */
   boolean eligible(int id) {
-    return id != plan.site()
-        && topology.region(id) instanceof Topology.Region it
-        && it.runsAtHome()
-        && it.standing() == Topology.Standing.ACTIVE;
+    return id != plan.site() && topology.region(id) instanceof Topology.Region it && it.canHold();
   }
 
   /**
+   * A region that is leaving will do while no other answers, since its leave may wait for marked
+   * updates.
+   *
    * @param shunned a standby that is to be replaced if another answers, or 0
    */
   int standby(int shunned) {
     int present = eligible(plan.region()) ? plan.region() : 0;
     boolean stays = present != shunned && heardWithin(present, KEPT_THROUGH_MS);
-    return stays || nearestBut(present) == 0 ? present : nearestBut(present);
+    int best = stays || nearestBut(present) == 0 ? present : nearestBut(present);
+    return best == 0 ? leaver() : best;
+  }
+
+  private int leaver() {
+    return links.stream()
+        .map(MembershipStatus.Link::region)
+        .filter(it -> it != plan.site() && !topology.standby(it).retires(0))
+        .filter(it -> topology.is(it, Topology.Standing.LEAVING))
+        .findAny()
+        .orElse(0);
   }
 
   int spareBeside(int standby) {
@@ -54,7 +64,7 @@ record HolderChoice(
   }
 
   private boolean answers(MembershipStatus.Link link) {
-    return eligible(link.region()) && link.roundTripMs() >= 0 && link.silenceMs() < ANSWERING_MS;
+    return eligible(link.region()) && link.answeredWithin(ANSWERING_MS);
   }
 
   /** The nearest that answers, leaving one out; or 0. */

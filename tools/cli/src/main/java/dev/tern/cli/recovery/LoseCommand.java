@@ -44,5 +44,13 @@ public final class LoseCommand implements Runnable {
         .printf(
             "%s is fenced and lost, and no other region will heed it again. If you want it back, start new nodes under its name, at other addresses. Then run 'tern restore'.%n",
             region);
+    for (Topology.Region guest : after.runningOn(region)) {
+      command
+          .commandLine()
+          .getOut()
+          .printf(
+              "%s ran on its machines. Before either step, promote it or declare it lost.%n",
+              guest.name());
+    }
   }
 }

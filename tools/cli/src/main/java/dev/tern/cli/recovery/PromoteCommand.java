@@ -33,6 +33,11 @@ public final class PromoteCommand implements Runnable {
       description = "Power nothing off, and wait until the region's lease has run out instead.")
   boolean byLease;
 
+  @Option(
+      names = "--accept-data-loss",
+      description = "Promote it although other regions still hear it, as in a drill.")
+  boolean evenIfAlive;
+
   @Spec CommandSpec command;
 
   @Override
@@ -43,7 +48,12 @@ public final class PromoteCommand implements Runnable {
         entrance.runFencing(
             region,
             (loop, envoy, fence) ->
-                Promotion.run(envoy, region, byLease ? null : fence, new GuestSites(loop, local)));
+                Promotion.run(
+                    envoy,
+                    region,
+                    byLease ? null : fence,
+                    new GuestSites(loop, local),
+                    evenIfAlive));
     Standby plan =
         after.regions().stream()
             .filter(it -> it.name().equals(region))

@@ -50,7 +50,8 @@ class StandbyIT {
     // nothing.
     until("a promotion", this::promoteOrRestart, it -> it.exitCode() == 0);
 
-    assertThat(cluster.run("promote oregon")).contains("oregon is served from the machines of");
+    assertThat(cluster.run("promote oregon --accept-data-loss"))
+        .contains("oregon is served from the machines of");
     assertThat(in("oregon").name()).startsWith("oregon-at-");
     until("the client to find the new site", () -> client.append("log", "moved"), Reply::served);
     cluster.local().start("oregon-1");
@@ -70,7 +71,7 @@ class StandbyIT {
   }
 
   private TestCluster.Outcome promoteOrRestart() {
-    TestCluster.Outcome outcome = cluster.attempt("promote oregon");
+    TestCluster.Outcome outcome = cluster.attempt("promote oregon --accept-data-loss");
     if (outcome.output().contains("no standby")) {
       cluster.mend();
     }

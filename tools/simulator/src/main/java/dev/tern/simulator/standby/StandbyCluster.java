@@ -116,6 +116,11 @@ final class StandbyCluster {
         beside, (envoy, process) -> Promotion.run(envoy, region, fence, new Sites(process)));
   }
 
+  Command promoteEvenIfAlive(SimRegion beside, String region, RegionFence fence) {
+    return start(
+        beside, (envoy, process) -> Promotion.run(envoy, region, fence, new Sites(process), true));
+  }
+
   /** Runs a command to its end, which must be a success. */
   void run(SimRegion beside, Function<RecoveryClient, CompletableFuture<Topology>> command) {
     finish(start(beside, (envoy, _) -> command.apply(envoy)));
@@ -140,7 +145,7 @@ final class StandbyCluster {
     return all.get(world.random().nextInt(all.size()));
   }
 
-  private Command start(
+  Command start(
       SimRegion beside, BiFunction<RecoveryClient, SimProcess, CompletableFuture<Topology>> body) {
     String name = "command-" + ++commands;
     world.trace(() -> "COMMAND " + name + " starts beside " + beside.name());

@@ -240,7 +240,7 @@ class StandbyTest {
           world.after(5000 * World.MS, () -> restarts.add(() -> over.complete(null)));
           return over;
         };
-    StandbyCluster.Command promotion = sites.promote(other, "home", fence);
+    StandbyCluster.Command promotion = sites.promoteEvenIfAlive(other, "home", fence);
     sites.await(() -> !restarts.isEmpty(), "the first fence");
     links.add(StandbyCluster.cutOff("home"));
     ask(home, post);
@@ -268,7 +268,7 @@ class StandbyTest {
     assertThat(home.nodes()).allMatch(SimNode::stoppedForItsStore);
 
     SimRegion other = spare();
-    promote(other, sites::powerOff);
+    sites.finish(sites.promoteEvenIfAlive(other, "home", sites::powerOff));
 
     assertThat(tags(other)).containsExactly(1);
   }

@@ -1,0 +1,70 @@
+package dev.tern.core.directory;
+
+import dev.tern.core.directory.Topology.Region;
+import dev.tern.core.directory.Topology.Standing;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What other regions need of one region's machines. Its leave asks at its start, before it is
+ * recorded as over, and before it says that the disks may be destroyed.
+ */
+public record SiteDuties(Topology topology, Region site) {
+  /** The regions whose standby or spare it is. One that is lost needs that until it is restored. */
+  public List<Region> wards() {
+    return topology.regions().stream()
+        .filter(it -> !it.standing().succeeded() && it.standby().since(site.id()) != 0)
+        .toList();
+  }
+
+  /**
+   * Why it cannot yet be recorded as having left. A region that can have no other standby keeps
+   * this one until then, since the leave may need it to confirm marked updates.
+   */
+  public Optional<String> beforeLeaving() {
+    if (!site.runsAtHome()) {
+      return Optional.empty();
+    }
+    return wards().stream()
+        .filter(it -> it.standing().lost() || hasOtherHolder(it))
+        .map(this::awaitsRelease)
+        .findFirst()
+        .or(this::awaitsFill);
+  }
+
+  /** Why its machines are still needed, once it has left. */
+  public Optional<String> beforeDestruction() {
+    return topology.guestsOf(site.id()).stream()
+        .map(
+            it ->
+                "%s runs on the machines of %s; have it leave too"
+                    .formatted(it.name(), site.name()))
+        .findFirst()
+        .or(() -> wards().stream().map(this::awaitsRelease).findFirst());
+  }
+
+  /** Until a new standby is ready, the one that it replaces is the best copy. */
+  private Optional<String> awaitsFill() {
+    return topology.regions().stream()
+        .filter(it -> it.standing() == Standing.ACTIVE)
+        .filter(it -> it.standby().phase() == Standby.Phase.FILLING && it.standby().region() != 0)
+        .map(it -> "the new standby of " + it.name() + " is not ready yet")
+        .findFirst();
+  }
+
+  private boolean hasOtherHolder(Region ward) {
+    return topology.regions().stream()
+        .anyMatch(it -> it.canHold() && it.id() != topology.siteOf(ward).id());
+  }
+
+  private String awaitsRelease(Region ward) {
+    return "%s is the %s of %s, %s"
+        .formatted(
+            site.name(),
+            ward.standby().region() == site.id() ? "standby" : "spare",
+            ward.name(),
+            ward.standing().lost()
+                ? "which is lost; restore it"
+                : "which has not chosen another yet; if it is down, bring it back or promote it");
+  }
+}

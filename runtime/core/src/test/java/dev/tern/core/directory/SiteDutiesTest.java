@@ -1,0 +1,31 @@
+package dev.tern.core.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.directory.Topology.Region;
+import dev.tern.core.directory.Topology.Standing;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class SiteDutiesTest {
+  private static final Region EAST = new Region(1, "east", Standing.ACTIVE, 0, List.of());
+  private static final Region WEST = new Region(2, "west", Standing.ACTIVE, 0, List.of());
+  private static final Region LEFT = new Region(3, "south", Standing.LEFT, 1, List.of());
+
+  @Test
+  void theDisksOfARegionThatHasLeftAreKeptWhileAnotherNeedsThem() {
+    Standby asStandby = Standby.NEVER.renewed(LEFT.id(), EAST.id(), 1);
+    Standby asSpare = Standby.NEVER.renewed(EAST.id(), LEFT.id(), 1);
+
+    assertThat(needOf(asStandby).orElseThrow()).contains("south is the standby of west");
+    assertThat(needOf(asSpare).orElseThrow()).contains("south is the spare of west");
+    assertThat(needOf(asStandby.promoted()).orElseThrow()).contains("west runs on the machines");
+    assertThat(needOf(asSpare.promoted())).isEmpty();
+  }
+
+  private static Optional<String> needOf(Standby west) {
+    return new SiteDuties(Topology.EMPTY.with(EAST).with(WEST.with(west)).with(LEFT), LEFT)
+        .beforeDestruction();
+  }
+}

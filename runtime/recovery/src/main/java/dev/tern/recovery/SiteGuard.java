@@ -1,0 +1,91 @@
+package dev.tern.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.core.Limits;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.directory.Topology.Region;
+import dev.tern.core.recovery.RecoveryRequest;
+import dev.tern.core.recovery.RecoveryResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Finds out, before a fence is run, whether regions are alive. It asks the other regions, since a
+ * link that is cut for the command may be one that they go round.
+ */
+final class SiteGuard {
+  /** Longer than a failover, or the search for a way round a link. */
+  private static final int SILENT_AFTER_MS = 3000;
+
+  /** By then a region that went down just before the command has been silent for long enough. */
+  private static final int ALIVE_AFTER_MS = SILENT_AFTER_MS + 1500;
+
+  private static final int ASK_AGAIN_MS = 250;
+
+  /** A host hears only those that own the same shards, and any one may be down. */
+  private static final List<Integer> SHARDS_ASKED =
+      IntStream.range(0, 8).mapToObj(it -> it * (Limits.SHARDS / 8 + 1)).toList();
+
+  private final RecoveryClient envoy;
+  private final List<Region> suspects;
+  private final List<Region> listeners;
+
+  private SiteGuard(RecoveryClient envoy, Topology topology, List<Region> suspects) {
+    this.envoy = envoy;
+    this.suspects = suspects;
+    this.listeners =
+        topology.regions().stream()
+            .filter(it -> !it.standing().gone() && !suspects.contains(it))
+            .toList();
+  }
+
+  /** Those of some regions that any of the others still hears. */
+  static CompletableFuture<List<Region>> alive(
+      RecoveryClient envoy, Topology topology, List<Region> suspects) {
+    SiteGuard guard = new SiteGuard(envoy, topology, suspects);
+    return suspects.isEmpty() || guard.listeners.isEmpty()
+        ? completedFuture(suspects)
+        : guard.heardAfter(envoy.loop().millis() + ALIVE_AFTER_MS);
+  }
+
+  /** For a fence that would stop another region than the command is about. */
+  static RecoveryFailed wouldStop(Region bystander, Topology topology, Region region) {
+    return new RecoveryFailed(
+        "To stop %s, the machines named %s must be powered off. That would stop %s too, which answers. If you mean that, stop those machines first, and start them again afterwards."
+            .formatted(region.name(), topology.siteOf(region).name(), bystander.name()));
+  }
+
+  private CompletableFuture<List<Region>> heardAfter(long deadlineMs) {
+    boolean last = envoy.loop().millis() >= deadlineMs;
+    return RetryPolicy.retry(envoy.loop(), "ask the other regions whom they hear", this::heard)
+        .thenCompose(
+            heard ->
+                heard.isEmpty() || last
+                    ? completedFuture(heard)
+                    : envoy.pauseMs(ASK_AGAIN_MS).thenCompose(_ -> heardAfter(deadlineMs)));
+  }
+
+  private CompletableFuture<List<Region>> heard() {
+    return ShardSweep.together(listeners, it -> ShardSweep.together(SHARDS_ASKED, n -> ask(it, n)))
+        .thenApply(
+            byRegion -> {
+              List<RecoveryResponse.Heard> answers =
+                  byRegion.stream().flatMap(List::stream).flatMap(List::stream).toList();
+              if (answers.isEmpty()) {
+                throw new TransientFailure("none of them serves");
+              }
+              return suspects.stream()
+                  .filter(it -> answers.stream().anyMatch(by -> by.regions().contains(it.id())))
+                  .toList();
+            });
+  }
+
+  /** Empty if the shard's owner does not answer. */
+  private CompletableFuture<List<RecoveryResponse.Heard>> ask(Region listener, int shard) {
+    return envoy
+        .ask(listener, shard, new RecoveryRequest.ListHeard(SILENT_AFTER_MS))
+        .handle((it, _) -> it instanceof RecoveryResponse.Heard heard ? List.of(heard) : List.of());
+  }
+}
