@@ -7,6 +7,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
 import dev.tern.core.data.ScanRange;
+import dev.tern.core.schema.SchemaHistory;
 import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.BackupManifest;
@@ -118,7 +119,7 @@ final class ExportCommand implements Callable<Integer> {
           manifest.omitted(), manifest.inTransit());
     }
     ScanRange range = new ScanRange(type.id(), prefix.getBytes(UTF_8), !noState, new byte[0]);
-    StateJson json = new StateJson(type, manifest.topology().schemas(), !noState);
+    StateJson json = jsonOf(type, manifest);
     String scope = "%08x.".formatted(List.of(manifest.digests(), type.id(), prefix).hashCode());
     for (int shard = firstShard(scope); shard < Limits.SHARDS; ) {
       for (ActorId held : reader.undecided(shard, range)) {
@@ -129,6 +130,16 @@ final class ExportCommand implements Callable<Integer> {
       byte[] lines = json.lines(reader.rows(shard++, range));
       output.write(
           lines, shard < Limits.SHARDS ? scope + shard : null, (double) shard / Limits.SHARDS);
+    }
+  }
+
+  private StateJson jsonOf(ActorType<?> type, BackupManifest manifest) {
+    SchemaHistory recorded = manifest.topology().schemas();
+    try {
+      return new StateJson(type, noState ? recorded : recorded.readBy(type), !noState);
+    } catch (IllegalArgumentException e) {
+      throw new LocalClusterException(
+          e.getMessage() + " With --app, name the jar that ran when the backup was taken.", e);
     }
   }
 

@@ -1,8 +1,10 @@
 package dev.tern.cli;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tern.local.LocalClusterException;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -16,6 +18,19 @@ import picocli.CommandLine.ParameterException;
 /** Asks a cluster for stored states, through failovers. In a local one it may change nodes. */
 final class StateRequests implements AutoCloseable {
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(250);
+
+  /** A state is bounded as a whole, and any of it may be one key or one string. */
+  private static final ObjectMapper JSON =
+      new ObjectMapper(
+          JsonFactory.builder()
+              .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxNameLength(Integer.MAX_VALUE)
+                      .maxStringLength(Integer.MAX_VALUE)
+                      .maxNestingDepth(Integer.MAX_VALUE)
+                      .build())
+              .build());
 
   private final CallCommand.Where where;
   private final AuthorityOption authority;
@@ -102,14 +117,25 @@ final class StateRequests implements AutoCloseable {
 
   /** Empty if the body is no JSON object with that field. */
   static String field(HttpResponse<byte[]> response, String name) {
-    return json(response).path(name).asText();
+    try {
+      return JSON.readTree(response.body()).path(name).asText();
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   static JsonNode json(HttpResponse<byte[]> response) {
+    return json(response.body());
+  }
+
+  /** The first object of a body, which must have one. */
+  static JsonNode json(byte[] body) {
     try {
-      return new ObjectMapper().readTree(response.body());
-    } catch (IOException _) {
-      return MissingNode.getInstance();
+      return JSON.readValue(body, ObjectNode.class);
+    } catch (IOException e) {
+      throw new LocalClusterException(
+          "The node's answer cannot be read, so what it has done is not known: " + e.getMessage(),
+          e);
     }
   }
 

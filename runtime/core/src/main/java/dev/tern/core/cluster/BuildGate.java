@@ -50,6 +50,10 @@ final class BuildGate {
   private String obsolescence = "";
   private String awaited = "";
   private SchemaHistory judged = SchemaHistory.NONE;
+
+  /** The last history to which this build could add no value. */
+  private SchemaHistory completed = SchemaHistory.NONE;
+
   private boolean proposing;
   private boolean overdue;
   private boolean valuesFailed;
@@ -167,11 +171,13 @@ final class BuildGate {
 
   /** A restore can bring states that lack a field, and has no code to make its value with. */
   private void completeValues(Topology topology) {
-    if (admitted()
-        && mayPropose(topology)
-        && withValues(topology.schemas()) instanceof SchemaHistory next
-        && !next.equals(topology.schemas())) {
-      propose(topology.withSchemas(next));
+    if (admitted() && mayPropose(topology) && !topology.schemas().equals(completed)) {
+      SchemaHistory next = topology.schemas().withValuesOf(types, BuildGate::logUnmade);
+      if (next.equals(topology.schemas())) {
+        completed = next;
+      } else {
+        propose(topology.withSchemas(next));
+      }
     }
   }
 
@@ -181,12 +187,16 @@ final class BuildGate {
       return valuesFailed ? null : history.withValuesOf(types);
     } catch (IllegalArgumentException e) {
       valuesFailed = true;
-      LOG.error("The initial value of an added field could not be made", e);
+      logUnmade(e);
       if (!admitted) {
         refuse(String.valueOf(e.getMessage()));
       }
       return null;
     }
+  }
+
+  private static void logUnmade(IllegalArgumentException failure) {
+    LOG.error("The initial value of an added field could not be made", failure);
   }
 
   /** Whether this build is an earlier one, in a region that is said to have none. */

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,11 @@ public final class AddedFields {
           && old.targets()
               .containsAll(field.isMigrated() ? field.targets() : List.of(field.storedName()));
     }
+
+    String refusal() {
+      return "%1$s.%2$s has not been migrated to %3$s; add its @MigratedFrom method to the build again, keep @Dropped(\"%2$s\"), and run 'tern migrate'"
+          .formatted(field.owner(), source, field.name());
+    }
   }
 
   /** An entry, and the field of one build that it leads to. */
@@ -83,7 +89,16 @@ public final class AddedFields {
     findMigrated(type.storedName(), type.state()).stream()
         .filter(it -> !it.isStillComputed())
         .forEach(
-            it -> values.require(Objects.requireNonNull(it.owner.codec()), it.field, it.source));
+            it -> values.require(Objects.requireNonNull(it.owner.codec()), it.field, it.refusal()));
+    for (Found it : all) {
+      if (it.entry.value.equals(FrozenValue.FAILED) && !chosen.get(it.field).entry.value.isMade()) {
+        values.require(
+            Objects.requireNonNull(it.owner.codec()),
+            it.field,
+            "%s.%s was added later, and its initial value cannot be recorded; let it start as null or empty"
+                .formatted(it.field.owner(), it.field.name()));
+      }
+    }
     return values;
   }
 
@@ -107,9 +122,8 @@ public final class AddedFields {
                   for (String source : sourcesOf(was, owner, noted)) {
                     next.add(new Entry(append(path, MIGRATED_FROM + source), FrozenValue.UNMADE));
                   }
-                  boolean resumed = field.isMigrated() && owner.dropped().contains(field.name());
                   FrozenValue wanted =
-                      was == null && !resumed
+                      was == null && !field.isMigrated()
                           ? FrozenValue.UNMADE
                           : had.get(was) instanceof Found it ? it.entry.value : null;
                   if (wanted != null && !covers(has.get(field), wanted)) {
@@ -177,39 +191,99 @@ public final class AddedFields {
         .distinct();
   }
 
-  /** Makes the values that are lacking, for the fields that these types have. */
-  AddedFields withValuesOf(Collection<ActorType<?>> types) {
-    if (entries.stream().allMatch(it -> it.value.isMade() || it.notesMigration())) {
+  /** Where a build migrates an added field that has no value, and so cannot make one either. */
+  Stream<Conflict> unrecordedIn(Schema recorded, Schema build) {
+    List<Conflict> conflicts = new ArrayList<>();
+    if (hasAllValues()) {
+      return Stream.empty();
+    }
+    for (StoredType old : recorded.types()) {
+      IdentityHashMap<Field, Found> had = byField(find(old.name(), old.state()));
+      FieldVisitor check =
+          (_, _, was, field) -> {
+            if (field.isMigrated()
+                && had.get(was) instanceof Found it
+                && !it.field.isMigrated()
+                && !it.entry.value.isRecorded()) {
+              conflicts.add(
+                  new Conflict(
+                      "This build migrates %s.%s, which was added later, and whose initial value has not been recorded"
+                          .formatted(field.owner(), field.name()),
+                      "First use a build that still declares it",
+                      false,
+                      false));
+            }
+          };
+      build
+          .stateOf(old.name())
+          .ifPresent(now -> new PairWalk(check).walk(List.of(old.name()), old.state(), now));
+    }
+    return conflicts.stream();
+  }
+
+  /**
+   * Makes the values that are lacking, for the fields that these types have.
+   *
+   * @param failures is told of each that cannot be made. Unless it throws, that is recorded.
+   */
+  AddedFields withValuesOf(
+      Collection<ActorType<?>> types, Consumer<IllegalArgumentException> failures) {
+    if (hasAllValues()) {
       return this;
     }
     List<Entry> next = new ArrayList<>(entries);
     for (ActorType<?> type : types) {
       List<Found> all = find(type.storedName(), type.state());
       IdentityHashMap<Field, FrozenValue> made = new IdentityHashMap<>();
-      byField(all).forEach((field, it) -> made.put(field, it.entry.value));
-      for (Found it :
-          all.stream().filter(it -> !it.entry.value.isMade() && !it.field.isMigrated()).toList()) {
-        if (!made.get(it.field).isMade()) {
-          List<Field> added =
-              it.owner.fields().get().stream()
-                  .filter(field -> made.get(field) instanceof FrozenValue value && !value.isMade())
-                  .toList();
-          made.putAll(FrozenValue.make(type, it.owner, added));
+      byField(all)
+          .forEach(
+              (field, it) ->
+                  made.put(
+                      field, it.entry.value.isRecorded() ? it.entry.value : FrozenValue.UNMADE));
+      for (Found it : all) {
+        if (it.entry.value.isRecorded() || it.field.isMigrated()) {
+          continue;
         }
-        next.set(next.indexOf(it.entry), new Entry(it.entry.path, made.get(it.field)));
-        if (next.stream().mapToInt(entry -> entry.value.sizeBytes()).sum() > MOST_BYTES) {
-          throw FrozenValue.refusal(
-              it.field, "with it, those of all added fields pass " + MOST_BYTES + " bytes", null);
+        FrozenValue value = FrozenValue.FAILED;
+        try {
+          value = valueOf(it, type, made, next);
+        } catch (IllegalArgumentException e) {
+          failures.accept(e);
         }
+        next.set(next.indexOf(it.entry), new Entry(it.entry.path, value));
       }
     }
     return new AddedFields(next);
   }
 
+  private static FrozenValue valueOf(
+      Found it, ActorType<?> type, IdentityHashMap<Field, FrozenValue> made, List<Entry> others) {
+    if (!made.get(it.field).isRecorded()) {
+      List<Field> added =
+          it.owner.fields().get().stream()
+              .filter(field -> FrozenValue.UNMADE.equals(made.get(field)))
+              .toList();
+      made.putAll(FrozenValue.make(type, it.owner, added));
+    }
+    FrozenValue value = made.get(it.field);
+    int takenBytes = others.stream().mapToInt(entry -> entry.value.sizeBytes()).sum();
+    if (takenBytes + value.sizeBytes() > MOST_BYTES) {
+      throw FrozenValue.refusal(
+          it.field, "with it, those of all added fields pass " + MOST_BYTES + " bytes", null);
+    }
+    return value;
+  }
+
+  private boolean hasAllValues() {
+    return entries.stream().allMatch(it -> it.value.isRecorded() || it.notesMigration());
+  }
+
   /** An initial value may be a secret. */
   AddedFields withoutValues() {
     return new AddedFields(
-        entries.stream().map(it -> new Entry(it.path, FrozenValue.UNMADE)).toList());
+        entries.stream()
+            .map(it -> it.value.isMade() ? new Entry(it.path, FrozenValue.HIDDEN) : it)
+            .toList());
   }
 
   private List<Found> find(String type, Shape.Struct state) {
@@ -249,7 +323,8 @@ public final class AddedFields {
   private static IdentityHashMap<Field, Found> byField(List<Found> all) {
     IdentityHashMap<Field, Found> chosen = new IdentityHashMap<>();
     all.forEach(
-        it -> chosen.merge(it.field, it, (one, other) -> one.entry.value.isMade() ? one : other));
+        it ->
+            chosen.merge(it.field, it, (one, other) -> one.entry.value.isRecorded() ? one : other));
     return chosen;
   }
 

@@ -27,6 +27,12 @@ final class FrozenValue {
   /** Until a node has made it, the initial value in the code stands. */
   static final FrozenValue UNMADE = new FrozenValue(new byte[0]);
 
+  /** Stands for one that has been made, in what a client or an observer is shown. */
+  static final FrozenValue HIDDEN = new FrozenValue(new byte[] {0});
+
+  /** The running build cannot make it, so what lacks the field is not read. */
+  static final FrozenValue FAILED = new FrozenValue(new byte[] {1});
+
   /** A struct that has no field. */
   private static final byte[] NO_FIELDS = {1};
 
@@ -132,7 +138,11 @@ final class FrozenValue {
   }
 
   boolean isMade() {
-    return deflated.length > 0;
+    return deflated.length > 1;
+  }
+
+  boolean isRecorded() {
+    return isMade() || equals(HIDDEN);
   }
 
   int sizeBytes() {

@@ -86,6 +86,17 @@ final class SchemaComparison {
     return comparison;
   }
 
+  /** Compares only what the actors of one type store. */
+  static SchemaComparison ofStates(String type, Schema recorded, Schema build) {
+    SchemaComparison comparison =
+        new SchemaComparison(recorded.hasAllMarks() && build.hasAllMarks());
+    recorded
+        .stateOf(type)
+        .ifPresent(
+            old -> comparison.compareStructs(type, old, build.stateOf(type).orElseThrow(), true));
+    return comparison;
+  }
+
   private void missingType(StoredType old) {
     carried(
         "This build lacks the actor type " + old.name(),

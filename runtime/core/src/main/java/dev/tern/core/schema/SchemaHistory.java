@@ -7,6 +7,7 @@ import dev.tern.core.Check;
 import dev.tern.core.schema.SchemaComparison.Conflict;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -84,7 +85,11 @@ public record SchemaHistory(
   private String objection(Schema build, List<Conflict> excused) {
     boolean goingBack = includes(build);
     String found =
-        Stream.concat(conflicts(build), addedFields.following(latest, build).conflictsIn(build))
+        Stream.of(
+                conflicts(build),
+                addedFields.following(latest, build).conflictsIn(build),
+                addedFields.unrecordedIn(latest, build))
+            .flatMap(it -> it)
             .filter(it -> !excused.contains(it))
             .filter(it -> !(goingBack && it.carried()) || leavesBehind(it, build))
             .map(it -> "\n- " + it.problem() + ". " + it.remedy() + ".")
@@ -150,8 +155,40 @@ public record SchemaHistory(
    * @throws IllegalArgumentException if a value cannot be stored, with the reason and the way out
    */
   public SchemaHistory withValuesOf(Collection<ActorType<?>> types) {
-    return new SchemaHistory(
-        latest, deployed, hadEffects, builds, secret, upToDate, addedFields.withValuesOf(types));
+    return withValuesOf(
+        types,
+        failure -> {
+          throw failure;
+        });
+  }
+
+  /** The same, but a value that cannot be made is reported, and what lacks it is then not read. */
+  public SchemaHistory withValuesOf(
+      Collection<ActorType<?>> types, Consumer<IllegalArgumentException> failures) {
+    return with(addedFields.withValuesOf(types, failures));
+  }
+
+  /**
+   * This history, fit for reading its states with a type that may never have been deployed.
+   *
+   * @throws IllegalArgumentException if that type would lose or change any of their values
+   */
+  public SchemaHistory readBy(ActorType<?> type) {
+    Schema build = Schema.of(List.of(type));
+    String problems =
+        Stream.concat(
+                SchemaComparison.ofStates(type.storedName(), latest, build).conflicts().stream(),
+                addedFields.unrecordedIn(latest, build))
+            .map(it -> it.problem() + ".")
+            .collect(Collectors.joining(" "));
+    if (!problems.isEmpty()) {
+      throw new IllegalArgumentException(problems);
+    }
+    return with(addedFields.following(latest, build)).withValuesOf(List.of(type));
+  }
+
+  private SchemaHistory with(AddedFields added) {
+    return new SchemaHistory(latest, deployed, hadEffects, builds, secret, upToDate, added);
   }
 
   /** This history, once a build that there is no objection to has been admitted. */
@@ -197,6 +234,13 @@ public record SchemaHistory(
             .conflictsIn(latest)
             .map(it -> it.problem() + ". Restore it into a new cluster.")
             .findFirst()
+            .or(
+                () ->
+                    addedFields
+                        .and(backup.addedFields)
+                        .unrecordedIn(backup.latest, latest)
+                        .map(it -> it.problem() + ". " + it.remedy() + ".")
+                        .findFirst())
             .orElse("");
     if (!toValues.isEmpty() || includes(backup.latest)) {
       return toValues;

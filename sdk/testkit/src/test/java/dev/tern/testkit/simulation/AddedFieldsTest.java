@@ -126,16 +126,10 @@ final class AddedFieldsTest {
     assertThat(shown(hero("int gems = 6;"), newState(""), restored)).isEqualTo("{gems=5}");
   }
 
-  /** Disk format 5 recorded these bytes for two builds, the second of which added {@code y = 5}. */
   @Test
   void aFieldThatTheLastReleaseOnlyNamedIsFrozenByTheNextBuild() {
     String source = "static class P { int x; %s } List<P> all = new ArrayList<>(List.of(new P()));";
-    SchemaHistory old =
-        SchemaHistory.read(
-            new Input(
-                HexFormat.of()
-                    .parseHex(
-                        "630201044865726f0000044865726f000103616c6c06050107636c61737320500002017800051263666364323038342d393564352d33356566017900051265346461336237662d626263652d333334351232363765643238632d646230352d3364613000d61656d33c5344370255f6c47907a17e97d61656d33c5344370a0255f6c47907a17e970000000000000001d61656d33c5344370000000000000002bb1ad57319b89cd80103502e79")));
+    SchemaHistory old = onlyNamed();
 
     SchemaHistory history =
         then(old, source.formatted("int y = 5;"), source.formatted("int y = 6;"));
@@ -143,6 +137,63 @@ final class AddedFieldsTest {
     assertThat(history.deployed()).hasSize(3);
     assertThat(shown(hero(source.formatted("int y = 6;")), newState(source.formatted("")), history))
         .isEqualTo("{all=[{x=0, y=5}]}");
+  }
+
+  @Test
+  void suchAFieldIsNotMigratedUntilThen() {
+    String source = "static class P { int x; %s } List<P> all;";
+    String declaring = source.formatted("int y = 5;");
+    String migrating =
+        source.formatted("long z; @MigratedFrom(\"y\") static long z(int y) { return y; }");
+
+    assertThat(
+            List.of(
+                onlyNamed().objection(schema(migrating)),
+                onlyNamed().withoutSecret().objection(schema(migrating)),
+                after(migrating).objectionToRestoring(onlyNamed()),
+                after(declaring, migrating).objectionToRestoring(onlyNamed())))
+        .allMatch(it -> it.contains("P.y") && it.contains("still declares it"));
+    assertThat(then(onlyNamed(), declaring).withoutSecret().objection(schema(migrating))).isEmpty();
+    assertThat(then(onlyNamed(), declaring, migrating).objectionToRestoring(onlyNamed())).isEmpty();
+  }
+
+  @Test
+  void aBackupFromBeforeAnOldFieldDoesNotStopTheNextBuild() {
+    String migrating = "long z = 1; @MigratedFrom(\"y\") static long z(int y) { return y; }";
+    String later = migrating + " int gems = 5;";
+
+    SchemaHistory history = then(after(migrating).afterRestoring(after("")), later);
+
+    assertThat(shown(hero(later), newState(""), history)).isEqualTo("{gems=5, z=1}");
+  }
+
+  @Test
+  void whatLacksAValueThatCannotBeMadeAfterARestoreWaitsForAMendedBuild() {
+    String first = "int[] a = {1};";
+    String sharing = first + " int[] b = a;";
+    String mended = first + " int[] b;";
+
+    SchemaHistory restored =
+        after(sharing).afterRestoring(after(first)).withValuesOf(List.of(hero(sharing)), _ -> {});
+
+    assertThatThrownBy(() -> shown(hero(sharing), newState(first), restored))
+        .hasMessageContaining("Hero.b was added later");
+    assertThat(shown(hero(sharing), newState(sharing), restored)).isEqualTo("{a=[1], b=[1]}");
+    assertThat(shown(hero(mended), newState(first), then(restored, mended)))
+        .isEqualTo("{a=[1], b=null}");
+  }
+
+  @Test
+  void aBuildThatWasNeverDeployedReadsABackupWholeOrNotAtAll() {
+    String first = "int y = 4;";
+    String later = "int gems = 5; long z; @MigratedFrom(\"y\") static long z(int y) { return y; }";
+
+    SchemaHistory history = after(first).readBy(hero(later));
+
+    assertThat(history.addedFields().valuesFor(hero(later))).isNotNull();
+    assertThat(shown(hero(later), newState(first), history)).isEqualTo("{gems=5, z=4}");
+    assertThatThrownBy(() -> after(first).readBy(hero("")))
+        .hasMessageContaining("lacks the field Hero.y");
   }
 
   @Test
@@ -159,6 +210,15 @@ final class AddedFieldsTest {
 
     assertThat(after("", "long[] map = new long[500_000];").deployed()).hasSize(2);
     assertThatThrownBy(() -> after("", noise)).hasMessageContainingAll("Hero.map", "in an update");
+  }
+
+  /** Disk format 5 recorded these bytes for two builds, the second of which added {@code y = 5}. */
+  private static SchemaHistory onlyNamed() {
+    return SchemaHistory.read(
+        new Input(
+            HexFormat.of()
+                .parseHex(
+                    "630201044865726f0000044865726f000103616c6c06050107636c61737320500002017800051263666364323038342d393564352d33356566017900051265346461336237662d626263652d333334351232363765643238632d646230352d3364613000d61656d33c5344370255f6c47907a17e97d61656d33c5344370a0255f6c47907a17e970000000000000001d61656d33c5344370000000000000002bb1ad57319b89cd80103502e79")));
   }
 
   static SchemaHistory after(String... builds) {

@@ -13,18 +13,12 @@ import org.jspecify.annotations.Nullable;
  * without them. It is filled once, and then only read, by any thread.
  */
 public final class AddedValues {
-  /** A field that earlier builds computed from {@code source}, which this build cannot do. */
-  private record Required(Field field, String source) {
+  /** A field for which this build has no value to give. */
+  private record Required(Field field, String refusal) {
     /** It may itself have been migrated since. */
     boolean isMetBy(int tag) {
       return Field.idIn(tag) == Field.idIn(field.tag())
           || field.targets().stream().anyMatch(it -> Field.idOf(it) == Field.idIn(tag));
-    }
-
-    Malformed refusal() {
-      return new Malformed(
-          "%1$s.%2$s has not been migrated to %3$s; add its @MigratedFrom method to the build again, keep @Dropped(\"%2$s\"), and run 'tern migrate'"
-              .formatted(field.owner(), source, field.name()));
     }
   }
 
@@ -35,9 +29,9 @@ public final class AddedValues {
     byStruct.computeIfAbsent(struct, _ -> new ArrayList<>()).add(field);
   }
 
-  /** Refuses a struct that lacks this field, since its migration from {@code source} has ended. */
-  public void require(Codec<?> struct, Field field, String source) {
-    required.computeIfAbsent(struct, _ -> new ArrayList<>()).add(new Required(field, source));
+  /** Refuses a struct that lacks this field, with this reason and way out. */
+  public void require(Codec<?> struct, Field field, String refusal) {
+    required.computeIfAbsent(struct, _ -> new ArrayList<>()).add(new Required(field, refusal));
     byStruct.computeIfAbsent(struct, _ -> new ArrayList<>());
   }
 
@@ -67,7 +61,7 @@ public final class AddedValues {
       Field.skip(tag, stored);
     }
     if (!unmet.isEmpty()) {
-      throw unmet.getFirst().refusal();
+      throw new Malformed(unmet.getFirst().refusal);
     }
     Output fields = new Output();
     Sizes.write(lacking.size(), fields);
