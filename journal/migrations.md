@@ -21,7 +21,7 @@ In the recorded schema the old field stays a field, with the names that it is mi
 it waits for every region, and an earlier backup is restored only with `--accept-data-loss`.
 
 The method runs if the *new* field is not stored. The first idea, if the old one is present, was wrong for an old field that had itself been added: its recorded initial value is supplied to any state that lacks it, even one that a later build wrote.
-The result is encoded and read back, so that no call can tell a migrated collection from a loaded one.
+The result is encoded and read back, so that no call can tell a migrated collection from a loaded one. At first that [parted shared objects](bugs/O908-a-migration-parted-an-object-that-was-held-twice.md), and [skipped the check of a save](bugs/U906-a-migrations-result-was-changed-as-it-was-stored.md).
 
 ## Counting
 
