@@ -6,11 +6,13 @@ import dev.tern.core.port.Address;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NetworkConfig;
 import dev.tern.server.config.NodeConfig;
+import dev.tern.server.config.SecurityConfig;
 import dev.tern.server.guard.GuardedType;
 import dev.tern.server.guard.RunningMethod;
 import dev.tern.server.http.HttpServer;
 import dev.tern.server.http.OperatorApi.Progress;
 import dev.tern.server.security.NodeAuthentication;
+import dev.tern.server.security.SubjectPrefixFile;
 import dev.tern.server.sight.SpanSender;
 import dev.tern.server.sight.StallMonitor;
 import dev.tern.store.raft.identity.IdentityAgent;
@@ -74,6 +76,9 @@ public final class TernNode implements AutoCloseable {
       stops.push(folder::close);
       NodeAuthentication access = new NodeAuthentication(config, catalog);
       stops.push(access::close);
+      if (config.security() instanceof SecurityConfig security) {
+        SubjectPrefixFile.checkAndNote(config.dataDir(), security.issuers());
+      }
       StoreKind backing = new StoreKind(config, folder.marks());
       stops.push(backing::close);
       Transport transport =

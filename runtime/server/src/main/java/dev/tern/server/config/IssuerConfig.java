@@ -16,14 +16,38 @@ import org.jspecify.annotations.Nullable;
  * @param keys its JWKS file, or null if it publishes that
  * @param jwksUri where it does
  * @param roles those that it may give. Any others in its tokens are ignored.
+ * @param subjectPrefix what goes before each of its subjects, or null for the default
  */
 public record IssuerConfig(
-    @Nullable String issuer, @Nullable Path keys, @Nullable URI jwksUri, Set<String> roles) {
+    @Nullable String issuer,
+    @Nullable Path keys,
+    @Nullable URI jwksUri,
+    Set<String> roles,
+    @Nullable String subjectPrefix) {
   /** How an entry looks, for errors. */
   public static final String EXAMPLE =
       "[[security.issuers]] with issuer = \"https://login.example\", keys = \"login-keys.json\" (or else a jwks_uri) and roles = [], which lists the roles that it may give";
 
-  private static final Set<String> FIELDS = Set.of("issuer", "keys", "jwks_uri", "roles");
+  private static final Set<String> FIELDS =
+      Set.of("issuer", "keys", "jwks_uri", "roles", "subject_prefix");
+
+  public IssuerConfig(
+      @Nullable String issuer, @Nullable Path keys, @Nullable URI jwksUri, Set<String> roles) {
+    this(issuer, keys, jwksUri, roles, null);
+  }
+
+  /** What keeps its subjects apart from those of the other login services. */
+  public String subjectPrefixAmong(List<IssuerConfig> all) {
+    if (subjectPrefix != null) {
+      return subjectPrefix;
+    }
+    return all.stream().allMatch(it -> it.name().equals(name())) ? "" : name() + "|";
+  }
+
+  /** Empty if its tokens name no issuer. */
+  public String name() {
+    return issuer == null ? "" : issuer;
+  }
 
   /** Its errors quote no value, in case a secret was pasted for the path. */
   static List<IssuerConfig> read(SettingsReader settings, Path base) {
@@ -33,7 +57,13 @@ public record IssuerConfig(
               + EXAMPLE);
     }
     if (settings.get("security.issuers", List.of(), it -> it) instanceof List<?> entries) {
-      return entries.stream().map(it -> entry(it, base)).toList();
+      List<IssuerConfig> all = entries.stream().map(it -> entry(it, base)).toList();
+      List<IssuerConfig> nameless = all.stream().filter(it -> it.issuer == null).toList();
+      if (nameless.size() > 1 && nameless.stream().anyMatch(it -> it.subjectPrefix == null)) {
+        throw new BadConfig(
+            "security.issuers: several entries have no issuer, so nothing tells their players apart. Give each a subject_prefix, and the same one only if they have the same players");
+      }
+      return all;
     }
     throw malformed();
   }
@@ -42,6 +72,7 @@ public record IssuerConfig(
     if (value instanceof Map<?, ?> fields
         && FIELDS.containsAll(fields.keySet())
         && fields.containsKey("keys") != fields.containsKey("jwks_uri")
+        && (!fields.containsKey("subject_prefix") || fields.get("subject_prefix") instanceof String)
         && fields.get("roles") instanceof List<?> roles) {
       URI jwksUri = fields.containsKey("jwks_uri") ? trustworthy(fields.get("jwks_uri")) : null;
       Path keys =
@@ -54,7 +85,8 @@ public record IssuerConfig(
             fields.containsKey("issuer") ? ValueParsers.text(fields.get("issuer")) : null,
             keys,
             jwksUri,
-            roles.stream().map(ValueParsers::text).collect(Collectors.toUnmodifiableSet()));
+            roles.stream().map(ValueParsers::text).collect(Collectors.toUnmodifiableSet()),
+            (String) fields.get("subject_prefix"));
       } catch (IllegalArgumentException e) {
         throw malformed();
       }

@@ -1,15 +1,10 @@
 package dev.tern.server.security;
 
-import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.JWKMatcher;
-import com.nimbusds.jose.jwk.JWKSelector;
-import com.nimbusds.jose.jwk.source.JWKSource;
-import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
-import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
-import java.net.MalformedURLException;
+import java.io.IOException;
 import java.net.URI;
+import java.text.ParseException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -31,32 +26,19 @@ final class PublishedKeys implements AutoCloseable {
 
   private static final int TIMEOUT_MS = 3000;
   private static final int MOST_BYTES = 256 << 10;
-  private static final JWKSelector PUBLIC_KEYS =
-      new JWKSelector(new JWKMatcher.Builder().publicOnly(true).build());
 
   private final URI uri;
-  private final JWKSource<SecurityContext> source;
+  private final DefaultResourceRetriever retriever =
+      new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MOST_BYTES);
   private final Semaphore wanted = new Semaphore(0);
   private final CountDownLatch tried = new CountDownLatch(1);
   private final Thread thread;
-  private volatile List<JWK> keys = List.of();
+  private volatile LoginKeySet published = LoginKeySet.EMPTY;
   private boolean failing;
 
   /** {@code changed} runs on the fetching thread. */
   PublishedKeys(URI uri, Runnable changed) {
     this.uri = uri;
-    try {
-      this.source =
-          JWKSourceBuilder.create(
-                  uri.toURL(), new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MOST_BYTES))
-              .cache(false)
-              .refreshAheadCache(false)
-              .rateLimited(false)
-              .retrying(true)
-              .build();
-    } catch (MalformedURLException e) {
-      throw new IllegalArgumentException(e);
-    }
     this.thread = Thread.ofPlatform().name("tern-jwks").daemon().unstarted(() -> follow(changed));
   }
 
@@ -70,8 +52,9 @@ final class PublishedKeys implements AutoCloseable {
     }
   }
 
+  /** A secret or a private key that has been published is no use. */
   List<JWK> keys() {
-    return keys;
+    return published.keys().stream().filter(it -> !it.isPrivate()).toList();
   }
 
   /** Says that a token has come which none of the keys signed. */
@@ -100,20 +83,30 @@ final class PublishedKeys implements AutoCloseable {
     }
   }
 
+  private String download() throws IOException {
+    try {
+      return retriever.retrieveResource(uri.toURL()).getContent();
+    } catch (IOException _) {
+      // One lost connection is no outage.
+      return retriever.retrieveResource(uri.toURL()).getContent();
+    }
+  }
+
   private void fetch(Runnable changed) {
     try {
-      List<JWK> fetched = source.get(PUBLIC_KEYS, null);
+      LoginKeySet fetched = LoginKeySet.parse(download());
       failing = false;
-      if (!fetched.equals(keys)) {
-        keys = fetched;
-        LOG.info("Now using the {} keys that {} publishes", fetched.size(), uri.getHost());
+      if (!fetched.equals(published)) {
+        published = fetched;
+        fetched.warnOfPassedOver(uri.getHost());
+        LOG.info("Now using the {} keys that {} publishes", keys().size(), uri.getHost());
         changed.run();
       }
-    } catch (KeySourceException | RuntimeException e) {
+    } catch (IOException | ParseException | RuntimeException e) {
       if (!failing) {
         LOG.warn(
             "Keeping the {} keys last fetched from {}, because: {}",
-            keys.size(),
+            keys().size(),
             uri.getHost(),
             e.getMessage());
       }

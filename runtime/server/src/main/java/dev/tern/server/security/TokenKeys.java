@@ -10,7 +10,6 @@ import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKMatcher;
 import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.OctetKeyPair;
 import com.nimbusds.jose.jwk.OctetSequenceKey;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jwt.SignedJWT;
@@ -50,16 +49,20 @@ final class TokenKeys {
       JWK description,
       JWSVerifier verifier,
       @Nullable String issuer,
-      Predicate<String> gives) {}
+      Predicate<String> gives,
+      SubjectSpace subjects) {}
 
   private final Map<String, Signer> byId = new LinkedHashMap<>();
   private final Set<String> operatorThumbprints = new HashSet<>();
+  private final List<IssuerConfig> issuers;
 
-  private TokenKeys() {}
+  private TokenKeys(List<IssuerConfig> issuers) {
+    this.issuers = issuers;
+  }
 
   /** Throws {@link IllegalArgumentException}, with no cause, which might quote a file. */
   static TokenKeys read(Path operatorKeys, List<IssuerConfig> issuers) {
-    TokenKeys keys = new TokenKeys();
+    TokenKeys keys = new TokenKeys(issuers);
     Path reading = operatorKeys;
     try {
       keys.addOperators(operatorKeys);
@@ -87,7 +90,7 @@ final class TokenKeys {
                 .formatted(file, IssuerConfig.EXAMPLE));
       }
       operatorThumbprints.add(key.computeThumbprint().toString());
-      add("operators", file.toString(), key, null, _ -> true);
+      add("operators", file.toString(), key, null, _ -> true, SubjectSpace.ALL);
     }
   }
 
@@ -96,13 +99,13 @@ final class TokenKeys {
    * is passed over.
    */
   TokenKeys with(int entry, IssuerConfig service, List<JWK> published) {
-    TokenKeys more = new TokenKeys();
+    TokenKeys more = new TokenKeys(issuers);
     more.byId.putAll(byId);
     more.operatorThumbprints.addAll(operatorThumbprints);
     for (JWK key : published) {
       try {
         more.addLoginKey(entry, service, "a jwks_uri", key);
-      } catch (JOSEException | IllegalArgumentException e) {
+      } catch (JOSEException | RuntimeException e) {
         LOG.warn("Passing over the published key {}: {}", key.getKeyID(), e.getMessage());
       }
     }
@@ -112,14 +115,13 @@ final class TokenKeys {
   /** Keys of other types are ignored, as RFC 7517 asks in section 5, unless there are only such. */
   private void addLoginFile(int entry, IssuerConfig service, Path file)
       throws IOException, ParseException, JOSEException {
-    List<JWK> keys = JWKSet.parse(Files.readString(file)).getKeys();
-    boolean anyUsable = !keys.stream().allMatch(OctetKeyPair.class::isInstance);
-    for (JWK key : keys) {
-      if (key instanceof OctetKeyPair && anyUsable) {
-        LOG.warn("Passing over the key {} in {}: Tern does not verify EdDSA", key.getKeyID(), file);
-      } else {
-        addLoginKey(entry, service, file.toString(), key);
-      }
+    LoginKeySet set = LoginKeySet.parse(Files.readString(file));
+    if (set.keys().isEmpty() && !set.passedOver().isEmpty()) {
+      throw new JOSEException("no usable key");
+    }
+    set.warnOfPassedOver(file);
+    for (JWK key : set.keys()) {
+      addLoginKey(entry, service, file.toString(), key);
     }
   }
 
@@ -130,11 +132,17 @@ final class TokenKeys {
           source
               + " has a key that is also in token_keys, and so could make an admin. Give the operators a new one, with 'tern certs --rotate-token-key --retire-token-keys'");
     }
-    add("issuer " + entry, source, key, service.issuer(), service.roles()::contains);
+    SubjectSpace subjects = SubjectSpace.of(service, issuers);
+    add("issuer " + entry, source, key, service.issuer(), service.roles()::contains, subjects);
   }
 
   private void add(
-      String owner, String source, JWK key, @Nullable String issuer, Predicate<String> gives)
+      String owner,
+      String source,
+      JWK key,
+      @Nullable String issuer,
+      Predicate<String> gives,
+      SubjectSpace subjects)
       throws JOSEException {
     if (key instanceof RSAKey rsa
         && rsa.getModulus().decodeToBigInteger().bitLength() < LEAST_RSA_BITS) {
@@ -150,7 +158,7 @@ final class TokenKeys {
                 key.getAlgorithm(),
                 key.getKeyUse(),
                 key.getKeyID());
-    byId.put(id, new Signer(id, key, verifierOf(key), issuer, gives));
+    byId.put(id, new Signer(id, key, verifierOf(key), issuer, gives, subjects));
   }
 
   private static JWSVerifier verifierOf(JWK key) throws JOSEException {

@@ -2,6 +2,7 @@ package dev.tern.server.security;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.nimbusds.jose.JOSEException;
@@ -10,9 +11,11 @@ import com.nimbusds.jwt.SignedJWT;
 import dev.tern.api.Identity;
 import dev.tern.api.Invalid;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Utf8;
 import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.access.VerifiedToken;
+import dev.tern.server.json.JsonCalls;
 import java.text.ParseException;
 import java.time.Instant;
 import java.util.HashMap;
@@ -81,10 +84,12 @@ final class TokenVerifier {
     List<TokenKeys.Signer> signers;
     JWTClaimsSet claims;
     Map<String, Object> written;
+    byte[] payload;
     List<String> roles;
     try {
       SignedJWT signed = SignedJWT.parse(token);
       signers = keys.get().signersOf(signed);
+      payload = signed.getPayload().toBytes();
       written = signed.getPayload().toJSONObject();
       claims = JWTClaimsSet.parse(written);
       roles = claims.getStringListClaim(ROLES);
@@ -102,8 +107,15 @@ final class TokenVerifier {
     String id = signer.id();
     // A login service has roles of its own, whose holders are players like any other here.
     Set<String> given = roles.stream().filter(signer.gives()).collect(toUnmodifiableSet());
+    JsonNode exact = exactly(payload);
+    String subject = signer.subjects().subjectOf(exact.path("sub").asText());
+    if (subject == null) {
+      throw refusal("the token's subject (sub) would be one of another issuer's, by its prefix");
+    }
+    Map<String, String> plain = plainClaims(claims, exact);
+    plain.put("sub", subject);
     return new VerifiedToken(
-        new Identity(claims.getSubject(), given, plainClaims(claims)),
+        new Identity(subject, given, plain),
         claims.getExpirationTime().toInstant().toEpochMilli(),
         () -> keys.get().has(id));
   }
@@ -147,14 +159,29 @@ final class TokenVerifier {
     }
   }
 
-  private static Map<String, String> plainClaims(JWTClaimsSet claims) {
+  /** The library rounds long numbers and replaces bad bytes, so two names could read as one. */
+  private static JsonNode exactly(byte[] payload) {
+    try {
+      JsonNode claims = JsonCalls.parse(payload);
+      if (!claims.path("sub").asText().isEmpty()) {
+        return claims;
+      }
+    } catch (Malformed _) {
+      // Its message might quote the token.
+    }
+    throw refusal("the token's claims must be a JSON object in UTF-8");
+  }
+
+  private static Map<String, String> plainClaims(JWTClaimsSet claims, JsonNode exact) {
     Map<String, String> plain = new HashMap<>();
     claims
         .toJSONObject()
         .forEach(
             (name, value) -> {
               if (value instanceof String || value instanceof Number || value instanceof Boolean) {
-                plain.put(name, value.toString());
+                plain.put(
+                    name,
+                    exact.path(name).isNumber() ? exact.get(name).asText() : value.toString());
               }
             });
     return plain;

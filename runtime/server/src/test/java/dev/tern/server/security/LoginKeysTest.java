@@ -115,6 +115,50 @@ final class LoginKeysTest {
   }
 
   @Test
+  void oneSubOfTwoIssuersIsTwoPlayers() throws Exception {
+    String both = LOGIN + issuer("other");
+
+    assertThat(identityOf(signed(login, "login"), LOGIN).subject()).isEqualTo("ana");
+    assertThat(identityOf(signed(login, "login"), both).subject()).isEqualTo("login|ana");
+    Identity other = identityOf(signed(login, "other"), both);
+    assertThat(other.subject()).isEqualTo("other|ana");
+    assertThat(other.claims()).containsEntry("sub", "other|ana");
+    assertThat(identityOf(admin(), both).subject()).isEqualTo("root");
+  }
+
+  @Test
+  void twoEntriesOfOneIssuerAreOneLoginService() throws Exception {
+    assertThat(identityOf(signed(login, "login"), LOGIN + LOGIN).subject()).isEqualTo("ana");
+  }
+
+  @Test
+  void twoEntriesThatNameNoIssuerMustSayWhoseSubjectsTheyGive() {
+    String nameless = LOGIN.replace("issuer = \"login\"", "");
+
+    assertRefusedAtStart(nameless + nameless, "subject_prefix");
+  }
+
+  @Test
+  void anIssuerKeepsItsBareSubjectsButNotThoseThatAreAnothers() throws Exception {
+    String kept = LOGIN + prefix("") + issuer("other");
+
+    assertThat(identityOf(signed(login, "login"), kept).subject()).isEqualTo("ana");
+    assertThat(identityOf(signed(login, "other"), kept + prefix("")).subject()).isEqualTo("ana");
+    assertThat(identityOf(signed(login, "other"), kept + prefix("an")).subject())
+        .isEqualTo("anana");
+    assertThatThrownBy(() -> identityOf(signed(login, "login"), kept + prefix("an")))
+        .isInstanceOf(Invalid.class)
+        .hasMessageContaining("another issuer");
+  }
+
+  @Test
+  void aKeyThatCannotBeReadIsPassedOver() throws Exception {
+    Files.writeString(folder.resolve("login.json"), besideUnreadableKeys(login));
+
+    assertThat(rolesOf(signed(login, "login"), LOGIN)).isEmpty();
+  }
+
+  @Test
   void aShortRsaKeyIsRefused() throws Exception {
     write("login.json", new RSAKeyGenerator(1024, true).generate());
 
@@ -219,8 +263,12 @@ final class LoginKeysTest {
       assertThat(first.identity().roles()).containsExactly("moderator");
 
       body.set(new JWKSet(next).toString());
-      onceAdmitted(node, signed(next, "login"));
+      VerifiedToken second = onceAdmitted(node, signed(next, "login"));
       assertThat(first.validAt(System.currentTimeMillis())).isFalse();
+
+      body.set(besideUnreadableKeys(login));
+      onceAdmitted(node, signed(login, "login"));
+      assertThat(second.validAt(System.currentTimeMillis())).isFalse();
     } finally {
       service.stop(0);
     }
@@ -230,6 +278,21 @@ final class LoginKeysTest {
   void aJwksUriThatCouldBeTamperedWithIsRefused() {
     assertRefusedAtStart(publishedAt("http://login.example/keys"), "https://");
     assertRefusedAtStart(publishedAt("login.json"), "https://");
+  }
+
+  private static String issuer(String name) {
+    return LOGIN.replace("\"login\"", "\"" + name + "\"");
+  }
+
+  private static String prefix(String text) {
+    return "subject_prefix = \"" + text + "\"\n";
+  }
+
+  private static String besideUnreadableKeys(JWK key) {
+    return """
+        {"keys": [{"kty": "EC", "crv": "BP-256", "x": "AA", "y": "AA"}, {}, null, 7, %s]}
+        """
+        .formatted(key.toPublicJWK());
   }
 
   private static String publishedAt(String uri) {
@@ -255,8 +318,12 @@ final class LoginKeysTest {
   }
 
   private Set<String> rolesOf(String token, String more) throws IOException {
+    return identityOf(token, more).roles();
+  }
+
+  private Identity identityOf(String token, String more) throws IOException {
     try (NodeAuthentication node = node(more)) {
-      return node.admit(token).identity().roles();
+      return node.admit(token).identity();
     }
   }
 

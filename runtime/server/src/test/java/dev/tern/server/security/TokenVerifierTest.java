@@ -24,6 +24,7 @@ import dev.tern.core.access.VerifiedToken;
 import dev.tern.server.config.IssuerConfig;
 import dev.tern.transport.ReloadingFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -111,6 +112,32 @@ class TokenVerifierTest {
     token.sign(new ECDSASigner(key));
 
     assertRefused(token.serialize(), "surrogate");
+  }
+
+  @Test
+  void numbersKeepEveryDigit() throws JOSEException {
+    for (String number :
+        List.of("123", "110169484474386276334", "110169484474386276335", "1.00000000000000001")) {
+      String claims = claims().subject("N").claim("team", "N").build().toString();
+      Identity player =
+          tokens.verify(signed(new Payload(claims.replace("\"N\"", number)))).identity();
+
+      assertThat(player.subject()).isEqualTo(number);
+      assertThat(player.claims()).containsEntry("sub", number).containsEntry("team", number);
+    }
+  }
+
+  @Test
+  void claimsThatAreNotUtf8AreRefusedSinceTwoNamesWouldReadAlike() throws JOSEException {
+    String claims = claims().subject("José").build().toString();
+
+    assertRefused(signed(new Payload(claims.getBytes(StandardCharsets.ISO_8859_1))), "UTF-8");
+  }
+
+  private String signed(Payload claims) throws JOSEException {
+    JWSObject token = new JWSObject(new JWSHeader(JWSAlgorithm.ES256), claims);
+    token.sign(new ECDSASigner(key));
+    return token.serialize();
   }
 
   @Test

@@ -1,0 +1,71 @@
+package dev.tern.server.security;
+
+import dev.tern.server.config.BadConfig;
+import dev.tern.server.config.IssuerConfig;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Properties;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The prefix that each login service's subjects last had on this node. A default prefix depends on
+ * the other issuers, so adding or removing one could otherwise take players from their actors, or
+ * give them those of another service's players.
+ */
+public final class SubjectPrefixFile {
+  private static final Logger LOG = LoggerFactory.getLogger(SubjectPrefixFile.class);
+  private static final String NAME = "subject-prefixes.properties";
+
+  private SubjectPrefixFile() {}
+
+  /**
+   * Notes the prefixes that a node starts with. A full or damaged disk does not keep it from that.
+   *
+   * @throws BadConfig if a default would change who is who
+   */
+  public static void checkAndNote(Path dataFolder, List<IssuerConfig> issuers) {
+    Path file = dataFolder.resolve(NAME);
+    try {
+      Properties earlier = new Properties();
+      if (Files.exists(file)) {
+        earlier.load(new StringReader(Files.readString(file)));
+      }
+      Properties known = new Properties();
+      known.putAll(earlier);
+      for (IssuerConfig issuer : issuers) {
+        String prefix = issuer.subjectPrefixAmong(issuers);
+        if (issuer.subjectPrefix() == null) {
+          checkDefault(issuer.name(), prefix, earlier);
+        }
+        known.setProperty(issuer.name(), prefix);
+      }
+      if (!known.entrySet().equals(earlier.entrySet())) {
+        StringWriter text = new StringWriter();
+        known.store(text, null);
+        SecretFiles.writePublic(file, text.toString());
+      }
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("Cannot use {}, so a change of security.issuers may go unchecked", file, e);
+    }
+  }
+
+  private static void checkDefault(String issuer, String prefix, Properties earlier) {
+    String had = earlier.getProperty(issuer);
+    if (had != null && !had.equals(prefix)) {
+      throw new BadConfig(
+          "security.issuers: the players of \"%s\" would get other subjects, and lose their actors. Add subject_prefix = \"%s\" to its entry, on every node"
+              .formatted(issuer, had));
+    }
+    if (had == null && earlier.containsValue(prefix)) {
+      throw new BadConfig(
+          "security.issuers: the players of \"%s\" would get the subjects and actors of an earlier issuer's. Add subject_prefix = \"%s|\" to its entry, on every node, or subject_prefix = \"%s\" if they are the same players"
+              .formatted(issuer, issuer, prefix));
+    }
+  }
+}

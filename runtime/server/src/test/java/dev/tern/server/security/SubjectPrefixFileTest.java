@@ -1,0 +1,64 @@
+package dev.tern.server.security;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.server.config.BadConfig;
+import dev.tern.server.config.IssuerConfig;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node that is started again with other login services. */
+final class SubjectPrefixFileTest {
+  private static final IssuerConfig ONE = issuer("https://one", null);
+  private static final IssuerConfig TWO = issuer("https://two", null);
+
+  private final Path folder;
+
+  SubjectPrefixFileTest(@TempDir Path folder) {
+    this.folder = folder;
+  }
+
+  @Test
+  void aSecondIssuerDoesNotRenameTheFirstOnesPlayers() {
+    start(ONE);
+    start(ONE);
+
+    assertRefused("subject_prefix = \"\"", ONE, TWO);
+    start(TWO, issuer("https://one", ""));
+  }
+
+  @Test
+  void theIssuerThatIsLeftDoesNotGetTheBareSubjects() {
+    start(issuer("https://one", ""), TWO);
+
+    assertRefused("subject_prefix = \"https://two|\"", TWO);
+    start(issuer("https://two", "https://two|"));
+  }
+
+  @Test
+  void anIssuerInheritsTheSubjectsOfAnotherOnlyIfToldTo() {
+    start(issuer(null, null));
+    start();
+
+    assertRefused("the same players", TWO);
+    start(issuer("https://two", ""));
+  }
+
+  private void assertRefused(String advice, IssuerConfig... issuers) {
+    assertThatThrownBy(() -> start(issuers))
+        .isInstanceOf(BadConfig.class)
+        .hasMessageContaining(advice);
+  }
+
+  private void start(IssuerConfig... issuers) {
+    SubjectPrefixFile.checkAndNote(folder, List.of(issuers));
+  }
+
+  private static IssuerConfig issuer(@Nullable String name, @Nullable String prefix) {
+    return new IssuerConfig(name, Path.of("keys.json"), null, Set.of(), prefix);
+  }
+}
