@@ -102,6 +102,11 @@ final class HeldCalls {
   }
 
   private void serveSome() {
+    // The slice that asked for this one may have gone on to serve them all.
+    if (held.isEmpty()) {
+      thawing = false;
+      return;
+    }
     CallAttempt first = held.getFirst().attempt();
     if (slowCalls().delays(first)) {
       slowCalls().await(first, activation.<Boolean>pinned(this::delayEnded));

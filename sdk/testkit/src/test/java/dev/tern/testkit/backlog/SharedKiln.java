@@ -18,6 +18,11 @@ public class SharedKiln {
   }
 
   @Update
+  public void stoke(int ms) {
+    fire(ms);
+  }
+
+  @Update
   public void overheat() {
     Effort.spendMs(450);
     throw new RunStopped(RunStopped.Kind.SPINNING);

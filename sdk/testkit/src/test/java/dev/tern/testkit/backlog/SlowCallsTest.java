@@ -131,6 +131,28 @@ final class SlowCallsTest {
   }
 
   @Test
+  void aRunThatEndsInAMethodWhichIsSlowElsewhereCostsNoShard() {
+    List<Answer> verdicts = new ArrayList<>();
+
+    for (int i = 0; i < 60; i++) {
+      heavy.caller().call(SharedKilnRef.Requests.fire("slow-" + i % 20, 60), _ -> {});
+      world.runForMs(60 + i);
+      for (Request update :
+          List.of(
+              SharedKilnRef.Requests.stoke("main", 2),
+              SharedKilnRef.Requests.stoke("main", 0),
+              SharedKilnRef.Requests.fire("main", 0))) {
+        light.caller().call(update, verdicts::add);
+      }
+      world.runForMs(150);
+    }
+    world.runForMs(5000);
+
+    assertThat(cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
+    assertThat(verdicts).filteredOn(Answer.Confirmed.class::isInstance).hasSize(180);
+  }
+
+  @Test
   void slowCallsThatComeOneAtATimeAreAllServed() {
     keepCalling(_ -> KilnRef.Requests.fire("patient", 300));
 
