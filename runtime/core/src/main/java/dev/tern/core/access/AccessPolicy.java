@@ -39,13 +39,17 @@ public record AccessPolicy(Catalog catalog, List<AccessRule> rules) {
       byte[] arguments,
       boolean moves,
       long wallMs) {
-    Answer.Invalid objection = objectionOfRules(pass, method, key, wallMs);
-    if (objection == null && moves) {
-      objection = objectionToMove(pass.identity(), method, key);
-    }
+    Answer.Invalid objection = objectionWhateverTheArguments(pass, method, key, moves, wallMs);
     return objection != null || !intercepts()
         ? objection
         : intercept(new InterceptedCall(pass.identity(), method, key, arguments));
+  }
+
+  /** The part of {@link #objection} to ask before any work is spent on the arguments. */
+  public Answer.@Nullable Invalid objectionWhateverTheArguments(
+      VerifiedToken pass, ActorMethod method, String key, boolean moves, long wallMs) {
+    Answer.Invalid objection = objectionOfRules(pass, method, key, wallMs);
+    return objection == null && moves ? objectionToMove(pass.identity(), method, key) : objection;
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
+import dev.tern.core.Limits;
 import dev.tern.core.call.CallMessage.Call;
 import dev.tern.core.call.CallMessage.Reply;
 import dev.tern.core.call.CallMessage.Run;
@@ -20,6 +21,9 @@ final class RunCodec {
   private static final int WHOLE = 0;
   private static final int FOLLOWS = 1;
   private static final int FOLLOWS_WITH_METHOD = 2;
+
+  /** More than any run has. Three bytes make a reply, which takes a hundred once it is read. */
+  private static final int MOST_REPLIES = 16 * Run.MOST_CALLS;
 
   private RunCodec() {}
 
@@ -60,7 +64,14 @@ final class RunCodec {
         && call.trace() == null
         && call.repeated() == last.repeated()
         && call.era() == last.era()
-        && call.caller().equals(last.caller());
+        && call.caller().equals(last.caller())
+        && mayBeFollowed(last);
+  }
+
+  /** A follower costs its sender five bytes, and its receiver as much as a whole call. */
+  private static boolean mayBeFollowed(Call call) {
+    return call.actor().keyBytes() <= Limits.KEY_BYTES
+        && call.caller().length() <= Limits.KEY_BYTES;
   }
 
   static List<Call> readCalls(Input in) {
@@ -86,6 +97,7 @@ final class RunCodec {
     if (form > FOLLOWS_WITH_METHOD
         || last == null
         || last.id().named()
+        || !mayBeFollowed(last)
         || !(last.position() instanceof StreamPosition before)) {
       throw new Malformed("a call of a run has nothing to follow on from");
     }
@@ -143,7 +155,10 @@ final class RunCodec {
 
   static List<Reply> readReplies(Input in) {
     int count = in.readCount();
-    List<Reply> replies = new ArrayList<>(Math.min(count, Run.MOST_CALLS));
+    if (count > MOST_REPLIES) {
+      throw new Malformed("a message has at most " + MOST_REPLIES + " replies");
+    }
+    List<Reply> replies = new ArrayList<>(count);
     Reply last = null;
     while (replies.size() < count) {
       int form = in.readByte();

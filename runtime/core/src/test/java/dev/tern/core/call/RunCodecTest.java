@@ -15,6 +15,7 @@ import dev.tern.core.call.CallMessage.Replies;
 import dev.tern.core.call.CallMessage.Reply;
 import dev.tern.core.call.CallMessage.Run;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,28 @@ final class RunCodecTest {
       Input in = new Input(bytesOf(new Run(calls)));
       assertThatThrownBy(() -> CallMessage.read(in)).isInstanceOf(Malformed.class);
     }
+  }
+
+  @Test
+  void eachCallWithAnOversizedKeyPaysForIt() {
+    oddsOfChange = Integer.MAX_VALUE;
+    ActorId huge = ActorId.of(1, "k".repeat(5000));
+    assertArrivesWhole(new Run(calls(2, huge)));
+
+    byte[] first = bytesOf(new Run(calls(1, huge)));
+    byte[] pair = bytesOf(new Run(calls(2, ACTOR)));
+    first[1] = 2;
+    Input followed =
+        new Input(new Output().writeRaw(first).writeRaw(pair, pair.length - 7, 7).toBytes());
+    assertThatThrownBy(() -> CallMessage.read(followed)).isInstanceOf(Malformed.class);
+  }
+
+  @Test
+  void endlessRepliesAreMalformed() {
+    Reply reply = new Reply(1, CallDates.TOO_OLD, 0);
+    Input in = new Input(bytesOf(new Replies(Collections.nCopies(5000, reply))));
+
+    assertThatThrownBy(() -> CallMessage.read(in)).isInstanceOf(Malformed.class);
   }
 
   private List<Call> calls(int count, ActorId actor) {

@@ -41,6 +41,9 @@ final class ActorRoutes {
 
   private static final Pattern VERSION = Pattern.compile("[0-9]{1,18}");
 
+  /** A token takes up to 80 bytes once parsed, so one body has under a twelfth of the heap. */
+  private static final long MOST_BODY_TOKENS = Runtime.getRuntime().maxMemory() >> 10;
+
   private final AccessPolicy policy;
   private final Catalog catalog;
   private final Gateway gateway;
@@ -62,7 +65,11 @@ final class ActorRoutes {
       Consumer<Response> respond) {
     requireUtf8(headers, body);
     Request request =
-        request(target, idempotencyKey(headers), () -> JsonCalls.parse(body))
+        request(
+                pass,
+                target,
+                idempotencyKey(headers),
+                () -> JsonCalls.parse(body, MOST_BODY_TOKENS))
             .withTrace(Trace.parse(headers.get("traceparent")));
     List<String> dates = headers.getAll(KeyDates.HEADER);
     request =
@@ -79,14 +86,23 @@ final class ActorRoutes {
   }
 
   /** The call that a target names, whether it came in a URL or over a socket. */
-  Request request(RequestTarget target, @Nullable String idempotencyKey, Supplier<JsonNode> body) {
+  Request request(
+      VerifiedToken pass,
+      RequestTarget target,
+      @Nullable String idempotencyKey,
+      Supplier<JsonNode> body) {
     target.allowOnly(PARAMETERS);
     ActorMethod method = method(target.path().get(2), target.path().get(4));
     String key = key(target.path().get(3));
-    byte[] arguments = arguments(method, body);
     View view = View.valueOf(target.choice("view", VIEWS).toUpperCase(Locale.ROOT));
     long ifVersion = ifVersion(method, target.parameters().get("ifVersion"));
     boolean moveHere = target.choice("move", MOVES).equals("here");
+    long wallMs = gateway.endpoint().wallMs();
+    if (policy.objectionWhateverTheArguments(pass, method, key, moveHere, wallMs)
+        instanceof Answer.Invalid objection) {
+      throw BadRequest.of(objection);
+    }
+    byte[] arguments = arguments(method, body);
     try {
       return new Request(method, key, arguments, view, idempotencyKey, ifVersion, moveHere);
     } catch (IllegalArgumentException e) {

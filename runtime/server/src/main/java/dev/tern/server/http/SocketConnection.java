@@ -164,7 +164,10 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   void look() {
     boolean silent = !writtenSinceLook;
     writtenSinceLook = false;
-    if (heartbeatId == null && ++idleLooks >= IDLE_LOOKS) {
+    if (session.lapsed()) {
+      // Its watches keep its player present, even if they carry nothing.
+      closeLapsed();
+    } else if (heartbeatId == null && ++idleLooks >= IDLE_LOOKS) {
       channel.close();
     } else if (heartbeatId != null && silent) {
       send(heartbeatId, HEARTBEAT);
@@ -202,7 +205,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     heardInPeriod = loop.heardFromPlayer(heardInPeriod);
     unparsed.parsed(frame);
     switch (frame) {
-      case TextWebSocketFrame _ when session.lapsed() -> closeLapsed();
+      case WebSocketFrame _ when session.lapsed() -> closeLapsed();
       case TextWebSocketFrame _ -> {
         byte[] bytes = ByteBufUtil.getBytes(frame.content());
         if (Utf8.decode(bytes, 0, bytes.length) instanceof String text) {

@@ -16,6 +16,7 @@ import dev.tern.core.directory.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -278,7 +279,11 @@ final class SocketSession {
 
   private Request request(SocketMessage message) {
     return door.actors()
-        .request(message.target(), message.textOrNull("idempotencyKey"), message::arguments)
+        .request(
+            Objects.requireNonNull(pass),
+            message.target(),
+            message.textOrNull("idempotencyKey"),
+            message::arguments)
         .withTrace(Trace.parse(message.textOrNull("traceparent")));
   }
 

@@ -34,13 +34,15 @@ final class FromJson {
 
   private final String argument;
   private final Output out;
+  private final EncodingLimit limit;
 
   /** The indexes and names that lead from the argument to the value in hand. */
   private final Deque<Object> path = new ArrayDeque<>();
 
-  FromJson(String argument, Output out) {
+  FromJson(String argument, Output out, EncodingLimit limit) {
     this.argument = argument;
     this.out = out;
+    this.limit = limit;
   }
 
   /** A few words for a value that may be huge. */
@@ -80,6 +82,7 @@ final class FromJson {
       case Shape.OrNull _ when value.isNull() -> Sizes.write(Sizes.NULL, out);
       case Shape.OrNull(Shape content) -> write(content, value);
     }
+    limit.check(out);
   }
 
   private void writeAt(Object step, Shape shape, JsonNode value) {
@@ -133,7 +136,9 @@ final class FromJson {
         value.isTextual() || (value.isNumber() && ScalarText.isNumeric(scalar)), expected, value);
     require(Utf8.canEncode(value.asText()), "a string with no unpaired surrogate", value);
     try {
+      int start = out.size();
       ScalarText.encode(scalar, value.asText(), out);
+      limit.countScalar(value.asText().length(), out.size() - start);
     } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
       throw mismatch(expected, value);
     }

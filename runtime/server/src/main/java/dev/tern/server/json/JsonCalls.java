@@ -12,12 +12,15 @@ import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import dev.tern.api.Invalid;
 import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Utf8;
 import dev.tern.api.spi.codec.Codec;
+import dev.tern.core.Limits;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigDecimal;
@@ -44,6 +47,7 @@ public final class JsonCalls {
    * Encodes the arguments in a request's body. An empty body means no arguments.
    *
    * @throws Malformed saying which argument is wrong, and what it should be
+   * @throws Invalid if they are too large
    */
   public static byte[] arguments(ActorMethod method, byte[] json) {
     return arguments(method, parse(json));
@@ -63,9 +67,10 @@ public final class JsonCalls {
               .formatted(method.name(), expected, FromJson.describe(given)));
     }
     Output out = new Output();
+    EncodingLimit limit = new EncodingLimit(Limits.ARGUMENT_BYTES);
     for (int i = 0; i < parameters.size(); i++) {
       ActorMethod.Parameter parameter = parameters.get(i);
-      new FromJson(parameter.name(), out).write(parameter.shape(), given.get(i));
+      new FromJson(parameter.name(), out, limit).write(parameter.shape(), given.get(i));
     }
     return out.toBytes();
   }
@@ -85,7 +90,8 @@ public final class JsonCalls {
   /** Encodes a result again, as a client got it from {@link #writeResult}. */
   public static byte[] result(ActorMethod method, JsonNode json) {
     Output out = new Output();
-    new FromJson("the result", out).write(method.result(), json);
+    new FromJson("the result", out, new EncodingLimit(Limits.MESSAGE_BYTES))
+        .write(method.result(), json);
     return out.toBytes();
   }
 
@@ -111,18 +117,34 @@ public final class JsonCalls {
    * @throws Malformed if the bytes are anything else
    */
   public static JsonNode parse(byte[] json) {
+    return parse(json, Long.MAX_VALUE);
+  }
+
+  /**
+   * The same, for so many names, values and brackets at most.
+   *
+   * @throws Invalid if there are more
+   */
+  public static JsonNode parse(byte[] json, long mostTokens) {
     String text = Utf8.decode(json, 0, json.length);
     if (text == null) {
       throw new Malformed("the body is not UTF-8; encode it so, or escape all but ASCII");
     }
-    return parse(text);
+    return parse(text, mostTokens);
   }
 
   /** The same, for text that has been decoded. */
   public static JsonNode parse(String text) {
+    return parse(text, Long.MAX_VALUE);
+  }
+
+  private static JsonNode parse(String text, long mostTokens) {
     boolean hasByteOrderMark = text.startsWith("\uFEFF");
-    try (JsonParser parser =
-        new ExactNumbers(JSON.createParser(hasByteOrderMark ? text.substring(1) : text))) {
+    String bare = hasByteOrderMark ? text.substring(1) : text;
+    try (JsonParser parser = new ExactNumbers(JSON.createParser(bare))) {
+      if (bare.length() > mostTokens) {
+        requireFewTokens(bare, mostTokens);
+      }
       JsonNode value = JSON.readTree(parser);
       if (parser.nextToken() != null) {
         throw new Malformed("the body goes on after its JSON array; send the array alone");
@@ -132,6 +154,19 @@ public final class JsonCalls {
       String problem =
           e instanceof JacksonException bad ? bad.getOriginalMessage() : e.getMessage();
       throw new Malformed("the body is not valid JSON: " + problem);
+    }
+  }
+
+  private static void requireFewTokens(String text, long most) throws IOException {
+    try (JsonParser parser = JSON.createParser(text)) {
+      for (long count = 1; parser.nextToken() != null; count++) {
+        if (count > most) {
+          throw new Invalid(
+              Answer.Flaw.TOO_LARGE,
+              "the body has over %d names, values and brackets, which is all that this node's heap allows; split the call"
+                  .formatted(most));
+        }
+      }
     }
   }
 

@@ -93,6 +93,11 @@ class Echo {
   }
 
   @Update
+  List<BigInteger> hoard(List<BigInteger> value) {
+    return value;
+  }
+
+  @Update
   BigInteger huge(BigInteger value) {
     return value;
   }

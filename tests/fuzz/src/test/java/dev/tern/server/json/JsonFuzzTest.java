@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.tern.api.Invalid;
 import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Malformed;
 import dev.tern.fuzz.Decoding;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -38,9 +40,17 @@ final class JsonFuzzTest {
   void translate(byte[] bytes) {
     for (ActorMethod method : EchoType.INSTANCE.methods()) {
       Decoding.bounded(bytes.length, () -> writeResult(method, bytes));
-      Decoding.bounded(bytes.length, () -> JsonCalls.arguments(method, bytes))
+      Decoding.bounded(bytes.length, () -> arguments(method, bytes))
           .filter(_ -> echoes(method))
           .ifPresent(arguments -> writeResult(method, arguments));
+    }
+  }
+
+  private static byte[] arguments(ActorMethod method, byte[] json) {
+    try {
+      return JsonCalls.arguments(method, json);
+    } catch (Invalid tooLarge) {
+      throw new Malformed(tooLarge.answer().reason());
     }
   }
 

@@ -41,6 +41,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -125,6 +126,41 @@ class SecurityIT {
       assertThat(first(it -> client.watch(PlayerRef.Requests.gold("bo"), it)))
           .matches(is(Flaw.FORBIDDEN));
     }
+  }
+
+  @Test
+  void theRulesAreAskedBeforeTheArgumentsAreRead() throws Exception {
+    assertThat(post(GOLD, token("eve"), "not JSON").statusCode()).isEqualTo(403);
+
+    Talk talk = new Talk();
+    talk.say("'op':'hello','token':'" + token("eve") + "'");
+    assertThat(talk.say("'op':'call','actor':'Player','key':'ana','method':'gold','args':[1]"))
+        .contains("no rule lets eve");
+  }
+
+  @Test
+  void aBodyWhoseTreeWouldFillTheHeapIsRefused() throws Exception {
+    String body = "[" + "[[[[]]]],".repeat(100_000) + "0]";
+
+    assertThat(post(GOLD, token("backend", "service"), body).statusCode()).isEqualTo(413);
+  }
+
+  @Test
+  void aSocketThatOnlyPingsOrIsSilentIsClosedOnceItsTokenHasExpired() throws Exception {
+    Talk pinging = new Talk();
+    Talk silent = new Talk();
+    String brief = credentials.token(Identity.of("cy"), Duration.ofSeconds(10));
+    for (Talk talk : List.of(pinging, silent)) {
+      assertThat(talk.say("'op':'hello','token':'" + brief + "'")).contains("expiresInMs");
+    }
+
+    for (int seconds = 0; seconds < 50 && pinging.heard.isEmpty(); seconds++) {
+      var _ = pinging.socket.sendPing(ByteBuffer.allocate(0));
+      Thread.sleep(1000);
+    }
+
+    assertThat(pinging.heard.poll()).contains("closed: the token has expired");
+    assertThat(silent.heard.poll(40, TimeUnit.SECONDS)).contains("closed: the token has expired");
   }
 
   @Test
