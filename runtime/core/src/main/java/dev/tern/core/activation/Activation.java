@@ -10,6 +10,7 @@ import dev.tern.core.shard.Outbox;
 import dev.tern.core.shard.PendingWork;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.WakePacer;
 import dev.tern.core.state.StoredState;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,11 @@ public abstract class Activation implements PendingWork.Chore {
 
   private static final int MAX_DEFERRED = 1 << 20;
 
+  /** As it is stored, as it rests, and twice that as it runs. */
+  private static final int HEAP_BYTES_A_STORED_BYTE = 4;
+
+  private static final int AWAKE_OVERHEAD_BYTES = 4 << 10;
+
   private enum Phase {
     UNLOADED,
     LOADING,
@@ -44,6 +50,7 @@ public abstract class Activation implements PendingWork.Chore {
 
   private Phase phase = Phase.UNLOADED;
   private boolean hasOutbox;
+  private boolean awaitsWake;
   private @Nullable List<Runnable> deferred;
   private StoredState image = StoredState.ABSENT;
   private boolean imageChanged;
@@ -115,6 +122,11 @@ public abstract class Activation implements PendingWork.Chore {
     return null;
   }
 
+  /** Whether it has yet to run what came due while it was not awake. */
+  protected boolean hasWorkDue() {
+    return false;
+  }
+
   /** Runs after each turn, to bring what it has taken from the host's budgets up to date. */
   protected void reweigh() {}
 
@@ -154,6 +166,21 @@ public abstract class Activation implements PendingWork.Chore {
       deferred.add(turn);
     }
     load(place);
+  }
+
+  /** The same, for a turn that no caller waits for, and that has had its place among such. */
+  public final void submit(WakePacer.Wake wake, Runnable turn) {
+    submit(
+        () -> {
+          turn.run();
+          wake.loaded(awakeBytes(0), () -> hasWorkDue() || !settled());
+        });
+  }
+
+  /** About what it takes of the heap while it is awake, with a state of at least this size. */
+  public final long awakeBytes(int stateBytes) {
+    long storedBytes = Math.max(stateBytes, image.state().length) + (long) image.header().length;
+    return AWAKE_OVERHEAD_BYTES + HEAP_BYTES_A_STORED_BYTE * storedBytes;
   }
 
   /** Whether a turn that is submitted now will be kept. */
@@ -327,7 +354,7 @@ public abstract class Activation implements PendingWork.Chore {
 
   private void visit(long nowMs) {
     if (phase != Phase.READY) {
-      load(CallAttempt.NO_PLACE);
+      loadForOutbox();
     } else if (unfinished()) {
       pins++;
       pursue(nowMs);
@@ -343,6 +370,25 @@ public abstract class Activation implements PendingWork.Chore {
       lingerUntilMs = nowMs + LINGER_MS;
     } else if (pins == 0 && nowMs >= lingerUntilMs) {
       rest();
+    }
+  }
+
+  /** A copy has had its turn while it was dormant. */
+  private void loadForOutbox() {
+    if (among.role() == StoreKeys.Role.COPY) {
+      load(CallAttempt.NO_PLACE);
+    } else if (phase == Phase.UNLOADED && !awaitsWake) {
+      awaitsWake = true;
+      site.wakes()
+          .add(
+              shard,
+              wake -> {
+                if (phase == Phase.UNLOADED) {
+                  submit(wake, () -> {});
+                } else {
+                  wake.loaded(0, () -> false);
+                }
+              });
     }
   }
 

@@ -82,6 +82,7 @@ public final class ActorEffects {
   private final OutgoingLetters mailbag;
   private final IncomingLetters letterbox;
   private final LetterRunner turns;
+  private final TimerRoom room;
   private final Reminders agenda;
   private final ActorExpiry expiry;
   private final ActorTimers timers;
@@ -112,7 +113,8 @@ public final class ActorEffects {
     this.mailbag = new OutgoingLetters(post, id, activation, seat, dead, this::want);
     this.letterbox = new IncomingLetters(shard, type);
     this.turns = new LetterRunner(shard, id, seat);
-    this.agenda = new Reminders(post, id, this::remindersAreDue);
+    this.room = new TimerRoom(shard.site().ticking(), activation);
+    this.agenda = new Reminders(post, id, room, this::remindersAreDue);
     this.expiry = new ActorExpiry(shard, type, id, agenda);
     this.timers = new ActorTimers(shard, activation, this::want);
     this.own = new OwnLetters(shard, id, seat, this, agenda, expiry, mailbag, letterbox, dead);
@@ -210,6 +212,10 @@ public final class ActorEffects {
     if (!live.deleted()) {
       expiry.updated(live.version());
     }
+    room.expect(live.checkpointBytes());
+    if (!timers.isEmpty() && !room.claim()) {
+      timers.takeAsReminders().forEach(agenda::set);
+    }
     agenda.keepAlarm();
     dead.listHeld(agenda);
   }
@@ -248,6 +254,35 @@ public final class ActorEffects {
   /** Says that the shard's new owner has found the actor's mark. */
   public void resumed() {
     dead.enter();
+    if (ticksHere() && !room.claim()) {
+      // That turn ends by setting an alarm in the timer's place.
+      remindersAreDue();
+    }
+  }
+
+  public boolean hasRemindersToFire() {
+    return rung && !isHeld() && pauseMs() == 0;
+  }
+
+  /** Whether a tick or a timer keeps the actor awake, so that each update must weigh it anew. */
+  public boolean needsRoom() {
+    return agenda.runsOnTimer() || !timers.isEmpty();
+  }
+
+  /** Call this after each turn. */
+  public void releaseUnusedRoom() {
+    if (!needsRoom()) {
+      room.release();
+    }
+  }
+
+  /** For an actor that leaves memory. */
+  public void releaseRoom() {
+    room.release();
+  }
+
+  private boolean ticksHere() {
+    return isHosted && agenda.runsOnTimer();
   }
 
   /** Returns false if the alarm is not the actor's current one. */
@@ -270,7 +305,7 @@ public final class ActorEffects {
    * and then.
    */
   public boolean unfinished() {
-    return !mailbag.isEmpty() || agenda.hasTick() || (trades != null && trades.unfinished());
+    return !mailbag.isEmpty() || ticksHere() || (trades != null && trades.unfinished());
   }
 
   public DeliveryProgress departures(long returnedAtMs) {
@@ -295,7 +330,7 @@ public final class ActorEffects {
 
   /** Whether the shard's next owner must wake the actor at once, even if it has no letters. */
   private boolean mustBeWoken() {
-    return (trades != null && trades.mayBeInSavedHeader()) || agenda.hasTick();
+    return (trades != null && trades.mayBeInSavedHeader()) || agenda.runsOnTimer();
   }
 
   private ActorTrades trades() {
@@ -356,6 +391,7 @@ public final class ActorEffects {
     }
     timers.clear();
     agenda.clearAlarm();
+    room.release();
     mailbag.retire();
   }
 

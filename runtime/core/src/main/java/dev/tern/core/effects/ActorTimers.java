@@ -3,6 +3,7 @@ package dev.tern.core.effects;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.port.Loop;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Timer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One actor's timers. They keep it awake, and end with its activation. */
 final class ActorTimers {
-  private record Running(Timer timer, Loop.Timer clock) {}
+  private record Running(Timer timer, Loop.Timer clock, long endsMs) {}
 
   private final Shard shard;
   private final Activation activation;
@@ -36,6 +37,23 @@ final class ActorTimers {
     return weightBytes;
   }
 
+  boolean isEmpty() {
+    return running.isEmpty();
+  }
+
+  /** Stops them all, and returns reminders for what is left of their delays. */
+  List<Reminder> takeAsReminders() {
+    List<Reminder> reminders = running.values().stream().map(this::asReminder).toList();
+    clear();
+    return reminders;
+  }
+
+  private Reminder asReminder(Running it) {
+    long leftMs = Math.max(0, it.endsMs() - shard.site().loop().millis());
+    long dueMs = shard.site().regionClock().nowMs() + leftMs;
+    return new Reminder(it.timer().name(), dueMs, leftMs, it.timer().letter());
+  }
+
   boolean anyDue() {
     return !due.isEmpty();
   }
@@ -51,7 +69,8 @@ final class ActorTimers {
           onDue.run();
         };
     Loop.Timer clock = shard.site().loop().scheduleMs(timer.delayMs(), () -> shard.run(ranOut));
-    running.put(timer.name(), new Running(timer, clock));
+    running.put(
+        timer.name(), new Running(timer, clock, shard.site().loop().millis() + timer.delayMs()));
     weightBytes += timer.weightBytes();
   }
 

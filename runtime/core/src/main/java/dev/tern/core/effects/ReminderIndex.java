@@ -144,10 +144,19 @@ public final class ReminderIndex {
     }
     Runnable next =
         due.size() == keys.size() && page.more()
-            ? () -> shard.afterCommit(() -> sweep(StoreKeys.after(page.entries().getLast().key())))
+            ? () -> shard.afterCommit(() -> goOnAfter(page.entries().getLast().key()))
             : this::endSweep;
     shard.site().stats().add(HostStats.Event.ALARM_RUNG, due.size());
     bell.ringAll(due, next);
+  }
+
+  /** A sweep that never catches up must not leave an alarm that has since been set behind it. */
+  private void goOnAfter(byte[] key) {
+    if (earliestMs <= StoreKeys.timeOfAlarm(key)) {
+      endSweep();
+    } else {
+      sweep(StoreKeys.after(key));
+    }
   }
 
   private void endSweep() {

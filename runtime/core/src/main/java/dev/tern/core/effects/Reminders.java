@@ -1,11 +1,14 @@
 package dev.tern.core.effects;
 
+import dev.tern.api.Recurrence;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.port.Loop;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.Effect.Reminder;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * writes no key.
  *
  * <p>An actor that has a tick has no alarm. It stays in memory, where a timer stands in for that,
- * and its mark in the outbox has the next owner of its shard wake it at once.
+ * and its mark in the outbox has the next owner of its shard wake it at once. That is only while it
+ * has {@link TimerRoom}, which it asks for at each update. With none, it has an alarm.
  */
 final class Reminders {
   private static final long NO_ALARM = 0;
@@ -28,7 +32,11 @@ final class Reminders {
   /** A tick waits out a step back of the clock that is smaller than this. */
   private static final long CLOCK_SLACK_MS = 100;
 
+  /** A tick that has an alarm fires no more often than this, since each firing may cost a load. */
+  private static final long SHORTEST_ALARM_PERIOD_MS = 1000;
+
   private final Shard shard;
+  private final TimerRoom room;
   private final ReminderIndex alarms;
   private final ActorId id;
   private final Map<String, Reminder> byName = new HashMap<>();
@@ -50,7 +58,8 @@ final class Reminders {
   private long earliestAddedMs = Long.MAX_VALUE;
 
   /** {@code onDue} is to the timer what its ringing is to an alarm. */
-  Reminders(EffectsContext post, ActorId id, Runnable onDue) {
+  Reminders(EffectsContext post, ActorId id, TimerRoom room, Runnable onDue) {
+    this.room = room;
     this.onDue = onDue;
     this.shard = post.shard();
     this.alarms = post.alarms();
@@ -73,6 +82,10 @@ final class Reminders {
       shard.meta().saveClockIfAheadS(1);
     } else {
       add(asked.withTermEnd(Reminder.NO_TERM));
+    }
+    if (asked.isTick() && alarmMs != NO_ALARM) {
+      // The alarm must give way to the timer, if there is room for that.
+      earliestAddedMs = Long.MIN_VALUE;
     }
   }
 
@@ -145,8 +158,11 @@ final class Reminders {
 
   /** Sees to it that the alarm rings in time. The header must be saved in the same turn. */
   void keepAlarm() {
-    long ringsMs = hasTick() ? timerMs : alarmMs;
-    if (byTime.isEmpty() || ringsMs == NO_ALARM || earliestAddedMs < ringsMs) {
+    long ringsMs = runsOnTimer() ? timerMs : alarmMs;
+    if (byTime.isEmpty()
+        || ringsMs == NO_ALARM
+        || earliestAddedMs < ringsMs
+        || (runsOnTimer() && !room.claim())) {
       resetAlarm(1);
     }
   }
@@ -157,13 +173,32 @@ final class Reminders {
     if (!repeating.isEmpty()) {
       pullBackRepeating(shard.site().regionClock().nowMs());
     }
-    earliestAddedMs = Long.MAX_VALUE;
-    if (hasTick()) {
+    if (!ticks.isEmpty() && room.claim()) {
       startTimer(Math.max(byTime.first().dueMs(), notBeforeMs));
     } else if (!byTime.isEmpty()) {
-      alarmMs = Math.max(byTime.first().dueMs(), notBeforeMs);
-      alarms.set(id, alarmMs, !repeating.isEmpty());
+      if (!ticks.isEmpty()) {
+        pullBackTicks(shard.site().regionClock().nowMs());
+        shard.site().stats().add(HostStats.Event.TICK_PUT_AWAY);
+      }
+      alarmMs = Math.max(firstAlarmMs(), notBeforeMs);
+      alarms.set(id, alarmMs, !repeating.isEmpty() || !ticks.isEmpty());
     }
+    earliestAddedMs = Long.MAX_VALUE;
+  }
+
+  private long firstAlarmMs() {
+    long firstMs = Long.MAX_VALUE;
+    for (Reminder it : byTime) {
+      if (it.dueMs() >= firstMs) {
+        break;
+      }
+      long lateMs =
+          it.schedule() instanceof Recurrence.FixedRate(Duration period)
+              ? Math.max(0, SHORTEST_ALARM_PERIOD_MS - period.toMillis())
+              : 0;
+      firstMs = Math.min(firstMs, it.dueMs() + lateMs);
+    }
+    return firstMs;
   }
 
   /**
@@ -187,27 +222,33 @@ final class Reminders {
     }
   }
 
-  boolean hasTick() {
-    return !ticks.isEmpty();
+  /** Whether a tick keeps the actor in memory. */
+  boolean runsOnTimer() {
+    return !ticks.isEmpty() && alarmMs == NO_ALARM;
   }
 
   /** Starts the timer of an actor that has just been read, if it needs one. */
   void keepTicking() {
-    if (hasTick() && timerMs == NO_ALARM) {
+    if (runsOnTimer() && timerMs == NO_ALARM) {
       startTimer(byTime.first().dueMs());
     }
   }
 
   /** If the clock has gone back, as it may in a move, ticks go on from where it now is. */
-  private void startTimer(long atMs) {
-    long nowMs = shard.site().regionClock().nowMs();
-    timerMs = atMs;
+  private boolean pullBackTicks(long nowMs) {
+    boolean any = false;
     for (Reminder tick : List.copyOf(ticks.values())) {
       if (tick.nextAfter(nowMs + CLOCK_SLACK_MS).dueMs() < tick.dueMs()) {
         add(tick.nextAfter(nowMs));
-        timerMs = byTime.first().dueMs();
+        any = true;
       }
     }
+    return any;
+  }
+
+  private void startTimer(long atMs) {
+    long nowMs = shard.site().regionClock().nowMs();
+    timerMs = pullBackTicks(nowMs) ? byTime.first().dueMs() : atMs;
     timer =
         shard
             .site()

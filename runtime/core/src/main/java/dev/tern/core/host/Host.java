@@ -40,6 +40,7 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.SlowCalls;
 import dev.tern.core.shard.StopQueue;
 import dev.tern.core.shard.UnjournaledKeys;
+import dev.tern.core.shard.WakePacer;
 import dev.tern.core.shard.WallClocks;
 import dev.tern.core.sight.ActorInspection;
 import dev.tern.core.sight.CallMeters;
@@ -142,6 +143,8 @@ public final class Host implements ShardHost {
             work.part(working),
             work.part(LEAST_WORKING_BYTES),
             work.part(Math.max(memory / 8, LEAST_TASK_MARK_BYTES)),
+            work.part(memory / 3),
+            new WakePacer(loop, work.part(memory / 8), memory / 2),
             new Output(4096),
             settings.leaseMs(),
             settings.thresholds());
@@ -240,6 +243,15 @@ public final class Host implements ShardHost {
   /** How many actors, copies and pointers are at rest in memory. */
   public long actorsInMemory() {
     return slots.serving().mapToLong(OpenShard::actorsInMemory).sum();
+  }
+
+  /** About what the actors take that this region owns, and that are not at rest. */
+  public long awakeBytes() {
+    return slots
+        .serving()
+        .flatMap(it -> it.contents().ownership().homes().active().stream())
+        .mapToLong(it -> it.awakeBytes(0))
+        .sum();
   }
 
   /** Whether this host has a copy of the actor whose unfinished business is only in the store. */

@@ -297,7 +297,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       Check.that(of.version() > version, "the version of an actor fell");
       version = of.version();
       shard.meta().changeLogs().note(id, state.length);
-      if (of.hasEffects() || type.expiryMs() > 0) {
+      if (of.hasEffects() || type.expiryMs() > 0 || (affairs != null && affairs.needsRoom())) {
         openAffairs().updated(of);
       }
     }

@@ -23,6 +23,7 @@ import dev.tern.core.shard.ShardClock;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.shard.TaskStorage;
+import dev.tern.core.shard.WakePacer;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.store.Store;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -235,10 +236,16 @@ public final class Ownership {
   private void ring(ActorId actor, long alarmMs, Runnable heard) {
     if (lacks(actor)) {
       heard.run();
+    } else {
+      shard.site().wakes().add(shard, wake -> ringInTurn(actor, alarmMs, wake, heard));
     }
-    visit(
-        actor,
-        home -> {
+  }
+
+  private void ringInTurn(ActorId actor, long alarmMs, WakePacer.Wake wake, Runnable heard) {
+    OwnershipRecord home = homes.activate(typeOf(actor), actor);
+    home.submit(
+        wake,
+        () -> {
           home.ring(alarmMs);
           heard.run();
         });

@@ -446,8 +446,23 @@ public final class OwnershipRecord extends Activation {
   }
 
   @Override
+  protected boolean hasWorkDue() {
+    return affairs() instanceof ActorEffects it && it.hasRemindersToFire();
+  }
+
+  @Override
+  protected void reweigh() {
+    if (affairs() instanceof ActorEffects affairs) {
+      affairs.releaseUnusedRoom();
+    }
+  }
+
+  @Override
   protected void leave() {
     super.leave();
+    if (affairs() instanceof ActorEffects affairs) {
+      affairs.releaseRoom();
+    }
     if (largeUpdates != null) {
       largeUpdates.end();
     }

@@ -35,6 +35,7 @@ import dev.tern.core.witness.CommitMarkGossip;
  * @param tracking bounds the tracks that wait, and the verdicts on their way to clients; beyond it
  *     tracks are dropped
  * @param taskMarks bounds the tasks that are unfinished; beyond it new ones are refused
+ * @param ticking bounds the actors that ticks and timers keep awake; beyond it they get alarms
  * @param scratch for encoding within one call, never across a callback
  * @param leaseMs the term of a lease, or 0 for none; see {@link EpochLease#leased}
  */
@@ -72,6 +73,8 @@ public record HostContext(
     ByteBudget unconfirmed,
     ByteBudget tracking,
     ByteBudget taskMarks,
+    ByteBudget ticking,
+    WakePacer wakes,
     Output scratch,
     long leaseMs,
     HostThresholds thresholds) {

@@ -47,6 +47,8 @@ public final class HostStats {
     ALARM_RUNG,
     REMINDER_FIRED,
     TIMER_FIRED,
+    /** A tick got an alarm, because its host had no room to keep its actor awake. */
+    TICK_PUT_AWAY,
     TRADE_MADE,
     TRADE_REJECTED,
     TRADE_INQUIRY,

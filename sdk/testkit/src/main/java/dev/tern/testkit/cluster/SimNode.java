@@ -259,6 +259,10 @@ public final class SimNode {
     return process.alive() ? loops.stream().mapToLong(it -> it.host().deadLetters()).sum() : 0;
   }
 
+  public long awakeBytes() {
+    return process.alive() ? loops.stream().mapToLong(it -> it.host().awakeBytes()).sum() : 0;
+  }
+
   public long queuedBytes() {
     return process.alive() ? loops.stream().mapToLong(it -> it.host().queuedBytes()).sum() : 0;
   }

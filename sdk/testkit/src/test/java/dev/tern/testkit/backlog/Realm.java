@@ -1,0 +1,49 @@
+package dev.tern.testkit.backlog;
+
+import dev.tern.api.Actor;
+import dev.tern.api.Instances;
+import dev.tern.api.Query;
+import dev.tern.api.Recurrence;
+import dev.tern.api.Update;
+import dev.tern.api.UpdateContext;
+import java.time.Duration;
+
+/** A state of any size, with a tick or a timer. */
+@Actor(Instances.SINGLE)
+public class Realm {
+  private byte[] map = new byte[0];
+  private int turns;
+
+  @Update
+  public void tickEvery(UpdateContext context, int periodMs, int mapBytes) {
+    grow(mapBytes);
+    context.repeat("turn", Recurrence.every(Duration.ofMillis(periodMs)), RealmRef.self().turn());
+  }
+
+  @Update
+  public void turnIn(UpdateContext context, int delayMs, int mapBytes) {
+    grow(mapBytes);
+    context.startTimer("turn", Duration.ofMillis(delayMs), RealmRef.self().turn());
+  }
+
+  @Update
+  public int grow(int mapBytes) {
+    map = new byte[mapBytes];
+    return map.length;
+  }
+
+  @Update
+  public void stop(UpdateContext context) {
+    context.cancel("turn");
+  }
+
+  @Update
+  public void turn() {
+    turns++;
+  }
+
+  @Query
+  public int turns() {
+    return turns;
+  }
+}
