@@ -75,7 +75,7 @@ public final class OwnershipRecord extends Activation {
       attempt.mustSurvive(false);
       learn(attempt.believed());
       ownership.forwarding().route(this, attempt);
-    } else if (attempt.method().survivesRegion() && !shard.exit().admits(attempt)) {
+    } else if (!shard.exit().admits(attempt)) {
       return;
     } else if (attempt.method().kind() == ActorMethod.Kind.TASK) {
       ownership.startTask(attempt, this, resident());
