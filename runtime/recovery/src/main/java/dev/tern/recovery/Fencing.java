@@ -23,18 +23,22 @@ final class Fencing {
   private static final int REGIONS_THAT_SPARE_ONE = 4;
 
   private final RecoveryClient envoy;
-  private final RegionFence fence;
+  private final SiteFence site;
   private final Topology.Region region;
-  private final String machines;
   private final List<Topology.Region> others;
   private final List<Topology.Region> stopped;
   private final int needed;
 
   Fencing(RecoveryClient envoy, RegionFence fence, Topology topology, Topology.Region region) {
     this.envoy = envoy;
-    this.fence = fence;
     this.region = region;
-    this.machines = topology.siteOf(region).name();
+    String machines = topology.siteOf(region).name();
+    this.site =
+        new SiteFence(
+            envoy,
+            fence,
+            machines,
+            it -> it.gone(region.id()) && !it.is(region.id(), Topology.Standing.FENCING));
     this.stopped = topology.runningOn(machines);
     this.others =
         topology.regions().stream()
@@ -52,21 +56,11 @@ final class Fencing {
     return RetryPolicy.retry(envoy.loop(), "reach the other regions", this::reachEnough)
         .thenCompose(
             reached ->
-                powerOff()
+                site.powerOff()
                     .thenCompose(_ -> shun.get())
                     .thenCompose(topology -> ShardSweep.together(reached, it -> bind(it, topology)))
                     .thenApply(bound -> requireBound(those(reached, bound))))
-        .thenCompose(_ -> powerOff());
-  }
-
-  /** A fence goes by name, and once another command has ended this region, a namesake may join. */
-  private CompletableFuture<Void> powerOff() {
-    return RetryPolicy.retry(envoy.loop(), "read the topology", envoy::latest)
-        .thenCompose(
-            latest ->
-                latest.gone(region.id()) && !latest.is(region.id(), Topology.Standing.FENCING)
-                    ? completedFuture(null)
-                    : fence.powerOff(machines).thenRunAsync(() -> {}, envoy.loop()::execute));
+        .thenCompose(_ -> site.powerOff());
   }
 
   /** Whether every shard of a region has durably bound itself to the topology. */

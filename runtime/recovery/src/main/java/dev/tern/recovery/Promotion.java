@@ -283,10 +283,10 @@ public final class Promotion {
   private CompletableFuture<Void> stopOldSite(Topology topology) {
     Topology.Region region = own(topology);
     return fence == null
-        ? envoy.pauseMs((long) (1000 * LEASE_SLACK * region.standby().lease().seconds()))
-        : fence
-            .powerOff(topology.siteOf(region).name())
-            .thenRunAsync(() -> {}, envoy.loop()::execute);
+        ? envoy.pauseMs((long) (1000 * LEASE_SLACK * region.standby().lease().boundSeconds()))
+        : new SiteFence(
+                envoy, fence, topology.siteOf(region).name(), it -> replaced(it) || it.gone(id))
+            .powerOff();
   }
 
   private CompletableFuture<Void> unlessReplaced(Function<Topology, CompletableFuture<Void>> step) {

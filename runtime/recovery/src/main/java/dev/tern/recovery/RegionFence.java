@@ -10,7 +10,7 @@ public interface RegionFence {
    * must be harmless to repeat. They may start again afterwards.
    *
    * @return completes, on any thread, once none of them runs. If that is not certain, it fails with
-   *     a {@link RecoveryFailed}.
+   *     a {@link RecoveryFailed}. If it is cancelled, the fence should stop at once.
    */
   CompletableFuture<Void> powerOff(String region);
 }

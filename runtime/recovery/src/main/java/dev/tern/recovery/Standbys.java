@@ -8,7 +8,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.recovery.RecoveryRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** The changes of topology by which an operator turns standbys and leases on and off. */
 public final class Standbys {
@@ -33,7 +33,8 @@ public final class Standbys {
 
   /**
    * Gives each region that has standbys turned on a lease, or with 0 takes it away. A promotion
-   * rests on the lease only once every shard heeds it, so repeat this if it is interrupted.
+   * rests on the lease only once every shard heeds it, so repeat this if it is interrupted. Until
+   * then it rests on the lease before, if there was one.
    */
   public static CompletableFuture<Topology> lease(RecoveryClient envoy, int seconds) {
     if (seconds != 0 && (seconds < LEAST_LEASE_S || seconds > LONGEST_LEASE_S)) {
@@ -43,23 +44,35 @@ public final class Standbys {
                   .formatted(LEAST_LEASE_S, LONGEST_LEASE_S)));
     }
     return envoy
-        .amend(topology -> withLease(topology, _ -> true, new Lease(seconds, false)))
+        .amend(topology -> withLeases(topology, it -> it.changedTo(seconds)))
         .thenCompose(
-            told -> seconds == 0 ? completedFuture(told) : bindLease(envoy, told, seconds));
+            told ->
+                seconds == 0
+                    ? completedFuture(told)
+                    : RetryPolicy.retry(
+                        envoy.loop(),
+                        "have every shard heed the lease",
+                        () -> envoy.latest().thenCompose(it -> bindLeases(envoy, it))));
   }
 
-  private static CompletableFuture<Topology> bindLease(
-      RecoveryClient envoy, Topology told, int seconds) {
+  /**
+   * Any topology in between might have had no lease, and a host might not have heard of a later.
+   */
+  private static CompletableFuture<Topology> bindLeases(RecoveryClient envoy, Topology told) {
     List<Topology.Region> regions = told.regions().stream().filter(Standbys::takesLease).toList();
     if (regions.isEmpty()) {
       throw new RecoveryFailed("A lease is granted by a standby. Turn standbys on first.");
     }
-    Predicate<Topology.Region> unchanged =
-        it ->
-            it.standby().lease().seconds() == seconds
-                && told.standby(it.id()).lease().seconds() == seconds;
+    List<Topology.Region> bound = withLeases(told, it -> new Lease(it.seconds(), it.seconds()));
     return ShardSweep.together(regions, it -> bindShards(envoy, told, it).thenApply(_ -> it))
-        .thenCompose(_ -> envoy.amend(it -> withLease(it, unchanged, new Lease(seconds, true))));
+        .thenCompose(_ -> envoy.amend(it -> it.version() == told.version() ? bound : it.regions()))
+        .thenApply(
+            after -> {
+              if (!after.regions().equals(bound)) {
+                throw new TransientFailure("the topology keeps changing");
+              }
+              return after;
+            });
   }
 
   /** Completes once each shard has saved that it opens only on a host that knows the topology. */
@@ -74,10 +87,13 @@ public final class Standbys {
         _ -> {});
   }
 
-  private static List<Topology.Region> withLease(
-      Topology topology, Predicate<Topology.Region> chosen, Lease lease) {
+  private static List<Topology.Region> withLeases(Topology topology, UnaryOperator<Lease> change) {
     return topology.regions().stream()
-        .map(it -> takesLease(it) && chosen.test(it) ? it.with(it.standby().with(lease)) : it)
+        .map(
+            it ->
+                takesLease(it)
+                    ? it.with(it.standby().with(change.apply(it.standby().lease())))
+                    : it)
         .toList();
   }
 

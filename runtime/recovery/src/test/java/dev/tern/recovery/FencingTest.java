@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The west is only cut off, and still runs, when an operator declares it lost. */
 final class FencingTest {
@@ -151,6 +152,36 @@ final class FencingTest {
     drill.await(overtaken);
 
     assertThat(drill.confirm("west", append(2))).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aFenceThatStillRunsWhenItsCommandIsOvertakenIsEnded() {
+    CompletableFuture<Void> slow = overtakeAndRejoin();
+
+    assertThat(slow).isCancelled();
+  }
+
+  @Test
+  @ExpectedToFail("X220")
+  void anOrderThatTheEndedFenceHadAlreadySentSparesTheNamesake() {
+    var _ = overtakeAndRejoin();
+
+    drill.powerOff("west").join();
+
+    assertThat(drill.region("west").nodes()).allMatch(SimNode::ready);
+  }
+
+  /** Returns the fence of the command that was overtaken. */
+  private CompletableFuture<Void> overtakeAndRejoin() {
+    cutOffWest();
+    CompletableFuture<Void> slow = new CompletableFuture<>();
+    var _ = drill.beginLoss("west", _ -> slow);
+    drill.world.runForMs(30_000);
+    drill.declareLost("west");
+    drill.region("west").destroy();
+    drill.cluster.links().remove(WEST_AWAY);
+    drill.rejoin("west");
+    return slow;
   }
 
   @Test

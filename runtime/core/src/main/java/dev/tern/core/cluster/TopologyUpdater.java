@@ -240,7 +240,7 @@ final class TopologyUpdater {
             .mapToInt(it -> it.standby().lease().seconds())
             .max()
             .orElse(0);
-    return new Standby.Lease(seconds, seconds > 0);
+    return new Standby.Lease(seconds, seconds);
   }
 
   private void report(String found) {

@@ -44,10 +44,47 @@ public record Standby(
    * For how long the region goes on confirming once it reaches neither standby nor spare.
    *
    * @param seconds 0 for ever
-   * @param bound whether every shard of the region is known to heed it, so that it is a fence
+   * @param boundSeconds the longest that any shard may still go by, which makes it a fence; or 0 if
+   *     some may have no lease. It is longer while a shorter lease is being made known.
    */
-  public record Lease(int seconds, boolean bound) {
-    public static final Lease NONE = new Lease(0, false);
+  public record Lease(int seconds, int boundSeconds) {
+    public static final Lease NONE = new Lease(0, 0);
+
+    /** Disk format 6 had only the first two. */
+    private enum Binding {
+      NONE,
+      SAME,
+      LONGER
+    }
+
+    public boolean bound() {
+      return boundSeconds != 0;
+    }
+
+    /** Another length, of which no shard need have heard yet. */
+    public Lease changedTo(int next) {
+      return new Lease(next, next != 0 && bound() ? Math.max(next, boundSeconds) : 0);
+    }
+
+    private static Lease read(Input in) {
+      int seconds = in.readVarInt();
+      return new Lease(
+          seconds,
+          switch (in.readEnum(Binding.values())) {
+            case NONE -> 0;
+            case SAME -> seconds;
+            case LONGER -> in.readVarInt();
+          });
+    }
+
+    private void write(Output out) {
+      out.writeVarLong(seconds);
+      if (boundSeconds > seconds) {
+        out.writeByte(Binding.LONGER.ordinal()).writeVarLong(boundSeconds);
+      } else {
+        out.writeByte((bound() ? Binding.SAME : Binding.NONE).ordinal());
+      }
+    }
   }
 
   /** The next term, with these holders. A standby that becomes the spare drops its copy. */
@@ -134,13 +171,13 @@ public record Standby(
         in.readVarInt(),
         in.readVarInt(),
         in.readVarLong(),
-        new Lease(in.readVarInt(), in.readBoolean()));
+        Lease.read(in));
   }
 
   void write(Output out) {
     out.writeByte(phase.ordinal()).writeVarLong(term).writeVarLong(groups);
     out.writeVarLong(region).writeVarLong(regionSince).writeVarLong(spare).writeVarLong(spareSince);
     out.writeVarLong(siteTerm).writeVarLong(site).writeVarLong(siteSince);
-    out.writeVarLong(lease.seconds()).writeBoolean(lease.bound());
+    lease.write(out);
   }
 }

@@ -14,10 +14,16 @@ import java.util.concurrent.CompletableFuture;
 record CommandFence(String cluster, FenceConfig config) implements RegionFence {
   @Override
   public CompletableFuture<Void> powerOff(String region) {
-    return CompletableFuture.runAsync(() -> run(region), Thread::startVirtualThread);
+    CompletableFuture<Void> off = new CompletableFuture<>();
+    return off.completeAsync(
+        () -> {
+          run(region, off);
+          return null;
+        },
+        Thread::startVirtualThread);
   }
 
-  private void run(String region) {
+  private void run(String region, CompletableFuture<Void> off) {
     if (!(config.command() instanceof Path program)) {
       throw notFenced(
           region,
@@ -25,10 +31,15 @@ record CommandFence(String cluster, FenceConfig config) implements RegionFence {
     }
     try {
       Process process = new ProcessBuilder(program.toString(), cluster, region).inheritIO().start();
+      var _ =
+          off.whenComplete(
+              (_, _) -> {
+                if (off.isCancelled()) {
+                  kill(process);
+                }
+              });
       if (!process.waitFor(config.limit().toMillis(), MILLISECONDS)) {
-        List<ProcessHandle> children = process.descendants().toList();
-        process.destroyForcibly();
-        children.forEach(ProcessHandle::destroyForcibly);
+        kill(process);
         throw notFenced(
             region,
             "%s took over %d s, which is fence.limit_s"
@@ -43,6 +54,12 @@ record CommandFence(String cluster, FenceConfig config) implements RegionFence {
       Thread.currentThread().interrupt();
       throw notFenced(region, "the wait for " + program + " was interrupted");
     }
+  }
+
+  private static void kill(Process process) {
+    List<ProcessHandle> children = process.descendants().toList();
+    process.destroyForcibly();
+    children.forEach(ProcessHandle::destroyForcibly);
   }
 
   private static RecoveryFailed notFenced(String region, String why) {

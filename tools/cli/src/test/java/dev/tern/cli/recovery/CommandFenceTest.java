@@ -12,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 final class CommandFenceTest {
@@ -35,6 +36,25 @@ final class CommandFenceTest {
     assertNotFenced(folder.resolve("absent"), AMPLE, "cannot be run");
     assertNotFenced(script("fails", "exit 3"), AMPLE, "exited with 3");
     assertNotFenced(script("hangs", "exec sleep 600"), Duration.ofSeconds(1), "fence.limit_s");
+  }
+
+  @Test
+  @Timeout(60)
+  void aProgramThatIsNoLongerWantedIsEnded() throws IOException, InterruptedException {
+    Path program = script("slow", "cd \"${0%/*}\"; echo $$ >new; mv new pid; exec sleep 100");
+    Path pid = folder.resolve("pid");
+    var off =
+        new CommandFence("game", new FenceConfig(program, AMPLE.multipliedBy(2)))
+            .powerOff("oregon");
+    while (Files.notExists(pid)) {
+      Thread.sleep(10);
+    }
+    ProcessHandle running =
+        ProcessHandle.of(Long.parseLong(Files.readString(pid).strip())).orElseThrow();
+
+    off.cancel(false);
+
+    assertThat(running.onExit()).succeedsWithin(Duration.ofSeconds(30));
   }
 
   @Test

@@ -108,6 +108,23 @@ class SitesTest {
     assertThat(ask(late, note)).isNotInstanceOf(Answer.Confirmed.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 30, 35})
+  void aRegionThatMissesANewLeaseIsStillPromotedByItsLast(int seconds) {
+    found(3);
+    SimRegion other = spare();
+    sites.run(other, envoy -> Standbys.lease(envoy, 30));
+    links.add(StandbyCluster.cutOff("home"));
+    StandbyCluster.Command change =
+        sites.start(other, (envoy, _) -> Standbys.lease(envoy, seconds));
+    world.runForMs(2000);
+    change.process().kill();
+
+    sites.finish(sites.promote(other, "home", null));
+
+    assertThat(ask(home, note())).isNotInstanceOf(Answer.Confirmed.class);
+  }
+
   @Test
   void aRegionThatOnlyTheCommandCannotReachIsNeitherLostNorPromoted() {
     found(3);
