@@ -14,6 +14,7 @@ import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.NodeConfig.Role;
 import dev.tern.server.guard.RunningMethod;
 import dev.tern.server.http.Gateway;
+import dev.tern.server.rehearsal.Rehearsals;
 import dev.tern.server.sight.StallMonitor;
 import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.StoreSettings;
@@ -106,7 +107,7 @@ record NodeComponents(
                         backing,
                         identity,
                         build,
-                        caughtUp::get,
+                        () -> caughtUp.get() && !Rehearsals.pending(),
                         second))
             .toList();
     List<HostLoop> hosts = starting.stream().map(CompletableFuture::join).toList();

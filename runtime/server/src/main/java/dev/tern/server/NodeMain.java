@@ -9,9 +9,9 @@ import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.SightConfig;
 import dev.tern.server.guard.OutOfMemoryExit;
 import dev.tern.server.guard.Watchdog;
+import dev.tern.server.rehearsal.Rehearsals;
 import dev.tern.server.security.NodeAuthentication;
 import dev.tern.server.sight.JsonLogs;
-import dev.tern.store.raft.group.ElectionWarmup;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,6 +79,7 @@ public final class NodeMain {
         JsonLogs.start(config);
       }
       OutOfMemoryExit.install();
+      Thread rehearsals = Rehearsals.prepare(config);
       TernNode node = TernNode.start(config, AppScanner.loadAllWoven(config.host().apps()));
       Watchdog.whenUnstoppable(node::condemn);
       OutOfMemoryExit.beforeEnding(node::blameLeak);
@@ -89,9 +90,7 @@ public final class NodeMain {
       Runtime.getRuntime().addShutdownHook(hook);
       OptimizingCompiler.yieldToCalls();
       Thread.ofPlatform().name("tern-seeds").daemon().start(() -> followSeeds(configFile, node));
-      if (config.is(NodeConfig.Role.STORE)) {
-        Thread.ofPlatform().daemon().start(ElectionWarmup::run);
-      }
+      rehearsals.start();
       String reason = awaitRefusal(node, init);
       Runtime.getRuntime().removeShutdownHook(hook);
       node.close();

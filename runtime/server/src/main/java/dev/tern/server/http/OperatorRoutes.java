@@ -3,6 +3,7 @@ package dev.tern.server.http;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.server.config.ValueParsers;
 import dev.tern.server.http.OperatorApi.Progress;
+import dev.tern.server.rehearsal.Rehearsals;
 import dev.tern.transport.ConnectionLimiter;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +70,9 @@ final class OperatorRoutes {
           List<String> warnings = new ArrayList<>(operations.warnings());
           if (sockets.room() <= 0) {
             warnings.add(FULL);
+          }
+          if (strict && Rehearsals.pending()) {
+            warnings.add("this node is still warming up");
           }
           boolean ready =
               waits.isEmpty() && sockets.takesNewSubjects() && (!strict || warnings.isEmpty());
