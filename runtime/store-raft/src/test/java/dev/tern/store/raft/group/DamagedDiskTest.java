@@ -273,7 +273,12 @@ class DamagedDiskTest {
   @Test
   void theScrubberMendsASnapshotAndATermFileWhileTheReplicaServes() throws IOException {
     fillSnapshots(true);
-    Node victim = node(0);
+    // A member that is admitted after the first election writes no ballot until the next.
+    Node victim =
+        group.nodes.stream()
+            .filter(it -> Files.exists(it.folder.path().resolve("ballot")))
+            .findFirst()
+            .orElseThrow();
     Ledger serving = victim.ledger;
     awaitLastSnapshot(victim);
     Path snapshot = victim.folder.snapshot();

@@ -88,6 +88,9 @@ record Folder(Path path) {
   }
 
   static void flipBit(Path file, int offset) throws IOException {
+    if (Files.size(file) <= offset) {
+      throw new IOException(file + " has no byte " + offset);
+    }
     try (RandomAccessFile inPlace = new RandomAccessFile(file.toFile(), "rw")) {
       inPlace.seek(offset);
       int sound = inPlace.readUnsignedByte();
