@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -55,9 +56,9 @@ final class OldDataIT {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 4, 5})
-  void disksOpenWithAllThatWasConfirmedOrStillDue(int format) throws Exception {
-    putBackDisks("format-" + format, 2, 9000 + 100 * format);
+  @CsvSource({"3, 9300", "4, 9400", "5, 9500", "6, 9700"})
+  void disksOpenWithAllThatWasConfirmedOrStillDue(int format, int port) throws Exception {
+    putBackDisks("format-" + format, 2, port);
     cluster.run("up");
     TernClient tern = cluster.client("oregon");
 
@@ -100,7 +101,7 @@ final class OldDataIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-4", "format-5", "accepted-loss"})
+  @ValueSource(strings = {"format-4", "format-5", "format-6", "accepted-loss"})
   void aBackupIsRestoredWhole(String name) throws Exception {
     unpack(name);
 
