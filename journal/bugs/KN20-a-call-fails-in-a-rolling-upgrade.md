@@ -28,4 +28,4 @@ In four runs, the slowest call after a node's return then took 654, under 400, 7
 - When a drained node exits, shards that are still on their way wait up to 750 ms for a lease that it no longer uses, and 300 ms for its answer about journals. Those were the two slow calls above.
 - On cores that are starved, any call can still run out of time ([L9](L9-late-answers-at-a-restart-and-in-a-flood.md)). `UpgradeIT` failed twice in two runs, before this fix, on two cores that it shared with two spinning processes.
 
-**Test** `UpgradeIT`, unchanged, and `CallRehearsalTest`.
+**Test** `UpgradeIT`, unchanged, and `CallRehearsalTest`. `ManySocketsTest#andItServesACallThatComesBeforeItHasSaidSo` is expected to fail.

@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The bound on WebSockets, which is apart from that on HTTP connections. */
 @Timeout(120)
@@ -84,6 +85,24 @@ class ManySocketsTest {
     assertThat(closeCode(player)).isEqualTo(1001);
     gone.join();
     assertThat(closeCode(knock())).isEqualTo(1001);
+  }
+
+  @Test
+  @ExpectedToFail("KN20")
+  void andItServesACallThatComesBeforeItHasSaidSo() throws Exception {
+    Socket player = knock();
+    answers(player, "hello");
+    String call =
+        "{'id':%d,'op':'call','actor':'SingleLog','key':'%s','method':'entries'}"
+            .replace('\'', '"');
+    player.getOutputStream().write(Frames.text(call.formatted(1, "silent").getBytes(ISO_8859_1)));
+    node.calls.take();
+    var _ = node.server.sendPlayersAway();
+    node.loop.submit(() -> 0).join();
+
+    player.getOutputStream().write(Frames.text(call.formatted(2, "log").getBytes(ISO_8859_1)));
+
+    assertThat(readTo(player, "}\n")).contains("\"id\":2").doesNotContain("is stopping");
   }
 
   @Test
