@@ -12,6 +12,6 @@ import java.lang.annotation.Target;
  * OpenAPI and TypeScript descriptions.
  */
 @Documented
-@Retention(RetentionPolicy.SOURCE)
+@Retention(RetentionPolicy.CLASS)
 @Target(ElementType.METHOD)
 public @interface Internal {}

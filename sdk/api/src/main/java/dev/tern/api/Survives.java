@@ -12,7 +12,7 @@ import java.lang.annotation.Target;
  * order for all its updates, so only its class can be marked.
  */
 @Documented
-@Retention(RetentionPolicy.SOURCE)
+@Retention(RetentionPolicy.CLASS)
 @Target({ElementType.METHOD, ElementType.TYPE})
 public @interface Survives {
   /** What may be destroyed. */

@@ -69,10 +69,12 @@ final class ActorReader {
   private final TypeElement actor;
   private final CompileErrors mistakes;
   private final TypeReader types;
+  private final InheritedMarks marks;
 
   ActorReader(ProcessingEnvironment environment, TypeElement actor) {
     this.environment = environment;
     this.actor = actor;
+    this.marks = new InheritedMarks(environment, actor);
     this.mistakes = new CompileErrors(environment.getMessager());
     this.types = new TypeReader(environment, trees().orElse(null), actor, mistakes);
   }
@@ -234,7 +236,7 @@ final class ActorReader {
         kind,
         takesContext,
         hasEffects,
-        method.getAnnotation(Internal.class) != null,
+        marks.on(method, Internal.class),
         survivesRegion(method, kind),
         method.getAnnotation(Presence.class),
         parameters,
@@ -243,7 +245,7 @@ final class ActorReader {
   }
 
   private boolean survivesRegion(ExecutableElement method, Kind kind) {
-    boolean marked = method.getAnnotation(Survives.class) != null;
+    boolean marked = marks.on(method, Survives.class);
     if (marked
         && (kind == Kind.QUERY || actor.getAnnotation(Actor.class).value() == Instances.MULTI)) {
       mistakes.report(
@@ -251,7 +253,7 @@ final class ActorReader {
           "Only an update or a task of a single-instance actor can be marked @Survives by itself",
           "Mark the class instead");
     }
-    return marked || actor.getAnnotation(Survives.class) != null;
+    return marked || marks.onClass(Survives.class);
   }
 
   private ValueType result(ExecutableElement method, Kind kind) {
