@@ -278,7 +278,7 @@ final class ActorThread {
 
   /** How far a run has read the large state that it loads, or else -1. It may be out of date. */
   int loadedBytes() {
-    return context instanceof Input state ? state.position() : -1;
+    return context instanceof Input state ? state.progress() : -1;
   }
 
   long cpuNanos() {

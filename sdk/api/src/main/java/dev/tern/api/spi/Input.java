@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ public final class Input {
   private @Nullable UnknownFields unknownFields;
   private @Nullable SharedReading sharing;
   private @Nullable AddedValues addedValues;
+  private @Nullable IntSupplier detour;
 
   public Input(byte[] bytes) {
     this(bytes, 0, bytes.length);
@@ -139,6 +141,19 @@ public final class Input {
 
   public int position() {
     return position;
+  }
+
+  /**
+   * A number that keeps changing while this is read, also by way of another buffer. Another thread
+   * may ask, and may be told an old one.
+   */
+  public int progress() {
+    return position + (detour instanceof IntSupplier it ? it.getAsInt() : 0);
+  }
+
+  /** Has the position in another buffer count as progress from now on. */
+  public void setDetour(IntSupplier position) {
+    detour = position;
   }
 
   public byte[] array() {

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -63,9 +65,9 @@ final class ValuesKeptTest {
       delimiter = '|',
       textBlock =
           """
-          P a = new P(), b = a; | P b, c; @MigratedFrom("a") static P c(P a) { a.x++; return a; } | Hero.c would make two of a P
-          P[] a = {new P()}; | P b, c; @MigratedFrom("a") static P b(P[] a) { return a[0]; } @MigratedFrom("a") static P c(P[] a) { a[0].x++; return a[0]; } | would make two of a P
-          List<P> a = new ArrayList<>(), b = a; | List<P> b; final List<P> c = new ArrayList<>(); @MigratedFrom("a") static List<P> c(List<P> a) { return a; } | would make two of a List<P>
+          P a = new P(), b = a; | P b, c; @MigratedFrom("a") static P c(P a) { a.x++; return a; } | Hero.c would make two of one P
+          P[] a = {new P()}; | P b, c; @MigratedFrom("a") static P b(P[] a) { return a[0]; } @MigratedFrom("a") static P c(P[] a) { a[0].x++; return a[0]; } | would make two of one P
+          List<P> a = new ArrayList<>(), b = a; | List<P> b; final List<P> c = new ArrayList<>(); @MigratedFrom("a") static List<P> c(List<P> a) { return a; } | would make two of one ArrayList
           long a; | Set<Long> b; @MigratedFrom("a") static Set<Long> b(long a) { return new TreeSet<>(); } | does not sort
           int a = 1; | record R(int n) { R { n++; } } R b; @MigratedFrom("a") static R b(int a) { return new R(a); } | loading would change
           P a = new P(); | P a = new P(); List<P> b = List.of(a); | Hero.b cannot be recorded: it shares an object with a
@@ -77,6 +79,17 @@ final class ValuesKeptTest {
           """)
   void itIsRefused(String first, String later, String reason) {
     assertThatThrownBy(() -> loaded(first, later)).hasMessageContaining(reason);
+  }
+
+  /** A load that seems to stand still is stopped sooner. */
+  @Test
+  void aStateWithLinksShowsHowFarItHasBeenRead() {
+    String source = "P a = new P(), b = a; String z = \"end\";" + TYPES;
+    byte[] state = newState(source);
+    Input cutShort = new Input(state, 0, state.length - 1);
+
+    assertThatThrownBy(() -> hero(source).readState(cutShort)).isInstanceOf(Malformed.class);
+    assertThat(cutShort.progress()).isPositive();
   }
 
   private static Object loaded(String first, String later) {

@@ -25,7 +25,7 @@ final class FieldCopier implements CompoundCodec<List<@Nullable Object>> {
   record Copied(List<@Nullable Object> values, List<Note> originals, List<Note> copies) {}
 
   private final List<Slot> slots;
-  private final @Nullable UnknownFields unknownFields;
+  private final Input state;
   private final int fieldDepth;
   private final UnaryOperator<List<Note>> standIns;
   private @Nullable List<Note> originals;
@@ -33,16 +33,13 @@ final class FieldCopier implements CompoundCodec<List<@Nullable Object>> {
   private List<Note> lastWritten = List.of();
 
   /**
+   * @param state the one that is being loaded
    * @param standIns is shown the mutable objects, and names those places at which the copy is to
    *     hold an object that exists already
    */
-  FieldCopier(
-      List<Slot> slots,
-      @Nullable UnknownFields unknownFields,
-      int fieldDepth,
-      UnaryOperator<List<Note>> standIns) {
+  FieldCopier(List<Slot> slots, Input state, int fieldDepth, UnaryOperator<List<Note>> standIns) {
     this.slots = slots;
-    this.unknownFields = unknownFields;
+    this.state = state;
     this.fieldDepth = fieldDepth;
     this.standIns = standIns;
   }
@@ -50,11 +47,13 @@ final class FieldCopier implements CompoundCodec<List<@Nullable Object>> {
   /** Throws if the values would not come back as they are. */
   Copied copy(List<@Nullable Object> values) {
     List<@Nullable Object> loaded =
-        new RoundTripCheck<>(this::save, this::load, unknownFields).store(values, new Output());
+        new RoundTripCheck<>(this::save, this::load, state.unknownFields())
+            .store(values, new Output());
     return new Copied(loaded, Objects.requireNonNull(originals), lastWritten);
   }
 
   private void save(List<@Nullable Object> values, Output out) {
+    state.setDetour(out::size);
     lastWritten = Structs.writeWithLinks(this, values, out, false).notes();
     if (originals == null) {
       originals = lastWritten;
@@ -63,7 +62,8 @@ final class FieldCopier implements CompoundCodec<List<@Nullable Object>> {
   }
 
   private List<@Nullable Object> load(Input in) {
-    in.setUnknownFields(unknownFields);
+    state.setDetour(in::progress);
+    in.setUnknownFields(state.unknownFields());
     return Objects.requireNonNull(SharedReading.readAround(given, this, in));
   }
 

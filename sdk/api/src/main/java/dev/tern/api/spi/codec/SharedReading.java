@@ -10,7 +10,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +59,7 @@ public final class SharedReading {
   private final int[] placeCounts;
 
   /** By their places, objects that exist already, and are not to be read. */
-  private Map<Integer, Note> given = Map.of();
+  private @Nullable Note[] given = {};
 
   /** Those of them that were met at a final field, which cannot take them. */
   private final Set<Object> untaken = Collections.newSetFromMap(new IdentityHashMap<>(0));
@@ -108,9 +107,11 @@ public final class SharedReading {
       return readState(codec, null, in);
     }
     SharedReading reading = new SharedReading(Links.of(in) instanceof Links it ? it : Links.NONE);
-    reading.given =
-        given.stream().collect(Collectors.toMap(Note::place, it -> it, (outer, _) -> outer));
+    reading.given = new Note[given.getLast().place() + 1];
+    // Of an adapted object and another that stands for it, the outer comes first.
+    given.reversed().forEach(note -> reading.given[note.place()] = note);
     Input pass = new Input(in.array(), in.position(), in.remaining());
+    in.setDetour(pass::progress);
     pass.setUnknownFields(in.unknownFields());
     A state = reading.readAll(codec, null, pass);
     return reading.untaken.isEmpty()
@@ -152,6 +153,7 @@ public final class SharedReading {
 
   private Input copyOf(Input in) {
     Input copy = new Input(in.array(), in.position(), in.remaining());
+    in.setDetour(copy::progress);
     copy.setSharing(this);
     copy.setUnknownFields(in.unknownFields());
     copy.setAddedValues(in.addedValues());
@@ -263,7 +265,7 @@ public final class SharedReading {
   }
 
   private @Nullable Object givenAtNextPlace(CompoundCodec<?> codec) {
-    return !given.isEmpty() && given.get(nextPlace) instanceof Note it && it.isLoadedBy(codec)
+    return nextPlace < given.length && given[nextPlace] instanceof Note it && it.isLoadedBy(codec)
         ? it.object()
         : null;
   }

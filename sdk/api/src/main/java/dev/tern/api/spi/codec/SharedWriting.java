@@ -1,6 +1,6 @@
 package dev.tern.api.spi.codec;
 
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -85,12 +85,19 @@ public final class SharedWriting {
     places[count++] = place;
   }
 
+  /** A view, since a large state has too many to keep. */
   List<Note> notes() {
-    List<Note> notes = new ArrayList<>(count);
-    for (int i = 0; i < count; i++) {
-      notes.add(new Note(objects[i], codecs[i], places[i]));
-    }
-    return notes;
+    return new AbstractList<>() {
+      @Override
+      public Note get(int index) {
+        return new Note(objects[index], codecs[index], places[index]);
+      }
+
+      @Override
+      public int size() {
+        return count;
+      }
+    };
   }
 
   /** Null if no object is held twice. */
@@ -176,21 +183,14 @@ public final class SharedWriting {
     return earlier;
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private int @Nullable [] earlierByHash() {
     int[] earlier = null;
-    // Open addressing. A slot holds an index plus one.
-    int[] slots = new int[4 * Integer.highestOneBit(count)];
-    int mask = slots.length - 1;
+    IdentityIndex met = new IdentityIndex(objects, count);
     for (int i = 0; i < count; i++) {
-      int at = System.identityHashCode(objects[i]) & mask;
-      while (slots[at] != 0 && objects[slots[at] - 1] != objects[i]) {
-        at = (at + 1) & mask;
+      int other = met.add(i);
+      if (other >= 0) {
+        earlier = with(earlier, i, other);
       }
-      if (slots[at] != 0) {
-        earlier = with(earlier, i, slots[at] - 1);
-      }
-      slots[at] = i + 1;
     }
     return earlier;
   }

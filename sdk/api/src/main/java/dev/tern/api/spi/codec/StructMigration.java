@@ -8,7 +8,6 @@ import dev.tern.api.spi.codec.FieldCopier.Slot;
 import dev.tern.api.spi.codec.SharedReading.Linked;
 import dev.tern.api.spi.codec.SharedWriting.Note;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -18,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The migrations of one record or object, as it loads.
  *
- * <p>Each method gets its own copy of the old fields, so nothing else sees what it changes. Where
- * its result holds a copy that it has left as it was, the new field gets the stored object, and so
- * what was one object stays one.
+ * <p>If anything else could see what a method changes, it gets a copy of the old fields. Where its
+ * result holds a copy that it has left as it was, the new field gets the stored object, and so what
+ * was one object stays one.
  */
 @SuppressWarnings("ReferenceEquality")
 public final class StructMigration {
@@ -30,8 +29,11 @@ public final class StructMigration {
   private final int depth;
   private final List<OldField> found = new ArrayList<>();
 
-  /** What earlier methods have kept of the stored objects of classes: those, or changed copies. */
-  private @Nullable IdentityHashMap<Object, Object> keptAs;
+  /** The stored objects of classes that methods with a rival have kept as they were. */
+  private final List<Object> keptUnchanged = new ArrayList<>();
+
+  /** Those of which such a method has kept a changed copy. */
+  private Set<Object> keptChanged = Collections.emptySet();
 
   /** {@code depth} is that of the fields. */
   public StructMigration(Input in, int depth) {
@@ -64,39 +66,56 @@ public final class StructMigration {
     return taken.isEmpty() ? null : new MethodRun(taken);
   }
 
+  /** Whether its values hold nothing that could change, and run none of the application's code. */
+  private static boolean isLeaf(Codec<?> codec) {
+    return !(codec instanceof CompoundCodec)
+        && switch (codec.shape()) {
+          case Shape.Primitive _, Shape.Scalar _, Shape.Boxed _, Shape.EnumOf _ -> true;
+          default -> false;
+        };
+  }
+
   /** One call of a {@link dev.tern.api.MigratedFrom} method. */
   public final class MethodRun {
     private final List<OldField> sources;
     private final List<@Nullable Object> arguments;
 
-    /** For each mutable object of the arguments, the stored one of which it is a copy. */
-    private final IdentityHashMap<Object, Note> origins;
+    /** Whether another method takes one of these old fields too. */
+    private final boolean hasRival;
+
+    /** Null if the method is given the stored objects, since nothing else holds them. */
+    private @Nullable CopiedObjects given;
 
     /** At how many places outside these old fields the state holds each of their objects. */
     private final IdentityHashMap<Object, Integer> placesElsewhere = new IdentityHashMap<>(0);
 
-    /** The origins, once they are needed. */
-    private final Set<Object> storedObjects = Collections.newSetFromMap(new IdentityHashMap<>(0));
-
     private MethodRun(List<OldField> sources) {
       this.sources = sources;
-      List<Slot> slots = new ArrayList<>();
-      List<@Nullable Object> stored = new ArrayList<>();
+      List<@Nullable Object> stored = new ArrayList<>(sources.size());
+      boolean anyRival = false;
       for (OldField source : sources) {
-        slots.add(source.slot);
         stored.add(source.value);
-        for (Linked it : source.linked) {
-          int left = placesElsewhere.getOrDefault(it.object(), it.places());
-          placesElsewhere.put(it.object(), left - it.placesHere());
-        }
+        anyRival |= !isLeaf(source.slot.codec()) && source.slot.field().targets().size() > 1;
+        source.linked.forEach(this::count);
       }
-      Copied copied =
-          new FieldCopier(slots, in.unknownFields(), depth, _ -> List.of()).copy(stored);
-      arguments = copied.values();
-      origins = new IdentityHashMap<>(copied.copies().size());
-      for (int i = 0; i < copied.copies().size(); i++) {
-        origins.put(copied.copies().get(i).object(), copied.originals().get(i));
+      hasRival = anyRival;
+      arguments = hasRival || !placesElsewhere.isEmpty() ? copyOf(stored) : stored;
+    }
+
+    private void count(Linked here) {
+      int left = placesElsewhere.getOrDefault(here.object(), here.places()) - here.placesHere();
+      if (left > 0) {
+        placesElsewhere.put(here.object(), left);
+      } else {
+        placesElsewhere.remove(here.object());
       }
+    }
+
+    private List<@Nullable Object> copyOf(List<@Nullable Object> stored) {
+      List<Slot> slots = sources.stream().map(OldField::slot).toList();
+      Copied copied = new FieldCopier(slots, in, depth, _ -> List.of()).copy(stored);
+      given = new CopiedObjects(copied, depth);
+      return copied.values();
     }
 
     /** The method's copy of an old field, or {@code absent} if that was not stored. */
@@ -113,7 +132,12 @@ public final class StructMigration {
     /** The value of the new field: what the method returned, just as a later load will give it. */
     @SuppressWarnings("unchecked") // It is read back with the same codec.
     public <T> @Nullable T finish(Field target, Codec<T> codec, @Nullable T result) {
-      return (T) keep(Slot.of(target, codec, false), result);
+      if (!isLeaf(codec)) {
+        return (T) keep(Slot.of(target, codec, false), result);
+      }
+      Output saved = new Output();
+      codec.write(result, saved, depth);
+      return codec.read(new Input(saved.array(), 0, saved.size()), depth);
     }
 
     /** The same for a final field, which holds {@code own}. */
@@ -123,47 +147,62 @@ public final class StructMigration {
     }
 
     private @Nullable Object keep(Slot target, @Nullable Object result) {
-      Copied copied =
-          new FieldCopier(List.of(target), in.unknownFields(), depth, this::storedAmong)
+      Copied loaded =
+          new FieldCopier(List.of(target), in, depth, this::storedAmong)
               .copy(Collections.singletonList(result));
-      for (int i = 0; i < copied.originals().size(); i++) {
-        Object returned = copied.originals().get(i).object();
-        if (origins.get(returned) instanceof Note origin) {
-          boolean isRefilled = target.isFinal() && returned == result;
-          requireOne(origin, isRefilled ? returned : copied.copies().get(i).object(), target);
-        }
-      }
-      return copied.values().getFirst();
-    }
-
-    /** Throws if the new field holds {@code kept}, and another field something else, for it. */
-    private void requireOne(Note origin, Object kept, Slot target) {
-      boolean isSplit = kept != origin.object() && isHeldElsewhere(origin);
-      if (origin.isOfClass() && timesGiven(origin) == 0) {
-        if (keptAs == null) {
-          keptAs = new IdentityHashMap<>(origins.size());
-        }
-        isSplit |= keptAs.put(origin.object(), kept) instanceof Object other && other != kept;
-      }
-      if (isSplit) {
+      if (given != null && splitBy(loaded, given, target.isFinal()) instanceof Object split) {
         throw new Malformed(
-            "the migration %s.%s would make two of a %s that another field holds too; return it unchanged, and not for a final field, or else return a copy"
+            "the migration %s.%s would make two of one %s, which another field holds too; return it unchanged, and not for a final field, or else return a copy"
                 .formatted(
                     target.field().owner(),
                     target.field().name(),
-                    origin.codec().shape().describe()));
+                    split.getClass().getSimpleName()));
       }
+      return loaded.values().getFirst();
+    }
+
+    /** A stored object for which the result holds one thing, and another field something else. */
+    private @Nullable Object splitBy(Copied result, CopiedObjects copies, boolean isRefilled) {
+      List<Object> unchanged = new ArrayList<>();
+      Set<Object> changed = Collections.newSetFromMap(new IdentityHashMap<>(0));
+      for (int i = 0; i < result.originals().size(); i++) {
+        int index = copies.indexOf(result.originals().get(i).object());
+        if (index == CopiedObjects.NO_COPY) {
+          continue;
+        }
+        Note stored = copies.original(index);
+        boolean isKept =
+            result.copies().get(i).object() == stored.object() && !(isRefilled && i == 0);
+        if ((!isKept && isHeldElsewhere(stored)) || keptChanged.contains(stored.object())) {
+          return stored.object();
+        }
+        if (hasRival && timesGiven(stored) == 0 && stored.isOfClass()) {
+          (isKept ? unchanged : changed).add(stored.object());
+        }
+      }
+      Object split = null;
+      if (!changed.isEmpty()) {
+        split = keptUnchanged.stream().filter(changed::contains).findFirst().orElse(null);
+        changed.addAll(keptChanged);
+        keptChanged = changed;
+      }
+      keptUnchanged.addAll(unchanged);
+      return split;
     }
 
     private List<Note> storedAmong(List<Note> returned) {
-      IdentityHashMap<Object, Boolean> unchanged = new IdentityHashMap<>(origins.size());
+      if (given == null) {
+        return List.of();
+      }
       List<Note> stored = new ArrayList<>();
+      in.setDetour(stored::size);
       for (Note it : returned) {
-        if (origins.get(it.object()) instanceof Note origin
-            && !isOwnCollection(origin)
-            && origin.isLoadedBy(it.codec())
-            && isUnchanged(it.object(), origin, unchanged)) {
-          stored.add(new Note(origin.object(), it.codec(), it.place()));
+        int index = given.indexOf(it.object());
+        if (index != CopiedObjects.NO_COPY
+            && !isOwnCollection(given.original(index))
+            && given.original(index).isLoadedBy(it.codec())
+            && given.isUnchanged(index)) {
+          stored.add(new Note(given.original(index).object(), it.codec(), it.place()));
         }
       }
       return stored;
@@ -185,48 +224,7 @@ public final class StructMigration {
     }
 
     private boolean isHeldElsewhere(Note origin) {
-      return placesElsewhere.getOrDefault(origin.object(), 0) > 0;
-    }
-
-    /** Whether the copy has the same bytes, and at each place the copy of the same object. */
-    private boolean isUnchanged(Object copy, Note origin, IdentityHashMap<Object, Boolean> known) {
-      if (known.get(copy) instanceof Boolean answer) {
-        return answer;
-      }
-      Output before = new Output();
-      Output after = new Output();
-      List<Note> were = write(origin.object(), origin.codec(), before);
-      List<Note> are = write(copy, origin.codec(), after);
-      boolean same =
-          Arrays.equals(before.array(), 0, before.size(), after.array(), 0, after.size());
-      for (int i = 0; same && i < are.size(); i++) {
-        same =
-            origins.get(are.get(i).object()) instanceof Note it
-                ? it.object() == were.get(i).object()
-                : !isStored(were.get(i).object());
-      }
-      known.put(copy, same);
-      if (same) {
-        are.forEach(it -> known.put(it.object(), true));
-      }
-      return same;
-    }
-
-    /** What an adapter makes anew for each save is not. */
-    private boolean isStored(Object object) {
-      if (storedObjects.isEmpty()) {
-        origins.values().forEach(it -> storedObjects.add(it.object()));
-      }
-      return storedObjects.contains(object);
-    }
-
-    @SuppressWarnings("unchecked") // The object, or its origin, was written with this codec.
-    private List<Note> write(Object object, Codec<?> codec, Output out) {
-      SharedWriting sharing = new SharedWriting();
-      out.setSharing(sharing);
-      out.setStateWriting(StateWriting.byFields());
-      ((Codec<Object>) codec).write(object, out, depth);
-      return sharing.notes();
+      return placesElsewhere.containsKey(origin.object());
     }
   }
 }
