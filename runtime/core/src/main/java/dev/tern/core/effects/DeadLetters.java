@@ -200,7 +200,17 @@ final class DeadLetters {
     taken.forEach(it -> weightBytes -= it.letter().weightBytes());
     byMethod = null;
     index(listed());
-    return taken.stream().map(DeadLetter::letter).toList();
+    return taken.stream().map(this::toRetry).toList();
+  }
+
+  /** A restore leaves a trade's missing part as a letter to the actor itself, with no fallback. */
+  private Send toRetry(DeadLetter dead) {
+    Send letter = dead.letter();
+    return dead.cause() == DeadLetter.Cause.RESTORED
+            && letter.to().equals(id)
+            && letter.otherwise() == null
+        ? letter.asOwed()
+        : letter;
   }
 
   private String callerOf(Send letter) {

@@ -177,16 +177,17 @@ final class OutgoingLetters {
   }
 
   /**
-   * Sends what stands in for a rejected letter, or else keeps one that has a cause of failure.
-   * Nothing stands in for one that may have been applied.
+   * Sends what stands in for a rejected letter, or else keeps one that failed or is owed. Nothing
+   * stands in for one that may have been applied.
    */
   void rejected(Send letter, DeadLetter.@Nullable Cause cause) {
     Send otherwise = letter.otherwise();
     if (otherwise != null && cause != DeadLetter.Cause.RESTORED) {
       shard.site().stats().add(HostStats.Event.LETTER_REPLACED);
       add(otherwise.causedBy(letter.player()));
-    } else if (cause != null) {
-      dead.add(new DeadLetter(nextNumber(), shard.site().loop().wallMs(), cause, letter));
+    } else if (cause != null || letter.owed()) {
+      DeadLetter.Cause why = cause != null ? cause : DeadLetter.Cause.RESTORED;
+      dead.add(new DeadLetter(nextNumber(), shard.site().loop().wallMs(), why, letter));
     } else {
       shard.site().stats().add(HostStats.Event.LETTER_DROPPED);
       LOG.info(

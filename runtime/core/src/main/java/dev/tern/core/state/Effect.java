@@ -51,12 +51,24 @@ public sealed interface Effect {
    * A letter with its address filled in, and the letter that takes its place if it is rejected.
    *
    * @param player whose call led to it, as the quarantine names him; empty if none is known
+   * @param owed whether it may be a missing part of a trade, which no rejection may discard
    */
-  record Send(ActorId to, int method, byte[] arguments, @Nullable Send otherwise, String player)
+  record Send(
+      ActorId to,
+      int method,
+      byte[] arguments,
+      @Nullable Send otherwise,
+      String player,
+      boolean owed)
       implements Effect {
     private static final int OVERHEAD_BYTES = 32;
     private static final int HAS_FALLBACK = 1;
     private static final int HAS_PLAYER = 2;
+    private static final int OWED = 4;
+
+    public Send(ActorId to, int method, byte[] arguments, @Nullable Send otherwise, String player) {
+      this(to, method, arguments, otherwise, player, false);
+    }
 
     public Send(ActorId to, int method, byte[] arguments, @Nullable Send otherwise) {
       this(to, method, arguments, otherwise, "");
@@ -68,18 +80,31 @@ public sealed interface Effect {
       byte[] arguments = in.readBytes();
       int flags = in.readByte();
       String player = (flags & HAS_PLAYER) != 0 ? in.readString() : "";
-      return new Send(to, method, arguments, (flags & HAS_FALLBACK) != 0 ? read(in) : null, player);
+      return new Send(
+          to,
+          method,
+          arguments,
+          (flags & HAS_FALLBACK) != 0 ? read(in) : null,
+          player,
+          (flags & OWED) != 0);
     }
 
     @Override
     public Send causedBy(String player) {
-      return new Send(to, method, arguments, otherwise, player);
+      return new Send(to, method, arguments, otherwise, player, owed);
+    }
+
+    public Send asOwed() {
+      return new Send(to, method, arguments, otherwise, player, true);
     }
 
     public void write(Output out) {
       to.write(out);
       out.writeInt(method).writeBytes(arguments);
-      out.writeByte((otherwise == null ? 0 : HAS_FALLBACK) | (player.isEmpty() ? 0 : HAS_PLAYER));
+      out.writeByte(
+          (otherwise == null ? 0 : HAS_FALLBACK)
+              | (player.isEmpty() ? 0 : HAS_PLAYER)
+              | (owed ? OWED : 0));
       if (!player.isEmpty()) {
         out.writeString(player);
       }
