@@ -127,15 +127,7 @@ public final class ShardEvacuation {
                 pointers.isEmpty()
                     ? ""
                     : "the heir has not taken some pointers; check that it is within reach");
-            bequeath(
-                List.of(),
-                pointers,
-                page,
-                this::moveActors,
-                () -> {
-                  exodus.finish(this);
-                  awaitJournals();
-                });
+            bequeath(List.of(), pointers, page, this::moveActors, this::bequeathTrades);
           } else if (exodus.take(this, () -> resume(from))) {
             await(whyStill(held.getFirst()));
             held.forEach(actor -> exodus.pace(() -> shard.run(() -> move(actor))));
@@ -170,6 +162,35 @@ public final class ShardEvacuation {
       await(whyStill(held.getFirst()));
       shard.schedule(LOOK_AGAIN_MS, () -> awaitHandovers(held, from));
     }
+  }
+
+  /** They may be many, so they go before the copies are closed. */
+  private void bequeathTrades() {
+    Runnable next =
+        () -> {
+          exodus.finish(this);
+          awaitJournals();
+        };
+    if (shard.meta().hasMemories()) {
+      bequeathAll(
+          StoreKeys.trades(),
+          record -> {
+            await("the heir has not taken some records of trades; check that it is within reach");
+            return cameAhead(record);
+          },
+          next);
+    } else {
+      next.run();
+    }
+  }
+
+  /** An outcome or a record may have come ahead of an actor whose handover now goes to the heir. */
+  private Optional<Store.Entry> cameAhead(Store.Entry row) {
+    StoredOutcome outcome = StoredOutcome.read(row.value());
+    return outcome.generation() == 0
+        ? Optional.empty()
+        : Optional.of(
+            new Store.Entry(row.key(), outcome.leaving(shard, outcome.generation()).toBytes()));
   }
 
   /** The copies serve on for as long as the leave could not end anyway. */
@@ -216,12 +237,7 @@ public final class ShardEvacuation {
     Legacy exceptClocks =
         memory -> {
           if (StoreKeys.isOutcome(memory.key())) {
-            // It may have come ahead of an actor whose handover will now go to the heir.
-            StoredOutcome outcome = StoredOutcome.read(memory.value());
-            byte[] leaving = outcome.leaving(shard, outcome.generation()).toBytes();
-            return outcome.generation() == 0
-                ? Optional.empty()
-                : Optional.of(new Store.Entry(memory.key(), leaving));
+            return cameAhead(memory);
           }
           if (!StoreKeys.isMemoryOfRegion(memory.key())) {
             // One that came after the copies were closed will get no verdict at the heir.
