@@ -264,6 +264,9 @@ public final class Backup {
   private String newcomers() {
     for (Topology.Region region : topology.regions()) {
       int id = region.id();
+      if (region.standby().siteTerm() > atStart.standby(id).siteTerm()) {
+        return region.name() + " was promoted";
+      }
       if (wanted(id)) {
         continue;
       }

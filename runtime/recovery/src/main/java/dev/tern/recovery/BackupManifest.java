@@ -69,6 +69,16 @@ public record BackupManifest(
     return isWhole() && inTransit == 0;
   }
 
+  /** Whether it may have updates of a region that had reached neither its standby nor its spare. */
+  boolean mayHoldUnshipped(int region) {
+    return stopped && regions.contains(region);
+  }
+
+  /** Whether a topology tells of a promotion of the region that came after this backup. */
+  boolean predatesPromotion(int region, Topology other) {
+    return topology.standby(region).siteTerm() < other.standby(region).siteTerm();
+  }
+
   /** Whether it was taken of the cluster that has this topology now. */
   boolean isOf(Topology now) {
     return now.region(founder().id()) instanceof Topology.Region it

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -53,9 +54,15 @@ public final class Restore {
   /** No actor is back until all are searched, and most send next to nothing. */
   private static final int SHARDS_SEARCHED_AT_ONCE = 256;
 
+  /** The same backups come in the same order, however they were named. */
+  private static final Comparator<BackupManifest> BY_TOPOLOGY =
+      Comparator.<BackupManifest>comparingInt(it -> it.topology().regions().size())
+          .thenComparingLong(it -> it.topology().version())
+          .thenComparingLong(BackupManifest::id);
+
   private final RecoveryClient envoy;
   private final String cluster;
-  private final List<Source> newestFirst;
+  private final List<Source> given;
   private final String heir;
   private final Set<String> givenUp;
   private final TradeLedger trades = new TradeLedger();
@@ -75,9 +82,9 @@ public final class Restore {
       Set<String> givenUp) {
     this.envoy = envoy;
     this.cluster = cluster;
-    this.newestFirst =
+    this.given =
         sources.stream()
-            .sorted(Comparator.comparing((Source it) -> it.manifest().startedAt()).reversed())
+            .sorted(Comparator.comparing(Source::manifest, BY_TOPOLOGY).reversed())
             .toList();
     this.heir = heir;
     this.givenUp = Set.copyOf(givenUp);
@@ -95,18 +102,30 @@ public final class Restore {
   public CompletableFuture<Tally> run(Consumer<String> progress) {
     return envoy
         .amend(this::begin, this::withBackedUpSchemas)
-        .thenCompose(
-            frozen ->
-                findTrades(frozen, progress)
-                    .thenCompose(
-                        _ ->
-                            ShardSweep.run(
-                                envoy.loop(),
-                                "restore",
-                                shard -> settle(frozen, shard, progress),
-                                progress))
-                    .thenCompose(_ -> envoy.amend(latest -> end(frozen, latest))))
+        .thenCompose(frozen -> carryOut(frozen, progress))
         .thenApply(_ -> tally);
+  }
+
+  private CompletableFuture<Topology> carryOut(Topology frozen, Consumer<String> progress) {
+    BackupSelection backups = new BackupSelection(frozen, given);
+    backups.leftOut().forEach(progress);
+    backups.rank();
+    // A survivor's backup counts too: it holds the actors that moved to a lost region later.
+    IntFunction<ShardRestore> shards =
+        shard -> new ShardRestore(envoy, frozen, shard, backups, acceptsLoss, progress);
+    return findTrades(frozen, backups, shards, progress)
+        .thenCompose(
+            _ ->
+                ShardSweep.run(
+                    envoy.loop(),
+                    "restore",
+                    shard ->
+                        shards
+                            .apply(shard)
+                            .carryOut(trades)
+                            .thenAccept(it -> tally = tally.plus(it)),
+                    progress))
+        .thenCompose(_ -> envoy.amend(latest -> end(frozen, latest)));
   }
 
   private List<Topology.Region> begin(Topology topology) {
@@ -114,7 +133,7 @@ public final class Restore {
       throw new RecoveryFailed(
           "No region is waiting to be restored. A restore never overwrites a region that runs: declare it lost first.");
     }
-    newestFirst.forEach(source -> requireFit(source, topology));
+    given.forEach(source -> requireFit(source, topology));
     Topology.Region taker = LostRegions.member(topology, heir);
     if (taker.standing() != Topology.Standing.ACTIVE) {
       throw new RecoveryFailed(heir + " is leaving. Name another heir.");
@@ -123,7 +142,7 @@ public final class Restore {
         new RestoreAttempt(
             topology.nextEra(),
             envoy.loop().random().nextLong(),
-            newestFirst.stream().map(it -> it.manifest().id()).toList(),
+            given.stream().map(it -> it.manifest().id()).toList(),
             origin(topology));
     requireCovered(topology);
     requireSameMoment(topology);
@@ -145,13 +164,10 @@ public final class Restore {
     List<BackupManifest> former = ofFormerClusters(topology).map(Source::manifest).toList();
     boolean same =
         former.stream().map(BackupManifest::id).allMatch(earlier.backups()::contains)
-            && newestFirst.stream()
-                .map(it -> it.manifest().id())
-                .toList()
-                .containsAll(earlier.backups());
+            && given.stream().map(it -> it.manifest().id()).toList().containsAll(earlier.backups());
     boolean apart =
         former.stream().anyMatch(it -> !it.isComplete() && earlier.backups().contains(it.id()));
-    if (!same && !apart && newestFirst.stream().anyMatch(Source::anyHasAffairs)) {
+    if (!same && !apart && given.stream().anyMatch(Source::anyHasAffairs)) {
       throw new RecoveryFailed(
           "A restore from other backups was begun here, and its actors may be sending letters that those in these backups have had. Nothing was changed. Finish it with the same backups, or found a new cluster on empty disks.");
     }
@@ -159,13 +175,13 @@ public final class Restore {
 
   /** A new cluster may lose a region of its own before its restore ends, and back that up too. */
   private Stream<Source> ofFormerClusters(Topology topology) {
-    return newestFirst.stream().filter(it -> !it.manifest().isOf(topology));
+    return given.stream().filter(it -> !it.manifest().isOf(topology));
   }
 
   /** No later restore can add to one that has ended. */
   private void requireCovered(Topology topology) {
     List<String> lacking =
-        new RestoreCoverage(topology, newestFirst.stream().map(Source::manifest).toList())
+        new RestoreCoverage(topology, given.stream().map(Source::manifest).toList())
             .lacking().stream().filter(name -> !givenUp.contains(name)).toList();
     if (!lacking.isEmpty()) {
       throw new RecoveryFailed(
@@ -177,12 +193,18 @@ public final class Restore {
   /** One word accepts them all, so one refusal names them all. */
   private void requireNoLoss(Topology topology) {
     List<String> losses = new ArrayList<>();
-    if (topology.awaitsDirectory() && mayLackLetters()) {
+    BackupSelection backups = new BackupSelection(topology, given);
+    if (topology.awaitsDirectory() && mayLackLetters(backups.used())) {
       losses.add(
           "These backups hold different regions at different times, so a letter that passed between them would be lost. If the old regions can still run, back them all up in one command, and give only that backup.");
     }
     SchemaHistory history = withBackedUpSchemas(topology);
-    for (Source source : newestFirst) {
+    for (Source source : backups.used()) {
+      for (int region : backups.givenUpIn(source.manifest())) {
+        losses.add(
+            "%s may hold updates that the promotion of %s gave up. An actor of which no backup from after that has a state would go on from them, and its trades and letters could be torn. Leave it out, or add a whole backup from after the promotion."
+                .formatted(source.folder().path(), source.manifest().region(region).name()));
+      }
       if (!source.manifest().heldLetters() && source.anyHasAffairs()) {
         losses.add(
             source.folder().path()
@@ -206,10 +228,10 @@ public final class Restore {
    * A letter that passed between two backups is in neither, and leaves no trace there. The old
    * cluster's disks may still have it, so this is the last chance to save it.
    */
-  private boolean mayLackLetters() {
-    return newestFirst.size() > 1
-        && newestFirst.stream().anyMatch(it -> !it.manifest().isWhole())
-        && newestFirst.stream().anyMatch(Source::anyHasAffairs);
+  private static boolean mayLackLetters(List<Source> used) {
+    return used.size() > 1
+        && used.stream().anyMatch(it -> !it.manifest().isWhole())
+        && used.stream().anyMatch(Source::anyHasAffairs);
   }
 
   /**
@@ -236,7 +258,7 @@ public final class Restore {
   /** The cluster's build must keep what the backups hold, and so must every build after it. */
   private SchemaHistory withBackedUpSchemas(Topology topology) {
     SchemaHistory history = topology.schemas();
-    for (Source source : newestFirst) {
+    for (Source source : new BackupSelection(topology, given).used()) {
       SchemaHistory backedUp = source.manifest().topology().schemas();
       String objection = history.objectionToRestoring(backedUp);
       if (!objection.isEmpty()) {
@@ -268,7 +290,7 @@ public final class Restore {
       }
     }
     requireTakenIn(source, topology);
-    for (Source other : newestFirst) {
+    for (Source other : given) {
       requireTakenIn(source, other.manifest().topology());
       requireOneCluster(source, other);
     }
@@ -308,8 +330,12 @@ public final class Restore {
   }
 
   /** The actors of a trade lie in different shards, so all are read before any is settled. */
-  private CompletableFuture<Void> findTrades(Topology frozen, Consumer<String> progress) {
-    if (goBackTogether(frozen)) {
+  private CompletableFuture<Void> findTrades(
+      Topology frozen,
+      BackupSelection backups,
+      IntFunction<ShardRestore> shards,
+      Consumer<String> progress) {
+    if (backups.goBackTogether()) {
       return CompletableFuture.completedFuture(null);
     }
     progress.accept("Looking for trades of the last week that the backups lack.");
@@ -317,40 +343,13 @@ public final class Restore {
             envoy.loop(),
             "find the trades of",
             SHARDS_SEARCHED_AT_ONCE,
-            shard -> {
-              newestFirst.stream()
-                  .flatMap(it -> it.folder().read(it.manifest(), shard).stream())
-                  .flatMap(ShardBackup::tradeRecords)
-                  .forEach(trades::add);
-              return trades.askSurvivors(envoy, frozen, shard);
-            },
+            shard ->
+                shards
+                    .apply(shard)
+                    .addBackedUpTrades(trades)
+                    .thenCompose(_ -> trades.askSurvivors(envoy, frozen, shard)),
             _ -> {})
         .thenRun(() -> trades.reportGaps(progress));
-  }
-
-  /** A survivor's backup counts too: it holds the actors that moved to a lost region later. */
-  private CompletableFuture<Void> settle(Topology frozen, int shard, Consumer<String> progress) {
-    ShardRestore settlement =
-        new ShardRestore(envoy, frozen, shard, goBackTogether(frozen), acceptsLoss, progress);
-    for (Source source : newestFirst) {
-      source
-          .folder()
-          .read(source.manifest(), shard)
-          .forEach(snapshot -> settlement.consider(snapshot, source.manifest()));
-    }
-    trades.of(shard).forEach(settlement::consider);
-    return settlement.carryOut().thenAccept(found -> tally = tally.plus(found));
-  }
-
-  /**
-   * Whether every actor goes back to one moment, so that no letter is in doubt. Of several complete
-   * backups, the latest has every actor's latest state. An actor that a new cluster has restored
-   * and then lost has run since.
-   */
-  private boolean goBackTogether(Topology topology) {
-    return topology.awaitsDirectory()
-        && newestFirst.stream().allMatch(it -> it.manifest().isComplete())
-        && topology.regions().stream().noneMatch(it -> it.standing().lost() && !it.former());
   }
 
   /** What was settled holds only if no region has been lost since, and no other attempt begun. */

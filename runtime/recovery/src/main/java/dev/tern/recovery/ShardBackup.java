@@ -23,6 +23,7 @@ import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
 import dev.tern.core.trade.StoredTrades;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -166,6 +167,19 @@ final class ShardBackup {
     return rows.get(StoreKeys.acceptedLosses()) instanceof byte[] it
         ? new Input(it).readVarLong()
         : 0;
+  }
+
+  StoreProgress progress() {
+    return sightings()
+        .map(
+            it ->
+                new StoreProgress(
+                    0,
+                    BigInteger.valueOf(it.location().generation()),
+                    it.holdsState() ? version(it.actor()) : 0,
+                    0))
+        .reduce(
+            new StoreProgress(acceptedLosses(), BigInteger.ZERO, 0, clockS), StoreProgress::plus);
   }
 
   ActorRow row(ActorId held) {

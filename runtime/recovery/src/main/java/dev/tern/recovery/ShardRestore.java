@@ -13,6 +13,8 @@ import dev.tern.core.recovery.RecoveryResponse;
 import dev.tern.core.store.Store;
 import dev.tern.core.trade.StoredTrades;
 import dev.tern.core.trade.TradeRecord;
+import dev.tern.recovery.BackupSelection.Branch;
+import dev.tern.recovery.BackupSelection.Reading;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -47,8 +49,15 @@ final class ShardRestore {
           .thenComparingLong(it -> it.snapshot().acceptedLosses())
           .thenComparingLong(it -> it.snapshot().version(it.sighting().actor()));
 
-  /** A state that an actor could go on from, and the name of the region that it belongs in. */
-  private record Relic(LocationReport sighting, ShardBackup snapshot, String regionName) {}
+  /** A state that an actor could go on from, and the topology under which it was read. */
+  private record Relic(
+      LocationReport sighting, ShardBackup snapshot, Topology then, Branch branch) {
+    String regionName() {
+      return then.region(sighting.location().region()) instanceof Topology.Region it
+          ? it.name()
+          : "";
+    }
+  }
 
   /** A lost region's copy of an actor, and the snapshot that it is in. */
   private record LeftCopy(StoppedCopy copy, ShardBackup snapshot) {}
@@ -90,22 +99,23 @@ final class ShardRestore {
   private final Topology.Region lost;
   private final Witness heir;
   private final Map<ActorId, Dossier> dossiers = new LinkedHashMap<>();
-  private final Map<ActorId, List<TradeRecord>> traded = new HashMap<>();
+  private final List<Reading> readings;
+  private final Map<ActorId, MissedTrades> missedTrades = new HashMap<>();
   private Restore.Tally tally = Restore.Tally.NONE;
 
   /**
-   * @param together see {@link RecoveryRequest.Survey}
    * @param acceptsLoss whether to go on without tentative updates that cannot be ordered
    */
   ShardRestore(
       RecoveryClient envoy,
       Topology topology,
       int shard,
-      boolean together,
+      BackupSelection backups,
       boolean acceptsLoss,
       Consumer<String> progress) {
     this.progress = progress;
-    this.together = together;
+    this.together = backups.goBackTogether();
+    this.readings = backups.read(shard);
     this.acceptsLoss = acceptsLoss;
     this.envoy = envoy;
     this.topology = topology;
@@ -117,17 +127,26 @@ final class ShardRestore {
         survivors.stream().filter(it -> it.region.id() == lost.heir()).findAny().orElseThrow();
   }
 
-  /** Takes a backup's snapshot into account. Of two that are as good, the first is used. */
-  void consider(ShardBackup snapshot, BackupManifest of) {
-    snapshot
-        .sightings()
-        .forEach(
-            sighting -> {
-              dossierOf(sighting).past.add(sighting);
-              offer(sighting, snapshot, of.topology());
-            });
-    if (of.stopped() && topology.is(of.regions().getFirst(), Topology.Standing.RECOVERING)) {
-      snapshot.copies(of.regions().getFirst()).forEach(it -> consider(it, snapshot));
+  /**
+   * Of two states that are as good, the first is used. What a promotion may have given up yields to
+   * any state from after that, and says nothing of where an actor is if its region lives on.
+   */
+  private void consider(Reading reading) {
+    boolean givenUp = reading.branch() == Branch.GIVEN_UP;
+    boolean locates = !givenUp || topology.lost(topology.successor(reading.region()));
+    ShardBackup snapshot = reading.snapshot();
+    for (LocationReport sighting : snapshot.sightings().toList()) {
+      if (locates) {
+        dossierOf(sighting).past.add(sighting);
+      }
+      if (dossiers.get(sighting.actor()) instanceof Dossier known
+          && !(givenUp && known.relic instanceof Relic other && reading.predates(other.then()))) {
+        offer(new Relic(sighting, snapshot, reading.manifest().topology(), reading.branch()));
+      }
+    }
+    if (reading.manifest().stopped()
+        && topology.is(reading.region(), Topology.Standing.RECOVERING)) {
+      snapshot.copies(reading.region()).forEach(it -> consider(it, snapshot));
     }
   }
 
@@ -145,7 +164,7 @@ final class ShardRestore {
   }
 
   /** A trade may be all that is known of an actor that was created in a lost region. */
-  void consider(ActorId actor, List<TradeRecord> trades) {
+  private void consider(ActorId actor, List<TradeRecord> trades) {
     for (TradeRecord trade : trades) {
       Location at = trade.shareOf(actor).votedAt();
       if (topology.is(topology.successor(at.region()), Topology.Standing.RECOVERING)) {
@@ -153,13 +172,49 @@ final class ShardRestore {
         dossierOf(sighting).past.add(sighting);
       }
     }
-    traded.put(actor, trades);
+  }
+
+  /** A trade that a promotion may have given up counts only if an actor goes on from after it. */
+  CompletableFuture<Void> addBackedUpTrades(TradeLedger trades) {
+    List<Reading> givenUp = readings(true).toList();
+    for (Reading reading : readings(false).toList()) {
+      boolean beforeAny =
+          givenUp.stream().noneMatch(it -> it.predates(reading.manifest().topology()));
+      reading.snapshot().tradeRecords().forEach(beforeAny ? trades::addOfEveryBranch : trades::add);
+    }
+    if (givenUp.isEmpty()) {
+      return completedFuture(null);
+    }
+    return gather()
+        .thenRun(
+            () ->
+                dossiers.forEach(
+                    (actor, dossier) -> {
+                      if (dossier.relic instanceof Relic relic
+                          && relic.branch() == Branch.GIVEN_UP
+                          && RestoreDecision.of(topology, dossier.living, dossier.past)
+                              instanceof RestoreDecision.Stranded) {
+                        trades.addGivenUp(actor, relic.snapshot().tradeRecords(actor));
+                      }
+                    }));
+  }
+
+  private CompletableFuture<Void> gather() {
+    readings(false).forEach(this::consider);
+    return ShardSweep.together(survivors, this::survey)
+        .thenRun(() -> readings(true).forEach(this::consider));
+  }
+
+  private Stream<Reading> readings(boolean givenUp) {
+    return readings.stream().filter(it -> (it.branch() == Branch.GIVEN_UP) == givenUp);
   }
 
   /** Actors go in before any pointer to them, so that a repeat finds whatever is pointed at. */
-  CompletableFuture<Restore.Tally> carryOut() {
-    return ShardSweep.together(survivors, this::survey)
-        .thenRun(() -> dossiers.forEach(this::decide))
+  CompletableFuture<Restore.Tally> carryOut(TradeLedger trades) {
+    trades.of(shard).forEach(this::consider);
+    return gather()
+        .thenRun(() -> dossiers.forEach((actor, dossier) -> decide(actor, dossier, trades)))
+        .thenRun(() -> trades.reportDoubts(shard, missedTrades, progress))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installActors))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installTraders))
         .thenCompose(_ -> ShardSweep.together(survivors, this::settleCopies))
@@ -200,21 +255,18 @@ final class ShardRestore {
                         it ->
                             it.kind() == LocationReport.Kind.MOVING
                                 && dossiers.containsKey(it.actor()))
-                    .forEach(it -> offer(it, snapshot, topology)));
+                    .forEach(it -> offer(new Relic(it, snapshot, topology, Branch.MAIN))));
   }
 
-  private void offer(LocationReport sighting, ShardBackup snapshot, Topology then) {
-    Dossier dossier = dossierOf(sighting);
-    String name =
-        then.region(sighting.location().region()) instanceof Topology.Region it ? it.name() : "";
-    Relic relic = new Relic(sighting, snapshot, name);
-    if (sighting.holdsState()
+  private void offer(Relic relic) {
+    Dossier dossier = dossierOf(relic.sighting());
+    if (relic.sighting().holdsState()
         && (dossier.relic == null || LATER.compare(relic, dossier.relic) > 0)) {
       dossier.relic = relic;
     }
   }
 
-  private void decide(ActorId actor, Dossier dossier) {
+  private void decide(ActorId actor, Dossier dossier, TradeLedger trades) {
     switch (RestoreDecision.of(topology, dossier.living, dossier.past)) {
       case RestoreDecision.Untouched _ -> {}
       case RestoreDecision.Orphaned(Location at) -> publish(actor, dossier, at);
@@ -236,7 +288,7 @@ final class ShardRestore {
         Location at = lastKnown.restoredIn(home.region.id(), topology.era());
         relic.snapshot().outcomes(relic.sighting(), at.era()).forEach(home.memories::add);
         relic.snapshot().tradeRecords(actor).forEach(home.memories::add);
-        revive(relic, home, at);
+        revive(relic, home, at, trades);
         home.copies.addAll(copiesToSettle(dossier));
         tally = tally.plus(new Restore.Tally(1, 0, 0));
         publish(actor, dossier, at);
@@ -247,8 +299,9 @@ final class ShardRestore {
         publish(actor, dossier, lastKnown.restoredIn(heir.region.id(), topology.era()));
       }
       case RestoreDecision.Stranded(Location lastKnown)
-          when traded.get(actor) instanceof List<TradeRecord> trades -> {
+          when trades.of(shard).containsKey(actor) -> {
         var missed = new MissedTrades(actor, trades, Location.UNKNOWN, 0, StoredTrades.NONE);
+        missedTrades.put(actor, missed);
         missed.report(progress);
         heir.traders.add(new RecoveryRequest.Redo(heir.session, actor, null, missed.toRedo()));
         tally = tally.plus(new Restore.Tally(0, 0, 1));
@@ -262,18 +315,16 @@ final class ShardRestore {
     }
   }
 
-  private void revive(Relic relic, Witness home, Location at) {
+  private void revive(Relic relic, Witness home, Location at, TradeLedger trades) {
     ActorId actor = relic.sighting().actor();
     ShardBackup from = relic.snapshot();
     var missed =
         new MissedTrades(
-            actor,
-            traded.getOrDefault(actor, List.of()),
-            relic.sighting().location(),
-            from.version(actor),
-            from.trades(actor));
+            actor, trades, relic.sighting().location(), from.version(actor), from.trades(actor));
     missed.report(progress);
-    if (missed.toRedo().isEmpty()) {
+    missedTrades.put(actor, missed);
+    // An actor that is redone doubts its letters, even if all others go back together.
+    if (missed.toRedo().isEmpty() && relic.branch() != Branch.OUTDATED) {
       home.actors.add(from.handover(actor, at));
     } else {
       home.traders.add(

@@ -11,6 +11,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.host.HostSettings;
 import dev.tern.core.port.Address;
@@ -19,12 +20,14 @@ import dev.tern.core.port.Network;
 import dev.tern.core.port.Result;
 import dev.tern.core.shard.HostThresholds;
 import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.standby.StandbyLink;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.SimStandbys;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.Sight;
@@ -146,6 +149,54 @@ final class Drill {
     assertThat(world.runUntil(() -> fresh.nodes().stream().allMatch(SimNode::ready), 60_000))
         .isTrue();
     world.runForMs(3000);
+  }
+
+  void turnStandbysOn() {
+    cluster.allowStandbys(false);
+    await(Standbys.turn(envoy, true));
+    awaitStandbys();
+  }
+
+  private void awaitStandbys() {
+    assertThat(
+            world.runUntil(
+                () ->
+                    cluster.directory().topology().regions().stream()
+                        .allMatch(it -> it.standby().phase() == Standby.Phase.READY),
+                60_000))
+        .isTrue();
+  }
+
+  /** Cuts a region's machines off until they are destroyed. They go on confirming. */
+  void cutOff(String region) {
+    SimRegion site = region(region);
+    cluster
+        .links()
+        .add(
+            (from, to) ->
+                !site.destroyed() && from.region().equals(region) != to.region().equals(region));
+  }
+
+  /** Destroys a region's machines, and promotes it. From then on its name means the new site. */
+  void promote(String region) {
+    region(region).destroy();
+    world.runForMs(10_000);
+    SimStandbys standbys = cluster.allowStandbys(false);
+    StandbySites sites =
+        new StandbySites() {
+          @Override
+          public StandbyLink link(Topology topology, Topology.Region of) {
+            return standbys.link(operator, of);
+          }
+
+          @Override
+          public List<Address> seeds(Topology topology, Topology.Region of) {
+            return SimStandbys.seeds(topology, of);
+          }
+        };
+    await(Promotion.run(envoy, region, _ -> CompletableFuture.completedFuture(null), sites));
+    adopt(cluster.regions().stream().filter(it -> it.name().equals(region)).toList().getLast());
+    world.runForMs(10_000);
   }
 
   /** Drops what one region sends to others, until the cut that is returned is removed. */

@@ -7,8 +7,8 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
-import dev.tern.core.Catalog;
 import dev.tern.core.data.ScanRange;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.effects.DeadLetter;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.effects.DeadLetterOrder.Action;
@@ -18,7 +18,6 @@ import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.shard.TradeRows;
 import dev.tern.core.store.Store;
 import dev.tern.core.trade.TradeRecord;
-import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.trades.Merchant;
 import dev.tern.testkit.trades.Merchant.Leg;
 import dev.tern.testkit.trades.MerchantRef;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,6 +44,10 @@ final class RestoredTradesTest {
   private static final int WEST = 0;
   private static final int EAST = 1;
   private static final int SOUTH = 2;
+
+  /** A trade with this merchant has a record of nearly 2 KB. */
+  private static final String LONG_KEY = "-".repeat(900);
+
   private static final ScanRange ALL =
       new ScanRange(MerchantType.INSTANCE.id(), new byte[0], true, new byte[0]);
 
@@ -203,6 +207,56 @@ final class RestoredTradesTest {
   }
 
   @Test
+  void soItDoesIfTheCoordinatorLacksMoreTradesThanItIsGivenAgain(@TempDir Path folder) {
+    Drill drill = withOneInEachRegion();
+    Market south = new Market(drill, "south");
+    new Market(drill, "west").create(LONG_KEY);
+    BackupFolder backup = drill.backUp(folder.resolve("backup"));
+    IntStream.range(0, 350).forEach(_ -> south.confirm(Market.deal(0, 0, "m" + SOUTH, LONG_KEY)));
+    decideUnheardInEast(drill, deal(1, 30, SOUTH, EAST, WEST));
+
+    lose(drill, "south");
+    drill.restore("west", backup);
+
+    assertThat(drill.restoreProgress).anyMatch(it -> it.endsWith("mend it by hand."));
+    assertThat(golds(drill)).containsExactly(130L, 130L, 40L);
+  }
+
+  @Test
+  void recordsThatWentAheadToALeaverReachItsHeir() {
+    Drill drill = withOneInEachRegion();
+    Market south = new Market(drill, "south");
+    south.create(LONG_KEY);
+    int trades = 1300;
+    IntStream.range(0, trades)
+        .forEach(_ -> south.confirm(Market.deal(0, 0, "m" + SOUTH, LONG_KEY)));
+    drill.world.runForMs(10_000);
+    ToIntFunction<String> records =
+        region ->
+            drill
+                .region(region)
+                .store()
+                .keys(idOf(SOUTH).shard(), StoreKeys.trades(idOf(SOUTH)))
+                .size();
+
+    drill
+        .client("east")
+        .caller()
+        .call(MerchantRef.Requests.holdings("m" + SOUTH).withMoveHere(), _ -> {});
+    assertThat(drill.world.runUntil(() -> records.applyAsInt("east") > 0, 10_000)).isTrue();
+    SimLinks.Cut cut = drill.silence("south", "east");
+    drill.region("east").nodes().getFirst().requestLeave("west");
+    drill.world.runForMs(5000);
+    drill.cluster.links().remove(cut);
+    assertThat(drill.world.runUntil(() -> drill.region("east").is(Topology.Standing.LEFT), 60_000))
+        .isTrue();
+    drill.world.runForMs(20_000);
+
+    assertThat(records.applyAsInt("east")).isLessThan(trades);
+    assertThat(records.applyAsInt("west")).isEqualTo(trades);
+  }
+
+  @Test
   void aVoterIsFreedIfOnlyItsLostCoordinatorKnewTheDecision() {
     Drill drill = withOneInEachRegion();
     decideUnheardInEast(drill, deal(1, 30, SOUTH, EAST));
@@ -275,6 +329,30 @@ final class RestoredTradesTest {
   }
 
   @Test
+  void suchAPartStaysListedForAsLongAsItsRetryIsRejected(@TempDir Path folder) {
+    Drill drill = withOneInEachRegion();
+    int neighbour = 3;
+    create(drill, "south", neighbour);
+    BackupFolder backup = drill.backUp(folder.resolve("backup"));
+    confirm(drill, deal(1, 50, neighbour, SOUTH));
+    confirm(drill, deal(2, 150, SOUTH, EAST));
+    lose(drill, "south");
+    drill.restore("west", backup);
+
+    for (int deal = 3; deal <= 4; deal++) {
+      order(drill, Action.RETRY);
+      assertThat(order(drill, Action.LIST).letters())
+          .extracting(DeadLetter::cause)
+          .containsExactly(DeadLetter.Cause.RESTORED);
+      confirm(drill, deal(deal, 25, WEST, SOUTH));
+    }
+    order(drill, Action.RETRY);
+
+    assertThat(order(drill, Action.LIST).letters()).isEmpty();
+    assertThat(golds(drill)).containsExactly(50L, 250L, 0L);
+  }
+
+  @Test
   void aRecordMovesWithItsActor(@TempDir Path folder) {
     Drill drill = withOneInEachRegion();
     int neighbour = 3;
@@ -333,11 +411,12 @@ final class RestoredTradesTest {
   }
 
   private static SimLinks.Cut decideUnheardInEast(Drill drill, Request deal) {
+    long madeBefore = drill.cluster.count(HostStats.Event.TRADE_MADE);
     SimLinks.Cut cut =
         (from, to) ->
             from.region().equals("south")
                 && to.region().equals("east")
-                && drill.cluster.count(HostStats.Event.TRADE_MADE) > 0;
+                && drill.cluster.count(HostStats.Event.TRADE_MADE) > madeBefore;
     drill.cluster.links().add(cut);
     drill.client("south").caller().call(deal, _ -> {});
     drill.world.runForMs(4000);
@@ -410,10 +489,6 @@ final class RestoredTradesTest {
   }
 
   private static Drill withMerchants(Drill drill) {
-    drill.cluster.deployUnchecked(new Catalog(List.of(MerchantType.INSTANCE)));
-    drill.cluster.nodes().forEach(SimNode::crash);
-    drill.cluster.nodes().forEach(SimNode::start);
-    drill.world.runForMs(10_000);
-    return drill;
+    return Market.open(drill).drill();
   }
 }

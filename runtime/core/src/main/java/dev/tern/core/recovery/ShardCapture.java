@@ -31,6 +31,10 @@ final class ShardCapture extends ShardReader implements Commit.Visitor {
 
   private long recordedBytes;
   private boolean scanning;
+
+  /** The shard's clock at the instant. It is saved, so no later reading has an earlier one. */
+  private long instantS;
+
   private @Nullable String spoiled;
 
   ShardCapture(Shard shard) {
@@ -72,6 +76,8 @@ final class ShardCapture extends ShardReader implements Commit.Visitor {
               entries.stream().filter(it -> StoreKeys.ofHome(it.key())).toList();
           if (scanned()) {
             shard.untap(this);
+            instantS = shard.clockS();
+            shard.meta().saveClockIfAheadS(0);
             // A recorded batch that the store then refused was never confirmed to anyone.
             shard.afterCommit(() -> answer.accept(page(wanted)));
           } else {
@@ -102,7 +108,7 @@ final class ShardCapture extends ShardReader implements Commit.Visitor {
       bytes += sizeBytes(key, write.getValue());
     }
     return new RecoveryResponse.Rows(
-        id, !scanned() || !recorded.isEmpty(), shard.clockS(), present, deleted);
+        id, !scanned() || !recorded.isEmpty(), instantS, present, deleted);
   }
 
   @Override

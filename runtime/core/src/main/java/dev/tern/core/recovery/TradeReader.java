@@ -2,20 +2,35 @@ package dev.tern.core.recovery;
 
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.state.StoredState;
+import dev.tern.core.store.Store;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Reads a shard's records of trades. */
+/**
+ * Reads a shard's records of trades, and the keys in its actors' outboxes. Each actor that a trade
+ * holds has one of those.
+ */
 final class TradeReader extends ShardReader {
   TradeReader(Shard shard) {
-    super(shard, List.of(StoreKeys.trades()));
+    super(shard, List.of(StoreKeys.trades(), StoreKeys.outboxes()));
   }
 
   @Override
   protected void read(Consumer<RecoveryResponse> answer) {
     scan(
-        trades ->
+        rows ->
             answer.accept(
-                new RecoveryResponse.Rows(id, !scanned(), shard.clockS(), trades, List.of())));
+                new RecoveryResponse.Rows(
+                    id, !scanned(), shard.clockS(), wanted(rows), List.of())));
+  }
+
+  private static List<Store.Entry> wanted(List<Store.Entry> rows) {
+    return rows.stream()
+        .filter(it -> StoreKeys.ofHome(it.key()))
+        .map(
+            it ->
+                StoreKeys.isTrade(it.key()) ? it : new Store.Entry(it.key(), StoredState.NO_BYTES))
+        .toList();
   }
 }

@@ -1,0 +1,94 @@
+package dev.tern.recovery;
+
+import static dev.tern.recovery.Market.deal;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.testkit.trades.Merchant;
+import dev.tern.testkit.trades.MerchantRef;
+import dev.tern.testkit.trades.MerchantType;
+import dev.tern.testkit.world.SimLinks;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Much changes in an actor while its version stays. The later backup wins, whatever its date. */
+final class BackupOrderTest {
+  private final Drill drill = new Drill(1, "tern", 0, "west", "east", "south");
+  private final Market market = Market.open(drill);
+  @TempDir Path parent;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLetterThatPassedBetweenTwoWholeBackupsHasOneTurn(boolean earlierFirst) {
+    market.in("east").create(Merchant.NOTARY);
+    market.create("ana", "bo");
+    SimLinks.Cut cut = drill.silence("west", "east");
+    market.confirm(deal(1, 10, "ana", "bo"));
+    drill.world.runForMs(30_000);
+    // The letters are held from here on, and so before the link is back.
+    drill.slowScan =
+        new Drill.SlowRead(ActorId.of(MerchantType.INSTANCE.id(), "ana"), new ArrayList<>());
+    List<Runnable> scans = drill.slowScan.held();
+    var holding = drill.beginBackup(new BackupFolder(parent.resolve("holding")), "west");
+    assertThat(drill.world.runUntil(() -> !scans.isEmpty(), 60_000)).isTrue();
+    drill.slowScan = null;
+    drill.cluster.links().remove(cut);
+    BackupFolder earlier = dated(2000, drill.backUp(parent.resolve("earlier")));
+    scans.forEach(Runnable::run);
+    drill.await(holding);
+    drill.world.runForMs(20_000);
+    market.confirm(MerchantRef.Requests.dealAlone(Merchant.NOTARY, 0));
+    BackupFolder later = dated(1000, drill.backUp(parent.resolve("later")));
+
+    Market next = Market.open(new Drill(2, "tern-2", 3, "west"));
+    next.drill().restore("west", earlierFirst ? earlier : later, earlierFirst ? later : earlier);
+    next.drill().world.runForMs(10_000);
+
+    assertThat(next.holdings(Merchant.NOTARY).attested()).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void aRejectionBetweenTwoBackupsOfALostRegionStands() {
+    Market south = market.in("south");
+    south.create("ana");
+    market.create("bo");
+    BackupFolder earlier = dated(2000, drill.backUp(parent.resolve("earlier"), "south"));
+    Request tooDear = deal(1, -150, "ana", "bo").withIdempotencyKey("once");
+    assertThat(drill.call("south", tooDear).getFirst()).isInstanceOf(Answer.Rejected.class);
+    drill.world.runForMs(2000);
+    BackupFolder later = dated(1000, drill.backUp(parent.resolve("later"), "south"));
+    market.confirm(deal(2, 100, "cy", "bo"));
+    market.lose("south");
+
+    drill.restore("west", earlier, later);
+
+    assertThat(drill.call("west", tooDear).getFirst()).isInstanceOf(Answer.Rejected.class);
+  }
+
+  /** The backup as it would be had its machine's clock shown that second. */
+  private static BackupFolder dated(long second, BackupFolder backup) {
+    BackupManifest was = backup.describe();
+    assertThat(backup.path().resolve("manifest").toFile().delete()).isTrue();
+    backup.finish(
+        new BackupManifest(
+            was.format(),
+            was.layout(),
+            was.cluster(),
+            Instant.ofEpochSecond(second),
+            was.topology(),
+            was.regions(),
+            was.actors(),
+            was.inTransit(),
+            was.digests(),
+            was.stopped()));
+    return backup;
+  }
+}

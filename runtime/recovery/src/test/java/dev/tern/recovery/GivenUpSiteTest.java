@@ -1,0 +1,102 @@
+package dev.tern.recovery;
+
+import static dev.tern.recovery.Market.deal;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.testkit.trades.Merchant;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A region goes on confirming while it is cut off, and is then promoted. Its old disks have higher
+ * versions than its new site, and trades and letters that the cluster has given up.
+ */
+final class GivenUpSiteTest {
+  private final Drill drill = new Drill(1, "tern", 0, "west", "east", "south", "north");
+  private final Market market = Market.open(drill);
+  private final Market south = market.in("south");
+  @TempDir Path parent;
+  private BackupFolder before;
+  private BackupFolder oldSite;
+
+  @BeforeEach
+  void promoteAfterACut() {
+    drill.turnStandbysOn();
+    south.create("ana", "bo", "cy", Merchant.NOTARY);
+    market.create("wes");
+    before = drill.backUp(parent.resolve("before"));
+    south.confirm(deal(1, 10, "ana", "bo"));
+    drill.world.runForMs(5000);
+    drill.cutOff("south");
+    LongStream.of(11, 12, 13).forEach(it -> south.confirm(deal(it, 10, "ana", "bo")));
+    oldSite = new BackupFolder(parent.resolve("old-site"));
+    StoppedBackup.take(drill.region("south").store().asStopped(), "tern", Instant.EPOCH, oldSite);
+    drill.promote("south");
+    south.confirm(deal(2, 1, "ana", "wes"));
+    drill.world.runForMs(5000);
+  }
+
+  @Test
+  void aWholeBackupFromAfterThePromotionIsAllThatCounts() {
+    BackupFolder since = drill.backUp(parent.resolve("since"));
+
+    Market next = Market.open(new Drill(2, "tern-2", 4, "west"));
+    next.drill().restore("west", before, oldSite, since);
+
+    assertThat(next.deals("ana")).containsExactly(1L, 2L);
+    assertThat(next.deals("bo")).containsExactly(1L);
+    assertThat(next.holdings(Merchant.NOTARY).attested()).containsExactly(1L, 1L, 2L, 2L);
+    assertThat(next.drill().restoreProgress)
+        .anyMatch(it -> it.startsWith("Leaving out " + oldSite.path()));
+  }
+
+  @Test
+  void theLossOfAnotherRegionBringsBackNoTradeThatWasGivenUp() {
+    String far = bystander();
+    market.in(far).create("bo");
+    drill.world.runForMs(5000);
+    BackupFolder since = drill.backUp(parent.resolve("since"), far);
+    market.lose(far);
+
+    drill.acceptsLoss = true;
+    drill.restore("west", before, oldSite, since);
+
+    assertThat(market.deals("ana")).containsExactly(1L, 2L);
+    assertThat(market.deals("bo")).containsExactly(1L);
+    assertThat(drill.restoreProgress).noneMatch(it -> it.startsWith("Trade"));
+  }
+
+  @Test
+  void withNoLaterBackupTheOldSiteNeedsAWordAndEachTornTradeIsNamed() {
+    market.create("bo");
+    drill.world.runForMs(5000);
+    BackupFolder others = drill.backUp(parent.resolve("others"), "west", "east", "north");
+    Market next = Market.open(new Drill(2, "tern-2", 4, "west"));
+    assertThatThrownBy(() -> next.drill().restore("west", before, oldSite, others))
+        .hasMessageContaining(
+            oldSite.path() + " may hold updates that the promotion of south gave up");
+
+    next.drill().acceptsLoss = true;
+    next.drill().restore("west", before, oldSite, others);
+
+    assertThat(next.deals("ana")).containsExactly(1L, 11L, 12L, 13L);
+    assertThat(next.deals("bo")).containsExactly(1L);
+    assertThat(next.deals("wes")).containsExactly(2L);
+    String ofBo = "'ana', 'bo': the part of 'bo' may be missing; check it by hand.";
+    assertThat(next.drill().restoreProgress)
+        .filteredOn(it -> it.startsWith("Trade"))
+        .map(it -> it.substring(it.indexOf('\'')))
+        .containsExactlyInAnyOrder(
+            ofBo, ofBo, ofBo, "'ana', 'wes': the part of 'ana' may be missing; check it by hand.");
+  }
+
+  /** A region on whose machines neither the operator nor the promoted region is. */
+  private String bystander() {
+    return drill.region("south").machines().name().equals("east") ? "north" : "east";
+  }
+}
