@@ -1,8 +1,8 @@
 package dev.tern.api.spi;
 
 /**
- * An update or a task was given a value with a field that only a later build has, and so has not
- * run.
+ * A value holds what only a later build can have written: a field, a constant, a variant, or a
+ * number too wide for this build. A method that was given it has not run, and must wait.
  */
 public final class NewerArgument extends Malformed {
   private static final long serialVersionUID = 1;

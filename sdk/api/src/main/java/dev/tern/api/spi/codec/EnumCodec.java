@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.NewerArgument;
 import dev.tern.api.spi.Output;
 import java.util.Arrays;
 import java.util.List;
@@ -55,8 +56,9 @@ public final class EnumCodec<E extends Enum<E>> implements Codec<E> {
       }
     }
     String stored = new String(in.array(), start, Math.min(size, 100), UTF_8);
-    throw new Malformed(
+    String problem =
         "%s has no constant %s; if it was removed or renamed, put it back"
-            .formatted(shape.name(), stored));
+            .formatted(shape.name(), stored);
+    throw shape.dropped().contains(stored) ? new Malformed(problem) : new NewerArgument(problem);
   }
 }

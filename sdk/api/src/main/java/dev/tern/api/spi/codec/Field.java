@@ -2,6 +2,7 @@ package dev.tern.api.spi.codec;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.NewerArgument;
 import dev.tern.api.spi.Output;
 import java.util.Arrays;
 import java.util.List;
@@ -113,17 +114,18 @@ public record Field(
     Input rest = new Input(in.array(), start, in.position() - start + in.remaining());
     Shape stored = Signatures.read(storedTag & 0xFF, rest, 0);
     if (Migrations.isMark(storedTag)) {
-      throw new Malformed(
+      throw new NewerArgument(
           "a later build has migrated %s.%s; upgrade this one".formatted(owner, name));
     }
     if (!Widening.convertible(stored, shape)) {
-      throw changedType(stored, "; restore its type, or give it a new name");
+      throw new Malformed(changedType(stored, "; restore its type, or give it a new name"));
     }
     Output converted = new Output();
     try {
       Widening.convert(stored, shape, rest, converted);
     } catch (ArithmeticException e) {
-      throw changedType(stored, ", and " + e.getMessage() + "; restore the wider type");
+      throw new NewerArgument(
+          changedType(stored, ", and " + e.getMessage() + "; restore the wider type"));
     }
     in.skip(rest.position() - in.position());
     Input value = new Input(converted.array(), 0, converted.size());
@@ -133,9 +135,8 @@ public record Field(
     return value;
   }
 
-  private Malformed changedType(Shape stored, String ending) {
-    return new Malformed(
-        "%s.%s was written as %s but is now %s%s"
-            .formatted(owner, name, stored.describe(), shape.describe(), ending));
+  private String changedType(Shape stored, String ending) {
+    return "%s.%s was written as %s but is now %s%s"
+        .formatted(owner, name, stored.describe(), shape.describe(), ending);
   }
 }
