@@ -135,6 +135,10 @@ public final class Promotion {
   private CompletableFuture<Void> check(List<Integer> moving, boolean evenIfAlive) {
     return unlessReplaced(this::requireReady)
         .thenCompose(_ -> takeover("reach the standby", StandbyTakeover::rehearse))
+        .thenCompose(
+            _ ->
+                RetryPolicy.retry(
+                    envoy.loop(), "reach the standby", () -> unlessReplaced(this::requireHosts)))
         .thenCompose(_ -> unlessReplaced(it -> requireSilent(it, moving, evenIfAlive)));
   }
 
@@ -163,6 +167,23 @@ public final class Promotion {
     return takeover("have the standby take over", StandbyTakeover::run)
         .thenCompose(_ -> unlessReplaced(this::stopOldSite))
         .thenCompose(_ -> envoy.amend(this::promoted));
+  }
+
+  private CompletableFuture<Void> requireHosts(Topology topology) {
+    Topology.Region region = own(topology);
+    CompletableFuture<Result<String>> answer = new CompletableFuture<>();
+    sites.askObjection(topology, region, answer::complete);
+    return answer.thenAccept(
+        result -> {
+          if (result instanceof Result.Failed<String>(String reason, _)) {
+            throw new TransientFailure(reason);
+          }
+          if (result instanceof Result.Ok<String>(String objection) && !objection.isEmpty()) {
+            throw new RecoveryFailed(
+                "%s cannot be promoted yet. %s. Then repeat the command."
+                    .formatted(region.name(), objection));
+          }
+        });
   }
 
   private CompletableFuture<Void> requireSilent(

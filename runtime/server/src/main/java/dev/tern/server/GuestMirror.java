@@ -9,10 +9,20 @@ import dev.tern.transport.Transport;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A guest store's node before any promotion: replicas, with no hosts and no HTTP. */
-record GuestMirror(Transport transport, StoreNode store, List<StoreSettings.Node> founders)
+/**
+ * A guest store's node before any promotion: replicas, with no hosts and no HTTP.
+ *
+ * @param onSync who hears how many nanoseconds each sync of a log takes
+ */
+record GuestMirror(
+    Transport transport,
+    Endpoint loop,
+    StoreNode store,
+    AtomicReference<LongConsumer> onSync,
+    List<StoreSettings.Node> founders)
     implements AutoCloseable {
   private static final long SPARED_WITHIN_S = 5;
 
@@ -31,11 +41,20 @@ record GuestMirror(Transport transport, StoreNode store, List<StoreSettings.Node
               .store()
               .settingsOf(new StoreSettings.Node(config.name(), config.zone(), loop.address()));
       Path folder = DataFolder.storeIn(config.dataDir());
+      AtomicReference<LongConsumer> onSync = new AtomicReference<>(_ -> {});
       StoreNode store =
-          loop.submit(() -> StoreNode.start(folder, loop, loop, settings, ShardDatabase.NONE))
+          loop.submit(
+                  () ->
+                      StoreNode.start(
+                          folder,
+                          loop,
+                          loop,
+                          settings,
+                          ShardDatabase.NONE,
+                          it -> onSync.get().accept(it)))
               .join();
       started.set(store);
-      return new GuestMirror(transport, store, settings.founders());
+      return new GuestMirror(transport, loop, store, onSync, settings.founders());
     } catch (RuntimeException e) {
       transport.close();
       throw e;

@@ -14,14 +14,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * This machine's node of one guest store. It founds or joins that store, and once the region has
- * been promoted here, it starts again as a whole node of that region. One thread at a time may
+ * been promoted here, it becomes a whole node of that region. The store runs on meanwhile: if all
+ * its nodes started again at once, they would wait for any that is down. One thread at a time may
  * change it, and that thread may block.
  */
 final class GuestNode {
@@ -32,7 +32,7 @@ final class GuestNode {
 
   private final Path folder;
   private final Transport transport;
-  private final Function<NodeConfig, TernNode> startWhole;
+  private final GuestHosting hosting;
   private volatile @Nullable GuestMirror mirror;
   private volatile @Nullable TernNode whole;
   private volatile String failure = "";
@@ -40,10 +40,10 @@ final class GuestNode {
   /** The store that the neighbours have shown to this blank disk. */
   private @Nullable StoreIdentity offered;
 
-  GuestNode(Path folder, Transport transport, Function<NodeConfig, TernNode> startWhole) {
+  GuestNode(Path folder, Transport transport, GuestHosting hosting) {
     this.folder = folder;
     this.transport = transport;
-    this.startWhole = startWhole;
+    this.hosting = hosting;
   }
 
   static boolean hasServed(Path folder) {
@@ -57,12 +57,13 @@ final class GuestNode {
    */
   void advance(GuestSettings settings, boolean promoted, List<Node> founders) {
     try {
+      if (mirror instanceof GuestMirror running) {
+        advance(running, settings, promoted, founders);
+      } else if (whole == null) {
+        start(settings, promoted, founders);
+      }
       if (whole instanceof TernNode node) {
         keepUp(node, settings);
-      } else if (mirror instanceof GuestMirror running) {
-        advance(running, settings, promoted, founders);
-      } else {
-        start(settings, promoted, founders);
       }
       if (store() instanceof StoreNode store) {
         store.identity().nameSeeds(settings.storeSeeds());
@@ -88,15 +89,23 @@ final class GuestNode {
     }
     NodeConfig config =
         known == null ? settings.founding(folder, founders) : settings.memberOf(known, folder);
-    if (own == null || !promoted) {
-      mirror = GuestMirror.start(config, transport);
-      return;
+    GuestMirror started = GuestMirror.start(config, transport);
+    mirror = started;
+    if (own != null && promoted) {
+      becomeWhole(started, config);
     }
+  }
+
+  private void becomeWhole(GuestMirror running, NodeConfig config) throws IOException {
     if (!hasServed(folder)) {
       Files.createFile(folder.resolve(PROMOTED));
       DurableFolders.sync(folder);
     }
-    whole = startWhole.apply(config);
+    try {
+      whole = hosting.start().apply(config, running);
+    } finally {
+      mirror = null;
+    }
   }
 
   private void advance(
@@ -115,7 +124,9 @@ final class GuestNode {
         LOG.warn("Moving {} to {}: {}", folder, aside, identity.mismatch().resultNow());
         Files.move(folder, aside);
       }
-    } else if (blank ? offered == null && !running.founders().equals(founders) : promoted) {
+    } else if (promoted && identity.store() instanceof StoreIdentity own) {
+      becomeWhole(running, settings.memberOf(own, folder));
+    } else if (blank && offered == null && !running.founders().equals(founders)) {
       close(false);
       start(settings, promoted, founders);
     } else if (blank && !promoted) {
@@ -127,9 +138,7 @@ final class GuestNode {
     if (node.refusal().isDone()) {
       throw new BadConfig(node.refusal().resultNow());
     }
-    if (node.config().network().httpPort() != settings.httpPort()) {
-      close(false);
-    }
+    node.serveHttpOn(settings.httpPort());
   }
 
   /** Null while it is not running. Any thread may ask. */

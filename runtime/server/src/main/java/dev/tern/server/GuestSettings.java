@@ -2,6 +2,7 @@ package dev.tern.server;
 
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
+import dev.tern.server.config.HostConfig;
 import dev.tern.server.config.NetworkConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.StoreConfig;
@@ -18,8 +19,10 @@ import java.util.stream.Stream;
 /**
  * The configuration of a guest's node, made from that of the node which holds it. The two share a
  * process and a port, and their addresses differ only in the region.
+ *
+ * @param fitToHost whether this process could run the actors. If not, it still keeps the replicas.
  */
-record GuestSettings(GuestId id, Topology.Region region, NodeConfig holder) {
+record GuestSettings(GuestId id, Topology.Region region, NodeConfig holder, boolean fitToHost) {
   private static final long LEAST_STORE_BYTES = 32 << 20;
   private static final long LEAST_HOST_BYTES = 16 << 20;
 
@@ -32,6 +35,11 @@ record GuestSettings(GuestId id, Topology.Region region, NodeConfig holder) {
     return IntStream.range(0, sorted.size())
         .mapToObj(i -> new Node(id.founderName(i + 1), "zone-" + (i + 1), beside(sorted.get(i))))
         .toList();
+  }
+
+  static HostConfig hostsBeside(NodeConfig holder) {
+    HostConfig own = holder.host();
+    return own.withMemoryBytes(Math.max(LEAST_HOST_BYTES, own.memoryBytes() / HOST_MEMORY_PARTS));
   }
 
   int httpPort() {
@@ -59,7 +67,9 @@ record GuestSettings(GuestId id, Topology.Region region, NodeConfig holder) {
         NodeConfig.guestName(region.name(), holder.name()),
         region.name(),
         holder.zone(),
-        Set.of(NodeConfig.Role.values()),
+        fitToHost || holder.is(NodeConfig.Role.HOST)
+            ? Set.of(NodeConfig.Role.values())
+            : Set.of(NodeConfig.Role.STORE),
         folder,
         0,
         network.beside(
@@ -68,10 +78,7 @@ record GuestSettings(GuestId id, Topology.Region region, NodeConfig holder) {
                 .map(it -> beside(it).withEndpoint(0))
                 .distinct()
                 .toList()),
-        holder
-            .host()
-            .withMemoryBytes(
-                Math.max(LEAST_HOST_BYTES, holder.host().memoryBytes() / HOST_MEMORY_PARTS)),
+        hostsBeside(holder),
         store.ofGuest(
             founders, seeds, groups, Math.max(LEAST_STORE_BYTES, store.memoryBytes() / 2)),
         holder.sight(),

@@ -31,7 +31,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,7 +48,7 @@ final class GuestStores implements GuestDesk, AutoCloseable {
   private final Path root;
   private final Transport transport;
   private final @Nullable StoreNode holder;
-  private final Function<NodeConfig, TernNode> startWhole;
+  private final GuestHosting hosting;
   private final Map<GuestId, GuestNode> guests = new ConcurrentHashMap<>();
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
@@ -60,19 +59,18 @@ final class GuestStores implements GuestDesk, AutoCloseable {
   private volatile Topology topology = Topology.EMPTY;
   private volatile int region;
   private volatile List<String> kept = List.of();
+  private volatile String unfit = "";
+  private long judgedVersion;
   private long sweptVersion;
 
   /** With no {@code holder}, the node keeps no guests, and only says whom to ask instead. */
   GuestStores(
-      NodeConfig config,
-      Transport transport,
-      @Nullable StoreNode holder,
-      Function<NodeConfig, TernNode> startWhole) {
+      NodeConfig config, Transport transport, @Nullable StoreNode holder, GuestHosting hosting) {
     this.config = config;
     this.root = DataFolder.guestsIn(config.dataDir());
     this.transport = transport;
     this.holder = holder;
-    this.startWhole = startWhole;
+    this.hosting = hosting;
   }
 
   void follow(Topology latest, int own) {
@@ -107,9 +105,18 @@ final class GuestStores implements GuestDesk, AutoCloseable {
     }
   }
 
-  /** What keeps the guests from bearing the loss of another node. */
+  @Override
+  public String objectionToHosting() {
+    String why = unfit;
+    return why.isEmpty() ? "" : config.name() + " cannot host a promoted region: " + why;
+  }
+
+  /** What keeps the guests from being promoted, or from bearing the loss of another node. */
   List<String> warnings() {
     List<String> warnings = new ArrayList<>();
+    if (!guests.isEmpty() && !unfit.isEmpty()) {
+      warnings.add(objectionToHosting());
+    }
     guests.forEach(
         (id, node) -> {
           if (!node.failure().isEmpty()) {
@@ -195,6 +202,10 @@ final class GuestStores implements GuestDesk, AutoCloseable {
   private void round(StoreNode store) {
     try {
       Topology now = topology;
+      if (now.version() != judgedVersion) {
+        unfit = hosting.objection(GuestSettings.hostsBeside(config), now.schemas());
+        judgedVersion = now.version();
+      }
       Map<GuestId, Topology.Region> wanted = wanted(now);
       for (GuestId id : List.copyOf(guests.keySet())) {
         if (!wanted.containsKey(id)) {
@@ -205,10 +216,10 @@ final class GuestStores implements GuestDesk, AutoCloseable {
           wanted.isEmpty() ? List.of() : store.firstGroup().orTimeout(10, TimeUnit.SECONDS).join();
       wanted.forEach(
           (id, of) -> {
-            GuestSettings settings = new GuestSettings(id, of, config);
+            GuestSettings settings = new GuestSettings(id, of, config, unfit.isEmpty());
             guests
                 .computeIfAbsent(
-                    id, _ -> new GuestNode(root.resolve(id.name()), transport, startWhole))
+                    id, _ -> new GuestNode(root.resolve(id.name()), transport, hosting))
                 .advance(
                     settings,
                     id.siteTerm() == of.standby().siteTerm(),

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,7 @@ record NodeComponents(
 
   private static final long CATCH_UP_POLL_MS = 200;
 
+  /** With a {@code guest}, the store runs already. */
   static NodeComponents start(
       NodeConfig config,
       Transport transport,
@@ -66,25 +68,24 @@ record NodeComponents(
       Path storeFolder,
       StoreKind backing,
       NodeBuild build,
-      StallMonitor stalls) {
-    Endpoint loop = transport.endpoint(StoreSettings.ENDPOINT);
+      StallMonitor stalls,
+      @Nullable GuestMirror guest) {
+    Endpoint loop = guest != null ? guest.loop() : transport.endpoint(StoreSettings.ENDPOINT);
     StoreSettings settings =
         config
             .store()
             .settingsOf(new StoreSettings.Node(config.name(), config.zone(), loop.address()));
-    StoreNode store =
-        config.is(Role.STORE)
-            ? await(
-                loop.submit(
-                    () ->
-                        StoreNode.start(
-                            storeFolder,
-                            loop,
-                            loop,
-                            settings,
-                            backing.forFounding(),
-                            stalls::synced)))
-            : null;
+    Supplier<StoreNode> open =
+        () ->
+            StoreNode.start(
+                storeFolder, loop, loop, settings, backing.forFounding(), stalls::synced);
+    StoreNode store;
+    if (guest != null) {
+      guest.onSync().set(stalls::synced);
+      store = guest.store();
+    } else {
+      store = config.is(Role.STORE) ? await(loop.submit(open::get)) : null;
+    }
     IdentityAgent identity =
         store != null
             ? store.identity()

@@ -10,19 +10,14 @@ import dev.tern.store.raft.standby.StandbyAgent;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 
 /** A node's part in the standbys: it ships its own region's logs, and holds those of others. */
 record NodeStandby(StandbyAgent agent, GuestStores guests) implements AutoCloseable {
-  /** {@code startWhole} starts the node of a region that has been promoted here. */
   static NodeStandby start(
-      NodeConfig config,
-      Transport transport,
-      NodeComponents parts,
-      Function<NodeConfig, TernNode> startWhole) {
+      NodeConfig config, Transport transport, NodeComponents parts, GuestHosting hosting) {
     int siteTerm = StoreSettings.siteTermOf(config.store().founders());
     GuestStores guests =
-        new GuestStores(config, transport, siteTerm == 0 ? parts.store() : null, startWhole);
+        new GuestStores(config, transport, siteTerm == 0 ? parts.store() : null, hosting);
     Endpoint loop = transport.endpoint(StandbyAgent.ENDPOINT);
     StandbyAgent agent = new StandbyAgent(loop, loop, guests);
     if (parts.store() instanceof StoreNode store) {

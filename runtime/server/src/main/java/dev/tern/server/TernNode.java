@@ -43,6 +43,7 @@ public final class TernNode implements AutoCloseable {
   private final NodeOperations operations;
   private final NodeComponents parts;
   private final NodeStandby standby;
+  private final HttpServer http;
   private final StuckRuns stuckRuns;
   private final IdentityAgent identity;
   private final CompletableFuture<String> refusal;
@@ -65,9 +66,10 @@ public final class TernNode implements AutoCloseable {
     return new TernNode(config, GuardedType.guard(catalog, config.host().runLimitMs()), null);
   }
 
-  /** With a {@code holder}, it is a promoted region's node, and shares that transport's port. */
-  private TernNode(NodeConfig config, Catalog catalog, @Nullable Transport holder) {
+  /** With a {@code guest}, it is a promoted region's node. It takes that over, even if it fails. */
+  private TernNode(NodeConfig config, Catalog catalog, @Nullable GuestMirror guest) {
     this.config = config;
+    GuestMirror untaken = guest;
     try {
       if (config.is(NodeConfig.Role.HOST)) {
         config.host().requireFit(Runtime.getRuntime().maxMemory());
@@ -81,21 +83,22 @@ public final class TernNode implements AutoCloseable {
       }
       StoreKind backing = new StoreKind(config, folder.marks());
       stops.push(backing::close);
-      Transport transport =
-          holder == null
-              ? listen(config, access, backing)
-              : holder.guest(config.region(), backing::ids);
-      stops.push(transport::close);
+      Transport transport = guest == null ? listen(config, access, backing) : guest.transport();
+      stops.push(guest == null ? transport::close : guest::close);
+      untaken = null;
       LastBuildFile build = new LastBuildFile(folder, BuildDigest.of(config.host().apps()));
       StallMonitor stalls = StallMonitor.logging(config.sight().logEveryStall());
       stops.push(stalls::close);
       stuckRuns = new StuckRuns(folder.stuckRuns(), build.digest());
       List<RunningMethod> lastStuck = stuckRuns.takeNote();
       parts =
-          NodeComponents.start(config, transport, catalog, folder.store(), backing, build, stalls);
+          NodeComponents.start(
+              config, transport, catalog, folder.store(), backing, build, stalls, guest);
       lastStuck.forEach(parts::condemnHere);
       if (parts.store() != null) {
-        stops.push(() -> await("close the replicas", parts.store().stop(), 15));
+        if (guest == null) {
+          stops.push(() -> await("close the replicas", parts.store().stop(), 15));
+        }
         stops.push(
             () ->
                 await(
@@ -112,11 +115,21 @@ public final class TernNode implements AutoCloseable {
       stops.push(reporter::close);
       identity = parts.identity();
       standby =
-          NodeStandby.start(config, transport, parts, it -> new TernNode(it, catalog, transport));
+          NodeStandby.start(
+              config,
+              transport,
+              parts,
+              new GuestHosting(
+                  catalog.schema(),
+                  build.digest(),
+                  (its, store) -> new TernNode(its, catalog, store)));
       stops.addLast(standby::close);
       stops.push(standby.guests()::close);
       operations = new NodeOperations(config, parts, standby, catalog, reporter, transport);
-      HttpServer http = new HttpServer(config, transport, parts.httpLoops(), access, operations);
+      http = new HttpServer(config, transport, parts.httpLoops(), access, operations);
+      if (guest == null) {
+        http.listenOn(config.network().httpPort());
+      }
       stops.push(() -> await("finish the HTTP requests", http.finish(), 3));
       stops.push(
           () ->
@@ -129,6 +142,9 @@ public final class TernNode implements AutoCloseable {
               .mismatch()
               .applyToEitherAsync(build.refusal(), this::stopFor, Thread.ofPlatform()::start);
     } catch (RuntimeException e) {
+      if (untaken != null) {
+        untaken.close();
+      }
       stopAll();
       throw e instanceof UncheckedIOException
           ? new BadConfig(String.valueOf(e.getMessage()), e)
@@ -245,6 +261,11 @@ public final class TernNode implements AutoCloseable {
   void reconfigure(NodeConfig latest) {
     nameStoreSeeds(latest.store().seeds());
     standby.guests().reconfigure(latest);
+  }
+
+  /** A promoted region's node serves the other regions even while this fails. */
+  void serveHttpOn(int port) {
+    http.listenOn(port);
   }
 
   NodeComponents parts() {

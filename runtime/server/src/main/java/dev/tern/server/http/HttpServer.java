@@ -13,6 +13,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -62,10 +63,12 @@ Connection: close\r
   private final HttpMemoryBudget budget = new HttpMemoryBudget();
   private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
   private final Transport transport;
-  private final Channel port;
+  private final InetAddress bind;
+  private @Nullable Channel port;
+  private int portNumber;
   private int nextLoop;
 
-  /** Starts to listen. */
+  /** It takes no connection before {@link #listenOn}. */
   public HttpServer(
       NodeConfig config,
       Transport transport,
@@ -118,8 +121,19 @@ Connection: close\r
             .toList();
     this.queues = IntStream.range(0, gateways.size()).mapToObj(this::queueOf).toList();
     HttpWarmup.run(access.policy().catalog());
-    var bind = new InetSocketAddress(config.network().bind(), config.network().httpPort());
-    this.port = transport.accept(bind, this::deal);
+    this.bind = config.network().bind();
+  }
+
+  /** Opens a port, in place of any other. The connections that it has stay. */
+  public synchronized void listenOn(int number) {
+    Channel last = port;
+    if (last == null || portNumber != number) {
+      port = transport.accept(new InetSocketAddress(bind, number), this::deal);
+      portNumber = number;
+      if (last != null) {
+        last.close().awaitUninterruptibly();
+      }
+    }
   }
 
   /**
@@ -134,8 +148,10 @@ Connection: close\r
   }
 
   /** Takes no more connections. Completes once every open request has been answered. */
-  public CompletableFuture<Void> finish() {
-    port.close().awaitUninterruptibly();
+  public synchronized CompletableFuture<Void> finish() {
+    if (port != null) {
+      port.close().awaitUninterruptibly();
+    }
     return CompletableFuture.allOf(
             queues.stream().map(AcceptQueue::drain).toArray(CompletableFuture<?>[]::new))
         .thenCompose(_ -> finishConnections());

@@ -99,6 +99,7 @@ final class ScriptedNode implements Routes, OperatorApi, AutoCloseable {
                     List.of(SingleLogType.INSTANCE, MultiLogType.INSTANCE, EchoType.INSTANCE))),
             this,
             files);
+    server.listenOn(port);
   }
 
   private void host(Peer from, CallMessage message) {

@@ -2,6 +2,7 @@ package dev.tern.cli.recovery;
 
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
+import dev.tern.core.port.Result;
 import dev.tern.core.standby.StandbyLink;
 import dev.tern.local.LocalPromotions;
 import dev.tern.recovery.StandbySites;
@@ -9,6 +10,7 @@ import dev.tern.store.raft.standby.HolderClient;
 import dev.tern.transport.Endpoint;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,13 @@ final class GuestSites implements StandbySites {
       local.prepare(region.name(), standbyOf(topology, region).name());
     }
     return holders.link(() -> topology, region.id());
+  }
+
+  /** One node that can is enough, since the others go on as store nodes. */
+  @Override
+  public void askObjection(
+      Topology topology, Topology.Region region, Consumer<Result<String>> done) {
+    holders.link(() -> topology, region.id()).askObjection(0, done);
   }
 
   /** The standby's seeds are its hosts, which need not be its store nodes. */

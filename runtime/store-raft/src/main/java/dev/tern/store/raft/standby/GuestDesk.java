@@ -15,4 +15,7 @@ public interface GuestDesk {
 
   /** Has a group of a guest store log an entry, if this node leads it. */
   void log(GuestId guest, int group, long id, byte[] entry, Answer answer);
+
+  /** Why this node could not run the actors of a region that is promoted here, or nothing. */
+  String objectionToHosting();
 }

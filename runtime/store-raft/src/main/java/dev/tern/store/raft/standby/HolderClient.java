@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /**
@@ -90,21 +91,34 @@ public final class HolderClient {
       int group,
       Consumer<Output> entry,
       Consumer<Result<Input>> done) {
-    Route route = routes.computeIfAbsent(new Target(guest, holder.id(), group), _ -> new Route());
-    if (route.nodes.isEmpty()) {
-      holder.seeds().forEach(seed -> route.nodes.add(seed.withEndpoint(StandbyAgent.ENDPOINT)));
-    }
-    long id = nextId++;
+    Route route = routeTo(guest, holder, group);
     Consumer<Output> counted =
         out -> {
           int before = out.size();
           entry.accept(out);
           route.unansweredBytes = Math.max(route.unansweredBytes, out.size() - before);
         };
-    if (route.nodes.isEmpty()
-        || !network
-            .peer(route.nodes.getFirst())
-            .send(new HolderMessage.ToLog(id, guest, group, counted))) {
+    send(route, id -> new HolderMessage.ToLog(id, guest, group, counted), done);
+  }
+
+  /** Asks the node that last took an entry for a group. */
+  void askObjection(
+      GuestId guest, Topology.Region holder, int group, Consumer<Result<Input>> done) {
+    send(routeTo(guest, holder, group), HolderMessage.AskObjection::new, done);
+  }
+
+  private Route routeTo(GuestId guest, Topology.Region holder, int group) {
+    Route route = routes.computeIfAbsent(new Target(guest, holder.id(), group), _ -> new Route());
+    if (route.nodes.isEmpty()) {
+      holder.seeds().forEach(seed -> route.nodes.add(seed.withEndpoint(StandbyAgent.ENDPOINT)));
+    }
+    return route;
+  }
+
+  private void send(
+      Route route, LongFunction<HolderMessage> request, Consumer<Result<Input>> done) {
+    long id = nextId++;
+    if (route.nodes.isEmpty() || !network.peer(route.nodes.getFirst()).send(request.apply(id))) {
       if (route.owed == 0) {
         giveUp(route, "");
       }

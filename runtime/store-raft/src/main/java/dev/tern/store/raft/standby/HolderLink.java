@@ -31,6 +31,26 @@ public record HolderLink(HolderClient client, Supplier<Topology> topology, int r
     send(holder, group, out -> StandbyEntries.write(request, out), StandbyReply::read, done);
   }
 
+  /** Why the leader of a group of the standby could not run the region's actors, or nothing. */
+  public void askObjection(int group, Consumer<Result<String>> done) {
+    // The first request finds the leader.
+    request(
+        plan.region(),
+        group,
+        new StandbyRequest.Ask(),
+        found -> {
+          if (found instanceof Result.Failed<StandbyReply>(String reason, boolean forGood)) {
+            done.accept(new Result.Failed<>(reason, forGood));
+            return;
+          }
+          client.askObjection(
+              GuestId.at(plan.region(), region, plan),
+              Objects.requireNonNull(topology.get().region(plan.region())),
+              group,
+              result -> done.accept(GroupClient.decode(result, Input::readString)));
+        });
+  }
+
   void fill(int holder, int group, FillStep step, Consumer<Result<FillState>> done) {
     send(holder, group, out -> StandbyEntries.write(step, out), FillState::read, done);
   }

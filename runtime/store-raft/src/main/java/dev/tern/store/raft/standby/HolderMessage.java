@@ -26,6 +26,7 @@ sealed interface HolderMessage extends Message {
               in.readVarLong(), GuestId.read(in), in.readVarInt(), in.readRaw(in.remaining()));
       case Logged.TAG -> new Logged(ReplicaReply.read(in), in.readList(Address::read));
       case KeepLog.TAG -> new KeepLog(in.readVarInt(), in.readVarLong());
+      case AskObjection.TAG -> new AskObjection(in.readVarLong());
       default -> throw new Malformed("no standby message is numbered " + tag);
     };
   }
@@ -45,6 +46,16 @@ sealed interface HolderMessage extends Message {
     @Override
     public void write(Output out) {
       new ToLog(id, guest, group, to -> to.writeRaw(entry)).write(out);
+    }
+  }
+
+  /** Asks for {@link GuestDesk#objectionToHosting}. */
+  record AskObjection(long id) implements HolderMessage {
+    static final int TAG = 3;
+
+    @Override
+    public void write(Output out) {
+      out.writeByte(TAG).writeVarLong(id);
     }
   }
 

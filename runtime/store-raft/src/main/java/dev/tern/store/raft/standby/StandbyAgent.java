@@ -1,6 +1,7 @@
 package dev.tern.store.raft.standby;
 
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
@@ -10,6 +11,7 @@ import dev.tern.core.port.Protocol;
 import dev.tern.core.standby.Shipper;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.ShippingProgress;
+import dev.tern.store.raft.wire.ReplicaReply;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -197,6 +199,11 @@ public final class StandbyAgent implements AutoCloseable {
               it.entry(),
               (reply, others) ->
                   loop.execute(() -> from.send(new HolderMessage.Logged(reply, others))));
+      case HolderMessage.AskObjection it -> {
+        byte[] objection = new Output().writeString(desk.objectionToHosting()).toBytes();
+        ReplicaReply reply = new ReplicaReply(it.id(), ReplicaReply.Verdict.DONE, objection);
+        from.send(new HolderMessage.Logged(reply, List.of()));
+      }
       case HolderMessage.Logged it -> holders.receive(it);
       case HolderMessage.KeepLog it -> keepFrom.put(it.group(), it.fromIndex());
       case HolderMessage.ToLog _ -> {} // It is read as Arrived.
