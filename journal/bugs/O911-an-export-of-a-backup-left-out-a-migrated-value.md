@@ -10,4 +10,4 @@
 
 **Fix** `SchemaHistory.readBy` follows the backup's record to the jar's type, as a deploy would. A jar whose type would lose a stored field is refused. The jar need not have the other types.
 
-**Test** `AddedFieldsTest.aBuildThatWasNeverDeployedReadsABackupWholeOrNotAtAll`.
+**Test** `AddedFieldsTest.aBuildThatWasNeverDeployedReadsABackupWholeOrNotAtAll`, and `StateJsonTest.aBackupIsShownWithWhatALaterJarMigrates`.

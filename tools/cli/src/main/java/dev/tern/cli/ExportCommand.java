@@ -7,7 +7,6 @@ import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
 import dev.tern.core.data.ScanRange;
-import dev.tern.core.schema.SchemaHistory;
 import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.BackupManifest;
@@ -134,9 +133,8 @@ final class ExportCommand implements Callable<Integer> {
   }
 
   private StateJson jsonOf(ActorType<?> type, BackupManifest manifest) {
-    SchemaHistory recorded = manifest.topology().schemas();
     try {
-      return new StateJson(type, noState ? recorded : recorded.readBy(type), !noState);
+      return StateJson.ofBackup(type, manifest.topology().schemas(), !noState);
     } catch (IllegalArgumentException e) {
       throw new LocalClusterException(
           e.getMessage() + " With --app, name the jar that ran when the backup was taken.", e);

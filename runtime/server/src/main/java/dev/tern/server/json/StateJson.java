@@ -5,11 +5,16 @@ import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import dev.tern.api.Refused;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.codec.AddedValues;
+import dev.tern.api.spi.codec.KnownValues;
+import dev.tern.api.spi.codec.Shape;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,18 +34,42 @@ public final class StateJson {
   private final ActorType<?> type;
   private final @Nullable AddedValues added;
   private final boolean states;
+  private final Schema latest;
+
+  /** Whether a later build may have been recorded since. */
+  private final boolean isLive;
+
+  /** The shape of that schema's states, once one has needed it. */
+  private volatile Shape.@Nullable Struct later;
 
   /** Without {@code states}, a line has only the key and the version. */
   public StateJson(ActorType<?> type, SchemaHistory deployed, boolean states) {
+    this(type, deployed, states, true);
+  }
+
+  private StateJson(ActorType<?> type, SchemaHistory deployed, boolean states, boolean isLive) {
     this.type = type;
+    this.latest = deployed.latest();
+    this.isLive = isLive;
     this.added = deployed.addedFields().valuesFor(type);
     this.states = states;
   }
 
-  /** An actor that this build cannot read has an {@code error} in place of its state. */
+  /** Throws {@link IllegalArgumentException} if the type would lose what the backup holds. */
+  public static StateJson ofBackup(ActorType<?> type, SchemaHistory recorded, boolean states) {
+    return new StateJson(type, states ? recorded.readBy(type) : recorded, states, false);
+  }
+
+  /**
+   * An actor that this build cannot read has an {@code error} in place of its state.
+   *
+   * @throws Refused if one was saved by a build that this node has yet to hear of
+   */
   public byte[] lines(List<ActorRow> rows) {
     try {
       return write(rows, null);
+    } catch (Refused e) {
+      throw e;
     } catch (RuntimeException | StackOverflowError e) {
       if (rows.size() == 1) {
         return write(rows, "this build cannot read the state: " + e);
@@ -64,7 +93,7 @@ public final class StateJson {
           json.writeBooleanField("deleted", true);
         } else if (states) {
           json.writeFieldName("state");
-          new ToJson(asLoaded(row.state()), json).copy(type.state(), 0);
+          writeState(row, json);
         }
         json.writeEndObject();
         json.writeRaw('\n');
@@ -73,6 +102,29 @@ public final class StateJson {
       throw new UncheckedIOException(e);
     }
     return out.toByteArray();
+  }
+
+  /** What a later build has saved is shown by the cluster's record of it, and is not loaded. */
+  private void writeState(ActorRow row, JsonGenerator json) throws IOException {
+    if (!isLive || KnownValues.cover(type.state(), row.state())) {
+      new ToJson(asLoaded(row.state()), json).copy(type.state(), 0);
+    } else if (KnownValues.cover(laterShape(), row.state())) {
+      new ToJson(new Input(row.state()), json).copy(laterShape(), 0);
+    } else {
+      throw new Refused(
+          Answer.Cause.STORE_UNAVAILABLE,
+          "%s '%s' holds a value of a build that this node has not heard of; try again, or deploy that build"
+              .formatted(type.name(), row.actor().key()));
+    }
+  }
+
+  private Shape.Struct laterShape() {
+    Shape.Struct shape = later;
+    if (shape == null) {
+      shape = LaterShapes.of(latest.stateOf(type.storedName()).orElse(type.state()), type.state());
+      later = shape;
+    }
+    return shape;
   }
 
   /** A state that an older build saved lacks the fields that have been added since. */

@@ -10,6 +10,7 @@ import dev.tern.api.spi.codec.ArrayCodecs;
 import dev.tern.api.spi.codec.Codec;
 import dev.tern.api.spi.codec.Codecs;
 import dev.tern.api.spi.codec.Field;
+import dev.tern.api.spi.codec.Migrations;
 import dev.tern.api.spi.codec.ScalarCodecs;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Shape.Primitive;
@@ -176,7 +177,7 @@ record ToJson(Input in, JsonGenerator json) {
     for (int left = Sizes.read(in); left > 0; left--) {
       int tag = in.readInt();
       Field field = find(fields, tag);
-      if (field == null) {
+      if (field == null || (field.isMigrated() && Migrations.isMark(tag))) {
         // The actor's host runs a newer version of the application than this node.
         Field.skip(tag, in);
       } else {
