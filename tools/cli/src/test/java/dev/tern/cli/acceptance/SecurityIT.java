@@ -74,6 +74,7 @@ class SecurityIT {
 
   private final TestCluster cluster = new TestCluster(SecurityIT.class);
   private final List<String> tokensUsed = new ArrayList<>();
+  private final List<HttpClient> httpClients = new ArrayList<>();
   private Credentials credentials;
   private LocalNode node;
   private HttpClient http;
@@ -85,17 +86,23 @@ class SecurityIT {
             + ClusterSpec.freeBasePort());
     credentials = requireNonNull(cluster.local().credentials());
     node = cluster.local().nodes().getFirst();
-    http =
+    http = newHttpClient();
+  }
+
+  private HttpClient newHttpClient() {
+    HttpClient client =
         HttpClient.newBuilder()
             .sslContext(credentials.trust())
             .proxy(HttpClient.Builder.NO_PROXY)
             .build();
+    httpClients.add(client);
+    return client;
   }
 
   @AfterAll
   void stop() throws IOException {
     try (cluster) {
-      http.shutdownNow();
+      httpClients.forEach(HttpClient::shutdownNow);
     }
   }
 
@@ -189,7 +196,7 @@ class SecurityIT {
             credentials.token(Identity.of("ana"), Duration.ofSeconds(-1)),
             forger.token(Identity.of("ana"), "tern", HOUR),
             spliced)) {
-      assertThat(post(GOLD, bad, "[]").statusCode()).isEqualTo(401);
+      assertThat(statusOnNewConnection(bad)).isEqualTo(401);
       assertThatThrownBy(() -> connect(bad)).hasMessageContainingAll("refused", "token");
       assertThat(new Talk().say("'op':'hello','token':'" + bad + "'")).contains("invalid");
     }
@@ -212,7 +219,7 @@ class SecurityIT {
             "'exp':" + soonS + ",'nbf':1e300",
             "'exp':" + soonS + ",'iat':-1e300")) {
       String bad = signed(times);
-      assertThat(post(GOLD, bad, "[]").statusCode()).as(times).isEqualTo(401);
+      assertThat(statusOnNewConnection(bad)).as(times).isEqualTo(401);
       assertThatThrownBy(() -> connect(bad)).hasMessageContainingAll("refused", "seconds since");
       assertThat(new Talk().say("'op':'hello','token':'" + bad + "'")).contains("invalid");
     }
@@ -525,6 +532,16 @@ class SecurityIT {
     return send(to(node, path, token).POST(HttpRequest.BodyPublishers.ofString(body)));
   }
 
+  /** A connection's first bad token is always answered, and later ones only within a rate. */
+  private int statusOnNewConnection(String token) throws Exception {
+    HttpRequest request =
+        to(node, GOLD, token)
+            .POST(HttpRequest.BodyPublishers.ofString("[]"))
+            .timeout(Duration.ofSeconds(30))
+            .build();
+    return newHttpClient().send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+  }
+
   private static HttpRequest.Builder to(LocalNode node, String path, String token) {
     HttpRequest.Builder request = HttpRequest.newBuilder(node.http().resolve(path));
     return token.isEmpty() ? request : request.header("Authorization", "Bearer " + token);
@@ -539,7 +556,8 @@ class SecurityIT {
   private final class Talk implements WebSocket.Listener {
     private final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
     private final WebSocket socket =
-        http.newWebSocketBuilder()
+        newHttpClient()
+            .newWebSocketBuilder()
             .buildAsync(URI.create("wss://127.0.0.1:" + node.httpPort() + "/v1/socket"), this)
             .join();
 
