@@ -30,6 +30,9 @@ final class ClientVerdicts {
 
   private static final long NONE = Long.MAX_VALUE;
 
+  private static final int HAS_DECIDED = 1;
+  private static final int HAS_OPENING_TIME = 2;
+
   /** The numbers among which one kind of page may lie in the archive. */
   static final class Extent {
     final boolean confirmations;
@@ -77,6 +80,9 @@ final class ClientVerdicts {
   /** The first numbers of the runs and ranges that stay in the header, once there are such. */
   private @Nullable LongSortedSet pinned;
 
+  /** The {@link InheritedReceipts#judgingTimeS} of its opening, or 0 before disk format 7. */
+  private long openedAtS;
+
   private long expiresAtS;
   private long floor;
   private long bornMs;
@@ -92,6 +98,10 @@ final class ClientVerdicts {
 
   ClientVerdicts(long client) {
     this.client = client;
+  }
+
+  void noteOpening(long judgingTimeS) {
+    openedAtS = Math.max(0, judgingTimeS);
   }
 
   long floor() {
@@ -136,10 +146,13 @@ final class ClientVerdicts {
   /**
    * Whether an update of this number would have left a trace here, had it been journaled. An
    * account is closed all at once and never while it has an update queued, so that is so from the
-   * first update that it knows of.
+   * first update that it knows of. But numbers may come in any order, so an update that was already
+   * old at the opening may have been an earlier account's.
    */
-  boolean vouchesFor(long number, long lowestQueued) {
-    return number >= Math.min(decidedFrom, lowestQueued) && number >= forgottenBelow;
+  boolean vouchesFor(long number, long issuedAtS, long lowestQueued) {
+    return number >= Math.min(decidedFrom, lowestQueued)
+        && number >= forgottenBelow
+        && InheritedReceipts.recent(issuedAtS, openedAtS);
   }
 
   boolean hasArchived() {
@@ -255,7 +268,9 @@ final class ClientVerdicts {
     ClientVerdicts account = new ClientVerdicts(in.readLong());
     account.expiresAtS = in.readVarLong();
     account.floor = in.readVarLong();
-    account.decidedFrom = in.readBoolean() ? in.readVarLong() : NONE;
+    int parts = in.readByte();
+    account.openedAtS = (parts & HAS_OPENING_TIME) != 0 ? in.readVarLong() : 0;
+    account.decidedFrom = (parts & HAS_DECIDED) != 0 ? in.readVarLong() : NONE;
     account.forgottenBelow = in.readVarLong();
     account.termFloor = in.readVarLong();
     account.termBeganS = in.readVarLong();
@@ -274,7 +289,8 @@ final class ClientVerdicts {
 
   void write(Output out) {
     out.writeLong(client).writeVarLong(expiresAtS).writeVarLong(floor);
-    out.writeBoolean(decidedFrom != NONE);
+    out.writeByte(HAS_OPENING_TIME | (decidedFrom == NONE ? 0 : HAS_DECIDED))
+        .writeVarLong(openedAtS);
     if (decidedFrom != NONE) {
       out.writeVarLong(decidedFrom);
     }

@@ -97,7 +97,9 @@ public final class InheritedReceipts {
       return verdict;
     }
     boolean wouldBeKept = recent && number >= account.forgottenBelow();
-    return wouldBeKept || account.vouchesFor(number, lowestQueued) ? null : FORGOTTEN;
+    return wouldBeKept || account.vouchesFor(number, receipt.issuedAtS(), lowestQueued)
+        ? null
+        : FORGOTTEN;
   }
 
   /**

@@ -61,7 +61,7 @@ public record StoppedCopy(
           if (run.first().named()) {
             memories.add(outcome(run, method));
           } else {
-            saved.accounts().touch(run.first().client(), 0).add(run);
+            saved.accounts().touch(run.first().client(), 0, () -> Long.MAX_VALUE).add(run);
           }
         };
     verdicts.stream()

@@ -18,6 +18,7 @@ import dev.tern.core.shard.StoreKeys;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the verdicts on a region's numbered updates of one actor, and finds them again. */
@@ -58,6 +59,7 @@ final class VerdictStore {
   private final VerdictArchiveSweep sweep;
   private final RecentClients recent;
   private final CopyPages.PagesOfTable pages;
+  private final LongSupplier judgingTimeS;
   private VerdictTable accounts = new VerdictTable(1);
 
   /** Whether any account had pages in the archive at the last save. */
@@ -83,6 +85,7 @@ final class VerdictStore {
     this.sweep = sweep;
     this.recent = recent;
     this.pages = pages;
+    this.judgingTimeS = () -> InheritedReceipts.judgingTimeS(shard);
   }
 
   void restore(VerdictTable stored) {
@@ -97,7 +100,7 @@ final class VerdictStore {
     journaled.forEach(
         (update, _) -> {
           if (!update.id().named()) {
-            accounts.touch(update.id().client(), nowS).noteDate(update.bornMs());
+            accounts.touch(update.id().client(), nowS, judgingTimeS).noteDate(update.bornMs());
           }
         });
   }
@@ -146,7 +149,7 @@ final class VerdictStore {
 
   /** Notes a client's floor, and the connection that its verdicts go to. */
   ClientVerdicts hear(long client, long floor, Peer from, long nowS) {
-    ClientVerdicts account = accounts.touch(client, nowS);
+    ClientVerdicts account = accounts.touch(client, nowS, judgingTimeS);
     recent.add(id, client, nowS);
     account.raiseFloor(floor);
     account.peer = from;
@@ -199,7 +202,7 @@ final class VerdictStore {
   /** Records a run and queues it for its client. The copy must be saved afterwards. */
   void decide(VerdictRun run) {
     long nowS = shard.clockS();
-    ClientVerdicts account = accounts.touch(run.first().client(), nowS);
+    ClientVerdicts account = accounts.touch(run.first().client(), nowS, judgingTimeS);
     recent.add(id, account.client, nowS);
     pinIfBequeathing(account);
     queued.remove(run.first(), run.count());
@@ -420,7 +423,7 @@ final class VerdictStore {
   /** Whether an update would have a record, had it been journaled. */
   private boolean wouldBeKept(Track track, ClientVerdicts account, long number) {
     return InheritedReceipts.recent(track.issuedAtS(), InheritedReceipts.judgingTimeS(shard))
-        || account.vouchesFor(number, queued.lowest(account.client));
+        || account.vouchesFor(number, track.issuedAtS(), queued.lowest(account.client));
   }
 
   private static boolean retried(Track track, long number) {

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,10 +86,11 @@ final class VerdictTable {
   }
 
   /** A client's account, opened if need be, and kept for a term from now. */
-  ClientVerdicts touch(long client, long nowS) {
+  ClientVerdicts touch(long client, long nowS, LongSupplier judgingTimeS) {
     ClientVerdicts account = find(client);
     if (account == null) {
       account = new ClientVerdicts(client);
+      account.noteOpening(judgingTimeS.getAsLong());
       byClient.put(client, account);
     }
     account.touch(nowS);

@@ -30,6 +30,7 @@ import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,24 @@ final class ManyPlayersTest {
 
     assertThat(held).isInstanceOf(Answer.InDoubt.class);
     assertThat(ticks()).isEqualTo(CROWD);
+  }
+
+  @Test
+  void aLowerNumberAfterALongSilenceDoesNotMakeAConfirmedUpdateLost() {
+    Answer first = scenario.call(scenario.inEast, tick(1, 2, 1)).getFirst();
+    String receipt = Objects.requireNonNull(((Answer.Tentative) first).receipt()).token();
+    scenario.world.runForMs(21 * 60_000);
+    scenario.settled(scenario.inEast, tick(2, 1, 1));
+    scenario.settled(scenario.inEast, tick(1, 1, 1));
+    assertThat(ticks()).isEqualTo(3);
+
+    for (int restarts = 0; restarts < 2; restarts++) {
+      List<Answer> told = new ArrayList<>();
+      newGateway().caller().inquire(receipt, told::add);
+      scenario.world.runForMs(3000);
+      assertThat(told).singleElement().isInstanceOf(Answer.Invalid.class);
+      restartEast();
+    }
   }
 
   @Test
