@@ -37,6 +37,7 @@ final class Reminders {
 
   private final Shard shard;
   private final TimerRoom room;
+  private final CalendarTimes calendar;
   private final ReminderIndex alarms;
   private final ActorId id;
   private final Map<String, Reminder> byName = new HashMap<>();
@@ -58,7 +59,8 @@ final class Reminders {
   private long earliestAddedMs = Long.MAX_VALUE;
 
   /** {@code onDue} is to the timer what its ringing is to an alarm. */
-  Reminders(EffectsContext post, ActorId id, TimerRoom room, Runnable onDue) {
+  Reminders(EffectsContext post, ActorId id, boolean hasCopies, TimerRoom room, Runnable onDue) {
+    this.calendar = new CalendarTimes(hasCopies);
     this.room = room;
     this.onDue = onDue;
     this.shard = post.shard();
@@ -81,7 +83,8 @@ final class Reminders {
       // Or the next host's clock would start from long before the term began.
       shard.meta().saveClockIfAheadS(1);
     } else {
-      add(asked.withTermEnd(Reminder.NO_TERM));
+      long nowMs = shard.site().regionClock().nowMs();
+      add(calendar.toSet(asked.withTermEnd(Reminder.NO_TERM), find(asked.name()), nowMs));
     }
     if (asked.isTick() && alarmMs != NO_ALARM) {
       // The alarm must give way to the timer, if there is room for that.
@@ -111,7 +114,7 @@ final class Reminders {
   }
 
   void add(Reminder reminder) {
-    cancel(reminder.name());
+    remove(reminder.name());
     byName.put(reminder.name(), reminder);
     byTime.add(reminder);
     if (reminder.isTick()) {
@@ -126,6 +129,13 @@ final class Reminders {
   }
 
   void cancel(String name) {
+    if (find(name) instanceof Reminder it) {
+      calendar.noteCancelled(it);
+      remove(name);
+    }
+  }
+
+  private void remove(String name) {
     Reminder reminder = byName.remove(name);
     if (reminder != null) {
       byTime.remove(reminder);
@@ -140,6 +150,7 @@ final class Reminders {
     byTime.clear();
     ticks.clear();
     repeating.clear();
+    calendar.clear();
     weightBytes = 0;
   }
 
@@ -278,11 +289,17 @@ final class Reminders {
 
   void read(Input in) {
     alarmMs = in.readVarLong();
-    in.readList(Reminder::read).forEach(this::add);
+    for (Reminder stored : in.readList(Reminder::read)) {
+      if (!calendar.restore(stored)) {
+        add(stored);
+      }
+    }
     earliestAddedMs = Long.MAX_VALUE;
   }
 
   void write(Output out) {
-    out.writeVarLong(alarmMs).writeList(byTime, Reminder::write);
+    out.writeVarLong(alarmMs).writeVarLong((long) byTime.size() + calendar.stored().size());
+    byTime.forEach(it -> it.write(out));
+    calendar.stored().forEach(it -> it.write(out));
   }
 }

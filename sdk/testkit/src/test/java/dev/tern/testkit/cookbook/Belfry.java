@@ -8,7 +8,10 @@ import dev.tern.api.Recurrence;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 
 /** Counts what its reminders do. */
@@ -37,6 +40,22 @@ class Belfry {
         "daily",
         Recurrence.daily(first.toLocalTime(), first.getZone()),
         BelfryRef.self().strikeAndCancel(""));
+  }
+
+  @Update
+  void strikeDailyAt(UpdateContext context, LocalTime time) {
+    context.repeat(
+        "daily", Recurrence.daily(time, ZoneOffset.UTC), BelfryRef.self().strikeAndCancel(""));
+  }
+
+  @Update
+  void silence(UpdateContext context) {
+    context.cancel("daily");
+  }
+
+  @Query
+  Instant time(Context context) {
+    return context.now();
   }
 
   @Update

@@ -8,11 +8,15 @@ import dev.tern.api.View;
 import dev.tern.api.Watch;
 import dev.tern.testkit.junit.SimulatedTern;
 import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ticks, reminders by the calendar, events and presence, on the cookbook's examples. */
 final class MatchesTest {
@@ -57,6 +61,43 @@ final class MatchesTest {
     tern.advance(Duration.ofSeconds(20));
 
     assertThat(race.frame().join() - moved).isGreaterThanOrEqualTo(380);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDailyReminderThatIsSetAgainAcrossACutFiresOnceThatDay(boolean cancelledFirst) {
+    LocalTime time = LocalTime.ofInstant(belfry.time().join().plusSeconds(10), ZoneOffset.UTC);
+    belfry.strikeDailyAt(time).join();
+    BelfryRef abroad = BelfryRef.of(tern.in("sydney"), "b");
+    abroad.strikeDailyAt(time).join();
+
+    tern.cutOff("sydney");
+    if (cancelledFirst) {
+      abroad.tentatively().silence().join();
+    }
+    abroad.tentatively().strikeDailyAt(time).join();
+    tern.advance(Duration.ofSeconds(15));
+    tern.heal();
+    tern.advance(Duration.ofSeconds(10));
+
+    assertThat(belfry.strokes().join()).isOne();
+  }
+
+  @Test
+  void norIsItSkippedIfItIsSetAgainJustAfterItsTime() {
+    LocalTime time = LocalTime.ofInstant(belfry.time().join().plusSeconds(5), ZoneOffset.UTC);
+    belfry.strikeDailyAt(time).join();
+    BelfryRef abroad = BelfryRef.of(tern.in("sydney"), "b");
+    abroad.strikeDailyAt(time).join();
+
+    tern.crash("virginia");
+    tern.advance(Duration.ofSeconds(10));
+    abroad.tentatively().strikeDailyAt(time).join();
+    tern.restart("virginia");
+    belfry.strikeDailyAt(time).join();
+    tern.advance(Duration.ofSeconds(10));
+
+    assertThat(belfry.strokes().join()).isOne();
   }
 
   @Test
