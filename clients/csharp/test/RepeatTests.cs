@@ -60,6 +60,47 @@ internal static class RepeatTests
         await Fails<InDoubtException>(second);
     }
 
+    public static async Task ARepeatAfterALongSleepBearsTheDateOfTheCallThatIsInDoubt()
+    {
+        foreach (string? given in new[] { null, "once" })
+        {
+            using var script = new Script();
+            Task first = script.Single.WithIdempotencyKey(given).Append("a");
+            ScriptedSocket lost = script.Asked();
+            script.TimeMs += 3_600_000;
+            lost.Break();
+            script.Asked().Answer(""" "status":"invalid" """);
+            string? key = (await Fails<InDoubtException>(first)).IdempotencyKey;
+
+            Task repeat = script.Single.WithIdempotencyKey(key).Append("a");
+            script.Asked(2).Answer(Confirmed);
+            await repeat;
+            _ = script.Single.WithIdempotencyKey(key).Append("a new call");
+
+            Same(script.Asked(3).All("keyDate").Skip(1).Select(it => (long)Math.Round(((long)it! - LongAgoMs) / 60_000.0)), new[] { 0L, 45L });
+        }
+    }
+
+    public static async Task AVerdictThatCouldNotBeAskedForIsInDoubt()
+    {
+        using var script = new Script(it => it.Token = () => throw new TimeoutException());
+        Task verdict = script.Client.Verdict("a");
+
+        script.RunFor(1000);
+
+        await Fails<InDoubtException>(verdict);
+    }
+
+    public static async Task AResultThatIsNoLongerKeptIsNotGivenAsNull()
+    {
+        using var script = new Script();
+        Task entries = script.Single.Entries();
+
+        script.Asked().Answer(""" "status":"confirmed","result":null,"resultDropped":true,"version":1 """);
+
+        await Fails<UnreadableResultException>(entries);
+    }
+
     public static void ARepeatKeepsItsKeyAndItsDateAndIsNotFresh()
     {
         using var script = new Script();

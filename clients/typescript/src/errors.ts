@@ -35,3 +35,13 @@ export class InDoubt extends TernError {
 export class Invalid extends TernError {
   override name = "Invalid";
 }
+
+/** The call is confirmed, but its result is no longer kept. Do not make it again. */
+export class ResultDropped extends TernError {
+  override name = "ResultDropped";
+
+  /** @param version of the actor, which has the update. */
+  constructor(readonly version: number) {
+    super("the call is confirmed, but its result is no longer kept; read the actor");
+  }
+}

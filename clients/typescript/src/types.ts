@@ -1,5 +1,6 @@
 /** A result that is saved, or was read from saved state. */
 export interface Confirmed<T> {
+  /** Reading it throws `ResultDropped` if it is no longer kept. */
   result: T;
   /** How many updates the actor had applied. */
   version: number;

@@ -6,6 +6,8 @@ export interface Reply {
   id: number;
   status: "confirmed" | "tentative" | "rejected" | "refused" | "in_doubt" | "invalid" | "ok";
   result?: unknown;
+  /** Whether the result is null only because it is no longer kept. */
+  resultDropped?: boolean;
   version?: number;
   staleMs?: number;
   receipt?: string;

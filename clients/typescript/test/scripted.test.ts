@@ -74,6 +74,47 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
     await assert.rejects(repeat, InDoubt);
   });
 
+  test("a repeat after a long sleep bears the date of the call that is in doubt", async (t) => {
+    const script = new Script(t);
+    script.timeMs = LONG_AGO_MS;
+    const log = script.client.actor(SingleLog, "k").withIdempotencyKey("once");
+    const first = log.append("a");
+    const lost = await script.asked();
+    script.timeMs += 3_600_000;
+    lost.emit("close");
+    (await script.asked()).answer('"status":"invalid"');
+    await assert.rejects(first, InDoubt);
+
+    const repeat = log.append("a");
+    const socket = await script.asked(2);
+    assertNear(dateOf(socket), LONG_AGO_MS);
+    socket.answer(CONFIRMED);
+    await repeat;
+
+    log.append("a new call").catch(() => {});
+    assertNear(dateOf(await script.asked(3)), script.timeMs - 15 * 60_000);
+  });
+
+  test("a verdict that could not be asked for is in doubt", async (t) => {
+    const script = new Script(t, { token: () => Promise.reject(new Error("timed out")) });
+
+    await assert.rejects(script.client.verdict("a"), InDoubt);
+  });
+
+  test("a result that is no longer kept is not given as null", async (t) => {
+    const script = new Script(t);
+    const dropped = '"status":"confirmed","result":null,"resultDropped":true,"version":7';
+    const appended = script.client.actor(SingleLog, "k").append("a");
+    (await script.asked()).answer(dropped);
+    await assert.rejects(appended, { name: "ResultDropped" });
+
+    const verdict = script.client.verdict("a");
+    (await script.asked(2)).answer(dropped);
+    const confirmed = await verdict;
+    assert.equal(confirmed.version, 7);
+    assert.throws(() => confirmed.result, { name: "ResultDropped" });
+  });
+
   test("a key that is null is no key, so the client makes one", async (t) => {
     const script = new Script(t);
     const log = script.client.actor(SingleLog, "k").withIdempotencyKey(null as never);

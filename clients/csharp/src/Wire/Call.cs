@@ -88,7 +88,11 @@ namespace Tern.Wire
             }
             else if (reply.Status is "rejected" or "invalid")
             {
-                Fail(reply.ToFailure());
+                if (reply.Status == "rejected")
+                {
+                    _key?.Settle();
+                }
+                Fail(reply.ToFailure(), answered: true);
             }
             else if (reply.Receipt != null)
             {
@@ -99,6 +103,7 @@ namespace Tern.Wire
             }
             else
             {
+                _key?.Settle();
                 End(inDoubt: false);
                 _last.SetResult(reply);
             }
@@ -111,14 +116,7 @@ namespace Tern.Wire
             _inFlight = false;
         }
 
-        /// <summary>Only a rejection says anything of the attempts that went unanswered.</summary>
-        public override void Fail(TernException failure)
-        {
-            bool mayBeApplied = _key != null && (_doubtful || _inFlight || _key.EndedInDoubtBefore);
-            bool unknown = failure is RefusedException ? mayBeApplied || Receipt != null : mayBeApplied && failure is InvalidCallException;
-            End(unknown);
-            _last.SetException(unknown ? new InDoubtException(failure.Message, _key?.Text) : failure);
-        }
+        public override void Fail(TernException failure) => Fail(failure, answered: false);
 
         /// <summary>The result is read on the thread pool, and outside the client's lock.</summary>
         public async Task<T> Outcome<T>(Func<Reply, T> read) => read(await _last.Task.ConfigureAwait(false));
@@ -143,6 +141,18 @@ namespace Tern.Wire
                 // That would claim a confirmation. The verdict tells of it, if it is still so.
             }
             return answer;
+        }
+
+        /// <summary>
+        /// Only a rejection says anything of the attempts that went unanswered. A failure is answered if a node said it of the request
+        /// itself, as of a receipt that has expired.
+        /// </summary>
+        private void Fail(TernException failure, bool answered)
+        {
+            bool mayBeApplied = _key != null ? _doubtful || _inFlight || _key.EndedInDoubtBefore : Receipt != null && !answered;
+            bool unknown = mayBeApplied && failure is RefusedException or InvalidCallException;
+            End(unknown);
+            _last.SetException(unknown ? new InDoubtException(failure.Message, _key?.Text) : failure);
         }
 
         private void End(bool inDoubt)

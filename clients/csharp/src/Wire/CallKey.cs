@@ -23,6 +23,7 @@ namespace Tern.Wire
         /// <summary>When the first attempt left that may have been applied.</summary>
         private Moment _sent;
         private long? _dateMs;
+        private long? _firstUseMs;
         private KeyStream? _stream;
         private long _number;
         private long _regionId;
@@ -36,7 +37,9 @@ namespace Tern.Wire
         /// <summary>Unless the application gave it, it is made for the first attempt.</summary>
         public string? Text { get; private set; }
 
-        public bool EndedInDoubtBefore => _given && _session.Doubted.Find(Name);
+        public bool EndedInDoubtBefore => EarlierDoubt != null;
+
+        private Doubt? EarlierDoubt => _given ? _session.Doubted.Find(Name) : null;
 
         private string Name => $"{_actor}\n{Text}";
 
@@ -49,11 +52,12 @@ namespace Tern.Wire
             long? nowMs = _session.Connection.RegionTimeMs;
             if (!doubtful && _given)
             {
-                _dateMs = nowMs is long it ? Math.Min(_dateMs ?? long.MaxValue, it - _made.AgoMs - KeyLastsMs) : null;
+                _firstUseMs = nowMs is long it ? Math.Min(_firstUseMs ?? long.MaxValue, it - _made.AgoMs) : null;
+                _dateMs = _firstUseMs is long madeMs ? Math.Min(madeMs - KeyLastsMs, EarlierDoubt?.FirstUseMs ?? long.MaxValue) : null;
             }
             else if (!doubtful)
             {
-                (_sent, _dateMs) = (new Moment(_session.Platform), nowMs);
+                (_sent, _dateMs, _firstUseMs) = (new Moment(_session.Platform), nowMs, nowMs);
                 Make(node.RegionId);
                 if (_stream != null)
                 {
@@ -63,12 +67,21 @@ namespace Tern.Wire
             return more.Member("idempotencyKey", _given ? null : Text).Member("keyDate", _dateMs);
         }
 
+        /// <summary>Says that the call's outcome is known. From here on the key may come to name a new call.</summary>
+        public void Settle()
+        {
+            if (EarlierDoubt is Doubt doubt)
+            {
+                doubt.FirstUseMs = null;
+            }
+        }
+
         public void End(bool inDoubt)
         {
             _stream?.End(_number, inDoubt);
             if (inDoubt)
             {
-                _session.Doubted.Set(Name, true);
+                _session.Doubted.Set(Name, new Doubt { FirstUseMs = EarlierDoubt?.FirstUseMs ?? _firstUseMs });
             }
         }
 
@@ -83,6 +96,13 @@ namespace Tern.Wire
                 (Text, _regionId) = (_stream.KeyOf(_number, regionId), regionId);
             }
             Text ??= Guid.NewGuid().ToString("N");
+        }
+
+        /// <summary>What is remembered of a key whose call ended in doubt.</summary>
+        internal sealed class Doubt
+        {
+            /// <summary>The region's time of the first attempt that may have been applied, until an answer settles it.</summary>
+            public long? FirstUseMs { get; set; }
         }
     }
 }

@@ -45,13 +45,16 @@ namespace Tern.Wire
         /// <summary>For a query that threw: whether its view had tentative updates.</summary>
         public bool ThrewOnTentative { get; private set; }
 
+        /// <summary>Whether the result is null only because it is no longer kept.</summary>
+        public bool ResultDropped { get; private set; }
+
         public bool IsTentative => Status == "tentative";
 
         public bool HasResult => _resultAt != 0;
 
         public T Result<T>(Codec<T> codec)
         {
-            if (codec is Codec<NoResult> || (!HasResult && default(T) == null))
+            if (codec is Codec<NoResult> || (!HasResult && !ResultDropped && default(T) == null))
             {
                 return default!;
             }
@@ -90,6 +93,7 @@ namespace Tern.Wire
                 case "receipt": Receipt = json.ReadString(); break;
                 case "objection": Objection = json.ReadString(); break;
                 case "reason": Reason = json.ReadString(); break;
+                case "resultDropped": ResultDropped = json.ReadBoolean(); break;
                 case "lost": Lost = json.ReadBoolean(); break;
                 case "tentative": ThrewOnTentative = json.ReadBoolean(); break;
                 case "mark": Mark = json.ReadString(); break;

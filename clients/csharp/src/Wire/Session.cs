@@ -39,7 +39,7 @@ namespace Tern.Wire
         public Recent<long> Versions { get; } = new();
 
         /// <summary>The keys of the calls that ended in doubt. That a repeat is refused does not settle them.</summary>
-        public Recent<bool> Doubted { get; } = new();
+        public Recent<CallKey.Doubt> Doubted { get; } = new();
 
         bool IConnectionListener.AwaitsAnswer => _open.Values.Any(it => it.AwaitsAnswer);
 

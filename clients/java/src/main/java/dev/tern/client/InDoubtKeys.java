@@ -3,9 +3,11 @@ package dev.tern.client;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.call.AnswerCodec;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import dev.tern.core.cluster.DateLeaps;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest idempotency keys whose calls ended in doubt. Such a key is sent again to learn its
@@ -17,23 +19,50 @@ final class InDoubtKeys {
 
   record Name(int type, String key, String idempotencyKey) {}
 
-  private final SequencedSet<Name> oldestFirst = new LinkedHashSet<>();
+  private static final long NO_DATE = 0;
+
+  /** The region's time of each key's first call, until an answer settles that. */
+  private final SequencedMap<Name, Long> oldestFirst = new LinkedHashMap<>();
 
   /** The listener to give a call, which is told no refusal while the call's key is in doubt. */
   Consumer<Answer> observing(Request request, Consumer<Answer> listener) {
-    if (!(request.idempotencyKey() instanceof String idempotencyKey)) {
-      return listener;
-    }
-    Name name = new Name(request.method().type().id(), request.key(), idempotencyKey);
-    return answer -> listener.accept(judge(name, answer));
+    return observing(request, NO_DATE, listener);
   }
 
-  synchronized Answer judge(Name name, Answer answer) {
+  /** The same, for a call that is made at this time of the region. */
+  Consumer<Answer> observing(Request request, long dateMs, Consumer<Answer> listener) {
+    return nameOf(request) instanceof Name name
+        ? answer -> listener.accept(judge(name, dateMs, answer))
+        : listener;
+  }
+
+  Request dated(Request request, long dateMs) {
+    return nameOf(request) instanceof Name name && request.bornMs() == NO_DATE
+        ? request.withBornMs(dateOf(name, dateMs))
+        : request;
+  }
+
+  /** A repeat that outlasts its key bears the key's last date, so that it is not a new call. */
+  synchronized long dateOf(Name name, long dateMs) {
+    long firstMs = oldestFirst.getOrDefault(name, NO_DATE);
+    return firstMs == NO_DATE ? dateMs : Math.min(dateMs, firstMs + DateLeaps.KEY_LASTS_MS);
+  }
+
+  private static @Nullable Name nameOf(Request request) {
+    return request.idempotencyKey() instanceof String idempotencyKey
+        ? new Name(request.method().type().id(), request.key(), idempotencyKey)
+        : null;
+  }
+
+  synchronized Answer judge(Name name, long dateMs, Answer answer) {
     if (answer instanceof Answer.InDoubt) {
-      oldestFirst.addLast(name);
+      long firstMs = oldestFirst.getOrDefault(name, NO_DATE);
+      oldestFirst.putLast(name, firstMs == NO_DATE ? dateMs : firstMs);
       if (oldestFirst.size() > MOST) {
-        oldestFirst.removeFirst();
+        oldestFirst.pollFirstEntry();
       }
+    } else if (answer instanceof Answer.Confirmed || answer instanceof Answer.Rejected) {
+      oldestFirst.replace(name, NO_DATE);
     }
     String why =
         switch (answer) {
@@ -41,7 +70,7 @@ final class InDoubtKeys {
           case Answer.Invalid it when AnswerCodec.turnedAway(it) -> it.reason();
           default -> null;
         };
-    return why != null && oldestFirst.contains(name)
+    return why != null && oldestFirst.containsKey(name)
         ? new Answer.InDoubt("an earlier call with this key may have been applied; " + why)
         : answer;
   }

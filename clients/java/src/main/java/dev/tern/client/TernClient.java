@@ -110,12 +110,21 @@ public final class TernClient implements Tern, AutoCloseable {
   @Override
   public void call(Request asked, Consumer<Answer> given) {
     Request request = asked.withTrace(Trace.parse(traceparent.get()));
-    Consumer<Answer> listener = doubts.observing(request, labelling(given));
+    Consumer<Answer> listener = labelling(given);
     // A call from the client's own thread must not pass one that another thread made before it.
     if (endpoint.inLoop() && handedOver.get() == 0 && !closed.get()) {
+      start(request, listener);
+    } else {
+      handOver(() -> start(request, listener), doubts.observing(request, listener));
+    }
+  }
+
+  private void start(Request request, Consumer<Answer> listener) {
+    if (request.idempotencyKey() == null) {
       caller.call(request, listener);
     } else {
-      handOver(() -> caller.call(request, listener), listener);
+      long dateMs = routes.dateMs(endpoint.millis());
+      caller.call(doubts.dated(request, dateMs), doubts.observing(request, dateMs, listener));
     }
   }
 

@@ -16,17 +16,30 @@ final class InDoubtKeysTest {
   @ParameterizedTest
   @EnumSource(names = {"UNAUTHENTICATED", "FORBIDDEN", "NOT_FOUND"})
   void aKeyThatIsInDoubtStaysSo(Answer.Flaw flaw) {
-    doubts.judge(SENT, new Answer.InDoubt("no answer"));
+    doubts.judge(SENT, 1, new Answer.InDoubt("no answer"));
 
-    assertThat(doubts.judge(SENT, new Answer.Invalid(flaw, "turned away")))
+    assertThat(doubts.judge(SENT, 1, new Answer.Invalid(flaw, "turned away")))
         .isInstanceOfSatisfying(
             Answer.InDoubt.class, it -> assertThat(it.reason()).contains("turned away"));
+  }
+
+  @Test
+  void aLateRepeatIsNoNewCallUntilItsKeyIsSettled() {
+    long minuteMs = 60_000;
+    doubts.judge(SENT, minuteMs, new Answer.InDoubt("no answer"));
+    assertThat(doubts.dateOf(SENT, 10 * minuteMs)).isEqualTo(10 * minuteMs);
+    doubts.judge(SENT, 10 * minuteMs, new Answer.InDoubt("no answer"));
+
+    assertThat(doubts.dateOf(SENT, 60 * minuteMs)).isEqualTo(16 * minuteMs);
+
+    doubts.judge(SENT, 60 * minuteMs, new Answer.Confirmed(1, null));
+    assertThat(doubts.dateOf(SENT, 90 * minuteMs)).isEqualTo(90 * minuteMs);
   }
 
   @Test
   void anyOtherKeyIsInvalid() {
     Answer expired = new Answer.Invalid(Answer.Flaw.UNAUTHENTICATED, "expired");
 
-    assertThat(doubts.judge(SENT, expired)).isEqualTo(expired);
+    assertThat(doubts.judge(SENT, 1, expired)).isEqualTo(expired);
   }
 }

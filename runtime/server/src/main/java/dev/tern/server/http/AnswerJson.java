@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.codec.Shape;
 import dev.tern.server.json.JsonCalls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -68,6 +69,9 @@ final class AnswerJson {
       throws IOException {
     json.writeStringField("status", "confirmed");
     result(method, answer.result(), json);
+    if (answer.result() == null && method.result() != Shape.Primitive.VOID) {
+      json.writeBooleanField("resultDropped", true);
+    }
     version(answer.version(), answer.staleMs(), json);
   }
 

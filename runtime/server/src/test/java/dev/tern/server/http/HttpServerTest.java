@@ -106,6 +106,17 @@ class HttpServerTest {
   }
 
   @Test
+  void aResultThatIsNoLongerKeptIsToldFromNull() throws Exception {
+    node.answer = new Answer.Confirmed(1, null);
+    String call = "{'id':1,'op':'call','actor':'Echo','key':'k','method':";
+
+    assertThat(overASocket(call + "'maybe','args':['a']}")).contains("\"resultDropped\":true");
+    assertThat(overASocket(call + "'nothing'}"))
+        .contains("confirmed")
+        .doesNotContain("resultDropped");
+  }
+
+  @Test
   void aResultThatCannotBeReadIsInDoubtBecauseTheCallHasRun() throws Exception {
     assertThat(outcomeOf(new Answer.Confirmed(1, new byte[0]))).isEqualTo("504 in_doubt");
   }
