@@ -79,6 +79,28 @@ final class RestoredEffectsTest {
   }
 
   @Test
+  void anOverdueDeletionDoesNotSendItsLastLettersAgain(@TempDir Path folder) {
+    confirm("east", ArchiveRef.Requests.mend("archive").withMoveHere());
+    confirm("west", Requests.close("overdue", 60_000));
+    confirm("west", Requests.close("not-yet-due", 300_000));
+    BackupFolder backup = drill.backUp(folder, "west");
+    drill.world.runForMs(90_000);
+    assertThat(confirm("east", ArchiveRef.Requests.contents("archive")).version()).isEqualTo(2);
+
+    drill.region("west").destroy();
+    drill.declareLost("west");
+    drill.restore("east", backup);
+    drill.region("east").nodes().forEach(SimNode::crash);
+    drill.region("east").nodes().forEach(SimNode::start);
+    drill.world.runForMs(400_000);
+
+    assertThat(drill.call("east", Requests.books("overdue")))
+        .hasExactlyElementsOfTypes(Answer.Rejected.class);
+    assertThat(confirm("east", ArchiveRef.Requests.contents("archive")).version()).isEqualTo(3);
+    assertThat(drill.region("east").nodes().stream().mapToLong(SimNode::deadLetters).sum()).isOne();
+  }
+
+  @Test
   void aBackupHoldsDeadLetters(@TempDir Path folder) {
     confirm("east", ArchiveRef.Requests.contents("archive").withMoveHere());
     confirm("west", Requests.give("giver", new Gift(1, "giver", "friend", 1, Fate.CURSED)));

@@ -127,9 +127,12 @@ final class ActorExpiry {
     set(name, wallMs() + lengthMs, new Term(shard.clock().nowMs(), lengthMs, version));
   }
 
+  /** A new term does not change that the actor may have been deleted once before a restore. */
   private void set(String name, long dueMs, Term term) {
-    agenda.add(
-        new Reminder(name, dueMs, new Send(id, RecordedUpdate.DELETE, term.toBytes(), null)));
+    Send.Doubt doubt =
+        agenda.find(name) instanceof Reminder it ? it.letter().doubt() : Send.Doubt.NONE;
+    Send deletion = new Send(id, RecordedUpdate.DELETE, term.toBytes(), null);
+    agenda.add(new Reminder(name, dueMs, deletion.with(doubt)));
     // Or the next host's clock would start from long before the term began.
     shard.meta().saveClockIfAheadS(term.lengthMs() / PRECISION / 1000);
   }

@@ -209,7 +209,7 @@ final class DeadLetters {
     return dead.cause() == DeadLetter.Cause.RESTORED
             && letter.to().equals(id)
             && letter.otherwise() == null
-        ? letter.asOwed()
+        ? letter.with(Send.Doubt.OWED)
         : letter;
   }
 

@@ -10,6 +10,7 @@ import dev.tern.core.effects.LetterBatch.Acknowledgement;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.state.Effect;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.StalledSends;
 import dev.tern.core.state.StoredState;
@@ -176,6 +177,16 @@ final class OutgoingLetters {
     channels.values().forEach(LetterChannel::doubt);
   }
 
+  /** Keeps as dead the letters of an update that may have run before, and returns the rest. */
+  List<Effect> setLettersAside(List<Effect> asked) {
+    for (Effect effect : asked) {
+      if (effect instanceof Send letter) {
+        rejected(letter, DeadLetter.Cause.RESTORED);
+      }
+    }
+    return asked.stream().filter(it -> !(it instanceof Send)).toList();
+  }
+
   /**
    * Sends what stands in for a rejected letter, or else keeps one that failed or is owed. Nothing
    * stands in for one that may have been applied.
@@ -185,7 +196,7 @@ final class OutgoingLetters {
     if (otherwise != null && cause != DeadLetter.Cause.RESTORED) {
       shard.site().stats().add(HostStats.Event.LETTER_REPLACED);
       add(otherwise.causedBy(letter.player()));
-    } else if (cause != null || letter.owed()) {
+    } else if (cause != null || letter.doubt() == Send.Doubt.OWED) {
       DeadLetter.Cause why = cause != null ? cause : DeadLetter.Cause.RESTORED;
       dead.add(new DeadLetter(nextNumber(), shard.site().loop().wallMs(), why, letter));
     } else {

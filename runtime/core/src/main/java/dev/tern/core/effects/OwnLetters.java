@@ -79,13 +79,17 @@ record OwnLetters(
     return fired > 0;
   }
 
-  /** See {@link ActorEffects#doubt}. What repeats goes on from its next time. */
+  /**
+   * See {@link ActorEffects#doubt}. What repeats goes on from its next time. A deletion and the end
+   * of a presence still happen, but keep their letters back.
+   */
   void doubtOverdue() {
     long nowMs = wallMs();
     for (Reminder it = agenda.dueAfter(null, nowMs); it != null; it = agenda.dueAfter(it, nowMs)) {
-      if (it.letter().method() != RecordedUpdate.DELETE
-          && !it.isTick()
-          && !ActorPresence.isLease(it)) {
+      if (it.letter().method() == RecordedUpdate.DELETE || ActorPresence.isLease(it)) {
+        Send repeated = it.letter().with(Send.Doubt.REPEATED);
+        agenda.add(new Reminder(it.name(), it.dueMs(), it.termEndMs(), repeated));
+      } else if (!it.isTick()) {
         useUp(it);
         mailbag.rejected(it.letter(), DeadLetter.Cause.RESTORED);
       }
@@ -95,7 +99,7 @@ record OwnLetters(
   /** Runs a letter of the actor to itself for a caller. Null if it cannot have its turn yet. */
   @Nullable Answer runForCaller(Send own) {
     return canRun(own)
-        ? withEffects(new LetterRunner(shard, id, seat).runForCaller(turnOf(own)))
+        ? withEffects(own, new LetterRunner(shard, id, seat).runForCaller(turnOf(own)))
         : null;
   }
 
@@ -167,7 +171,7 @@ record OwnLetters(
   }
 
   private Answer run(Send own) {
-    return withEffects(new LetterRunner(shard, id, seat).run(List.of(turnOf(own))).getFirst());
+    return withEffects(own, new LetterRunner(shard, id, seat).run(List.of(turnOf(own))).getFirst());
   }
 
   private LetterRunner.Turn turnOf(Send own) {
@@ -176,9 +180,11 @@ record OwnLetters(
         id, seat.live().version(), own.method(), own.arguments(), own.player(), roomBytes);
   }
 
-  private Answer withEffects(Answer answer) {
+  private Answer withEffects(Send own, Answer answer) {
     if (answer instanceof Answer.Confirmed) {
-      effects.take(seat.live().takeEffects(), seat.live());
+      List<Effect> asked = seat.live().takeEffects();
+      effects.take(
+          own.doubt() == Send.Doubt.REPEATED ? mailbag.setLettersAside(asked) : asked, seat.live());
     }
     return answer;
   }

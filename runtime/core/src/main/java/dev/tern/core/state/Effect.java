@@ -51,7 +51,6 @@ public sealed interface Effect {
    * A letter with its address filled in, and the letter that takes its place if it is rejected.
    *
    * @param player whose call led to it, as the quarantine names him; empty if none is known
-   * @param owed whether it may be a missing part of a trade, which no rejection may discard
    */
   record Send(
       ActorId to,
@@ -59,15 +58,33 @@ public sealed interface Effect {
       byte[] arguments,
       @Nullable Send otherwise,
       String player,
-      boolean owed)
+      Doubt doubt)
       implements Effect {
     private static final int OVERHEAD_BYTES = 32;
     private static final int HAS_FALLBACK = 1;
     private static final int HAS_PLAYER = 2;
-    private static final int OWED = 4;
+    private static final int DOUBT_SHIFT = 2;
+
+    /** What a restore has made of a letter of an actor to itself. Ordinals are stored. */
+    public enum Doubt {
+      NONE,
+      /** It may be a missing part of a trade, which no rejection may discard. */
+      OWED,
+      /** It must run, but may have run before, so the letters that it sends may have arrived. */
+      REPEATED;
+
+      private static final Doubt[] ALL = values();
+
+      static Doubt in(int flags) {
+        if (flags >>> DOUBT_SHIFT >= ALL.length) {
+          throw new Malformed("a letter has unknown flags");
+        }
+        return ALL[flags >>> DOUBT_SHIFT];
+      }
+    }
 
     public Send(ActorId to, int method, byte[] arguments, @Nullable Send otherwise, String player) {
-      this(to, method, arguments, otherwise, player, false);
+      this(to, method, arguments, otherwise, player, Doubt.NONE);
     }
 
     public Send(ActorId to, int method, byte[] arguments, @Nullable Send otherwise) {
@@ -86,16 +103,16 @@ public sealed interface Effect {
           arguments,
           (flags & HAS_FALLBACK) != 0 ? read(in) : null,
           player,
-          (flags & OWED) != 0);
+          Doubt.in(flags));
     }
 
     @Override
     public Send causedBy(String player) {
-      return new Send(to, method, arguments, otherwise, player, owed);
+      return new Send(to, method, arguments, otherwise, player, doubt);
     }
 
-    public Send asOwed() {
-      return new Send(to, method, arguments, otherwise, player, true);
+    public Send with(Doubt next) {
+      return new Send(to, method, arguments, otherwise, player, next);
     }
 
     public void write(Output out) {
@@ -104,7 +121,7 @@ public sealed interface Effect {
       out.writeByte(
           (otherwise == null ? 0 : HAS_FALLBACK)
               | (player.isEmpty() ? 0 : HAS_PLAYER)
-              | (owed ? OWED : 0));
+              | (doubt.ordinal() << DOUBT_SHIFT));
       if (!player.isEmpty()) {
         out.writeString(player);
       }
