@@ -9,6 +9,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.call.WatchCursor;
+import dev.tern.core.data.StateReader;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Result;
 import dev.tern.core.shard.HostStats;
@@ -183,6 +184,24 @@ final class SafeguardsTest {
         .watch(looks.getLast(), marks.getFirst(), change -> resumed.add(change.answer()));
     drill.world.runForMs(2000);
     assertThat(resumed).singleElement().isInstanceOf(Answer.Invalid.class);
+  }
+
+  @Test
+  void aScanDoesNotGoOnAcrossARestore() {
+    appendToBoth("west", 1);
+    StateReader reader =
+        new StateReader((query, then) -> drill.region("east").nodes().getFirst().call(query, then));
+    String cursor = drill.await(reader.scan(SingleProbeType.INSTANCE, "", true, null)).cursor();
+
+    drill.region("west").destroy();
+    drill.declareLost("west");
+    drill.restore("south");
+
+    assertThatThrownBy(() -> drill.await(reader.scan(SingleProbeType.INSTANCE, "", true, cursor)))
+        .hasMessageContaining("this scan began before a restore");
+    String fresh = drill.await(reader.scan(SingleProbeType.INSTANCE, "", true, null)).cursor();
+    assertThat(drill.await(reader.scan(SingleProbeType.INSTANCE, "", true, fresh)).progress())
+        .isPositive();
   }
 
   private byte[] readCharter(String region) {

@@ -5,7 +5,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.directory.Topology;
 
 /**
- * What must stay the same for a change feed to go on from its cursor.
+ * What must stay the same for a change feed or a scan to go on from its cursor.
  *
  * @param cluster tells one cluster from another, even from one that it was restored into
  * @param era rises whenever actors may have gone back to earlier versions

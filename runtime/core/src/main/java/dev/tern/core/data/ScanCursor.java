@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a scan has come. No node keeps anything of a scan, so this works anywhere, at any time.
@@ -13,11 +14,12 @@ import java.util.List;
  * @param begun how many shards have been begun, from shard 0
  * @param open those of them that are not finished
  * @param width how many to read at once, so that a step brings a few megabytes
+ * @param lineage the earliest in which a page has been read, if any has
  */
-record ScanCursor(int begun, List<ShardPosition> open, int width) {
+record ScanCursor(int begun, List<ShardPosition> open, int width, @Nullable Lineage lineage) {
   private static final int KIND = 1;
   static final int MOST_WIDTH = 128;
-  static final ScanCursor START = new ScanCursor(0, List.of(), 4);
+  static final ScanCursor START = new ScanCursor(0, List.of(), 4, null);
 
   record ShardPosition(int shard, byte[] from) {}
 
@@ -28,7 +30,7 @@ record ScanCursor(int begun, List<ShardPosition> open, int width) {
     while (all.size() < width && next < Limits.SHARDS) {
       all.add(new ShardPosition(next++, new byte[0]));
     }
-    return new ScanCursor(next, all, width);
+    return new ScanCursor(next, all, width, lineage);
   }
 
   int finished() {
@@ -37,13 +39,12 @@ record ScanCursor(int begun, List<ShardPosition> open, int width) {
 
   /** {@code scope} names what is scanned, so that the text is of no use for another scan. */
   String toText(byte[] scope) {
-    byte[] body =
+    Output body =
         new Output()
             .writeVarLong(begun)
             .writeList(open, (it, to) -> to.writeVarLong(it.shard).writeBytes(it.from))
-            .writeVarLong(width)
-            .toBytes();
-    return CursorText.of(KIND, scope, body);
+            .writeVarLong(width);
+    return CursorText.of(KIND, scope, (lineage == null ? body : lineage.write(body)).toBytes());
   }
 
   /** Throws {@link Malformed} unless the text came from {@link #toText} with this scope. */
@@ -61,6 +62,7 @@ record ScanCursor(int begun, List<ShardPosition> open, int width) {
     return new ScanCursor(
         in.readVarInt(),
         in.readList(it -> new ShardPosition(it.readVarInt(), it.readBytes())),
-        Math.clamp(in.readVarInt(), 1, MOST_WIDTH));
+        Math.clamp(in.readVarInt(), 1, MOST_WIDTH),
+        in.remaining() > 0 ? Lineage.read(in) : null);
   }
 }

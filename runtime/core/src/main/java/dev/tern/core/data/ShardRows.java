@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * All the actors of a {@link ScanRange} that lie before a position, in order.
  *
  * @param next that position, or null if the shard has no more
- * @param regions how many the reader's topology lists
+ * @param lineage of the hosts that read them
  */
-public record ShardRows(List<ActorRow> rows, byte @Nullable [] next, int regions) {
+public record ShardRows(List<ActorRow> rows, byte @Nullable [] next, Lineage lineage) {
   private static final int MERGED_BYTES = 1 << 20;
 
   /**
@@ -47,7 +47,7 @@ public record ShardRows(List<ActorRow> rows, byte @Nullable [] next, int regions
       }
       rows.add(it.getValue());
     }
-    return new ShardRows(rows, next, pages.stream().mapToInt(ShardRows::regions).max().orElse(0));
+    return new ShardRows(rows, next, pages.getFirst().lineage);
   }
 
   /** A state counts before a pointer, and that before a claim that may never have been used. */
@@ -60,12 +60,12 @@ public record ShardRows(List<ActorRow> rows, byte @Nullable [] next, int regions
   public static ShardRows read(byte[] result) {
     Input in = new Input(result);
     return new ShardRows(
-        in.readList(ActorRow::read), in.readBoolean() ? in.readBytes() : null, in.readVarInt());
+        in.readList(ActorRow::read), in.readBoolean() ? in.readBytes() : null, Lineage.read(in));
   }
 
   public byte[] toBytes() {
     Output out = new Output(64 + rows.stream().mapToInt(ActorRow::sizeBytes).sum());
     out.writeList(rows, ActorRow::write).writeBoolean(next != null);
-    return (next == null ? out : out.writeBytes(next)).writeVarLong(regions).toBytes();
+    return lineage.write(next == null ? out : out.writeBytes(next)).toBytes();
   }
 }

@@ -13,6 +13,7 @@ import dev.tern.core.data.ScanCursor.ShardPosition;
 import dev.tern.core.schema.AddedFields;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The caller's side of the {@link StateQuery}s. A future fails as that of any query does. */
 public final class StateReader {
+  /** Why a scan cannot go on from any of its cursors. */
+  public static final String WENT_BACK =
+      "this scan began before a restore or a promotion, or in another cluster, so what it has given may have been taken back; discard that, and begin without a cursor";
+
   private static final int STEP_BYTES = 2 << 20;
 
   /** Large actors come a few at a time, or the nodes and the reader would only take turns. */
@@ -62,22 +67,28 @@ public final class StateReader {
   }
 
   /**
-   * Reads on in several shards. It fails only if none could be read, and may then be repeated.
+   * Reads on in several shards. It fails only if none could be read, and may then be repeated. It
+   * is invalid once actors have gone back in time.
    *
    * @param cursor null to begin
    */
   public CompletableFuture<ScanStep> scan(
       ActorType<?> type, String prefix, boolean states, @Nullable String cursor) {
-    return scanWithDeleted(type, prefix, states, cursor)
+    return scan(type, prefix, states, cursor, true)
         .thenApply(
             it ->
                 new ScanStep(
                     it.rows.stream().filter(ActorRow::exists).toList(), it.cursor, it.progress));
   }
 
-  /** As {@link #scan}, with rows for the actors that are deleted or absent too. */
+  /** As {@link #scan}, with rows for the actors that are deleted or absent too, in whatever era. */
   CompletableFuture<ScanStep> scanWithDeleted(
       ActorType<?> type, String prefix, boolean states, @Nullable String cursor) {
+    return scan(type, prefix, states, cursor, false);
+  }
+
+  private CompletableFuture<ScanStep> scan(
+      ActorType<?> type, String prefix, boolean states, @Nullable String cursor, boolean inOneEra) {
     byte[] start = prefix.getBytes(StandardCharsets.UTF_8);
     byte[] scope = ActorId.of(type.id(), prefix).bytes();
     if (start.length > Limits.KEY_BYTES || !Utf8.canEncode(prefix)) {
@@ -94,7 +105,7 @@ public final class StateReader {
             .limit(at.width())
             .map(it -> read(type, it.shard(), new ScanRange(type.id(), start, states, it.from())))
             .toList();
-    return whenAllEnd(pages).thenApply(_ -> join(at, pages, scope));
+    return whenAllEnd(pages).thenApply(_ -> join(at, pages, scope, inOneEra));
   }
 
   /** Succeeds even if some of them fail. */
@@ -108,7 +119,7 @@ public final class StateReader {
         .thenCompose(
             page ->
                 followMoves(type, range.states(), page.rows())
-                    .thenApply(rows -> new ShardRows(rows, page.next(), page.regions())));
+                    .thenApply(rows -> new ShardRows(rows, page.next(), page.lineage())));
   }
 
   CompletableFuture<byte[]> askShard(StateQuery query, int shard, byte[] arguments) {
@@ -132,9 +143,24 @@ public final class StateReader {
   }
 
   private static ScanStep join(
-      ScanCursor at, List<CompletableFuture<ShardRows>> pages, byte[] scope) {
+      ScanCursor at, List<CompletableFuture<ShardRows>> pages, byte[] scope, boolean inOneEra) {
     if (pages.stream().allMatch(CompletableFuture::isCompletedExceptionally)) {
       pages.forEach(CompletableFuture::join);
+    }
+    List<ShardRows> read =
+        pages.stream()
+            .filter(it -> !it.isCompletedExceptionally())
+            .map(CompletableFuture::join)
+            .toList();
+    Lineage since =
+        at.lineage() instanceof Lineage it
+            ? it
+            : read.stream()
+                .map(ShardRows::lineage)
+                .min(Comparator.comparingInt(Lineage::era))
+                .orElseThrow();
+    if (inOneEra) {
+      read.forEach(page -> requireSameHistory(since, page));
     }
     List<ActorRow> rows = new ArrayList<>();
     List<ShardPosition> open = new ArrayList<>();
@@ -164,11 +190,25 @@ public final class StateReader {
     long largest = rows.stream().mapToInt(ActorRow::sizeBytes).max().orElse(0);
     int stepBytes = Math.clamp(4 * largest, STEP_BYTES, LARGE_STEP_BYTES);
     int width = Math.clamp((long) at.width() * stepBytes / readBytes, 1, mostWidth);
-    ScanCursor after = new ScanCursor(at.begun(), open, width);
+    ScanCursor after = new ScanCursor(at.begun(), open, width, since);
     return new ScanStep(
         rows,
         after.finished() == Limits.SHARDS ? null : after.toText(scope),
         (double) after.finished() / Limits.SHARDS);
+  }
+
+  private static void requireSameHistory(Lineage since, ShardRows page) {
+    if (page.lineage().cluster() != since.cluster()
+        || page.lineage().era() > since.era()
+        || page.rows().stream().anyMatch(it -> it.era() > since.era())) {
+      throw Target.failureOf(new Answer.Invalid(Answer.Flaw.MALFORMED, WENT_BACK));
+    }
+    if (page.lineage().era() < since.era()) {
+      throw Target.failureOf(
+          new Answer.Refused(
+              Answer.Cause.REGION_UNREACHABLE,
+              "a node has yet to hear of a restore or a promotion; try again"));
+    }
   }
 
   private CompletableFuture<byte[]> ask(Request query) {

@@ -86,12 +86,15 @@ final class ShardScans {
   }
 
   private Consumer<ShardRows> gathering(CallAttempt attempt, int count) {
-    int regions = topology().regions().size();
+    Lineage lineage = Lineage.of(topology());
     List<ShardRows> pages = new ArrayList<>();
     return page -> {
       pages.add(page);
-      if (page.regions() > regions) {
+      if (page.lineage().regions() > lineage.regions()) {
         attempt.refuse(Answer.Cause.REGION_UNREACHABLE, "a region is joining; try again");
+      } else if (page.lineage().era() != lineage.era()) {
+        attempt.refuse(
+            Answer.Cause.REGION_UNREACHABLE, "a region is being restored or promoted; try again");
       } else if (pages.size() == count && !attempt.answered()) {
         attempt.answerAfterCheck(new Answer.Confirmed(0, ShardRows.merge(pages).toBytes()));
       }
@@ -125,7 +128,7 @@ final class ShardScans {
     if (obstacle() instanceof Answer refusal) {
       attempt.answer(refusal);
     } else if (from == null || readsLeft == 0) {
-      ShardRows page = new ShardRows(rows, from, topology().regions().size());
+      ShardRows page = new ShardRows(rows, from, Lineage.of(topology()));
       int bytes = rows.stream().mapToInt(ActorRow::sizeBytes).sum();
       shard.exit().whenFitToShow(attempt.call().actor(), bytes, () -> then.accept(page));
     } else if (!attempt.answered()) {
