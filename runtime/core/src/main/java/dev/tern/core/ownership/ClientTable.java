@@ -92,7 +92,7 @@ final class ClientTable {
 
   /** Whether each call was applied is still known afterwards. */
   void dropResults() {
-    inHeader().shedResults(0);
+    inHeader().dropResults();
   }
 
   /** Whether the store may hold some of this under keys that a handover must take along. */

@@ -116,6 +116,24 @@ public final class ClientOutcomes {
     }
   }
 
+  /** Drops every result and reason, however short. */
+  public void dropResults() {
+    for (Client client : clients) {
+      for (int i = client.start; i < client.end; i++) {
+        if (AnswerCodec.payloadBytes(client.answers[i]) > 0) {
+          client.answers[i] = withoutPayload(client.answers[i]);
+        }
+      }
+      client.payloadBytes = 0;
+    }
+  }
+
+  private static Answer withoutPayload(Answer outcome) {
+    return outcome instanceof Answer.Confirmed it
+        ? new Answer.Confirmed(it.version(), null)
+        : new Answer.Rejected(NO_REASON, ((Answer.Rejected) outcome).lost());
+  }
+
   /** Restates expiry on another shard's clock. */
   public void shiftClock(long byS) {
     for (Client client : clients) {
@@ -249,10 +267,7 @@ public final class ClientOutcomes {
         int bytes = droppableBytes(answers[i]);
         if (bytes > 0) {
           freedBytes += bytes;
-          answers[i] =
-              answers[i] instanceof Answer.Confirmed it
-                  ? new Answer.Confirmed(it.version(), null)
-                  : new Answer.Rejected(NO_REASON, ((Answer.Rejected) answers[i]).lost());
+          answers[i] = withoutPayload(answers[i]);
         }
       }
       payloadBytes -= freedBytes;

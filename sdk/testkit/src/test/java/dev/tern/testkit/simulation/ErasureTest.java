@@ -53,6 +53,17 @@ final class ErasureTest {
 
   @ParameterizedTest
   @EnumSource
+  void soDoesAResultOfAFewBytes(Instances kind) {
+    ActorType<?> type = deploy(kind);
+    scenario.settled(scenario.inEast, withText(type, "a", "write", "secret"));
+    assertThat(rowsWithSecret(type)).isPositive();
+
+    assertThat(leftAfterAFewSteps(type)).isEmpty();
+    assertThat(rowsWithSecret(type)).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aKeyedResultIsReportedUntilItHasExpired(Instances kind) {
     ActorType<?> type = deploy(kind);
     Request keyed = write(type, "a").withIdempotencyKey("once");
@@ -119,7 +130,7 @@ final class ErasureTest {
     int shard = ActorId.of(type.id(), "a").shard();
     return scenario.cluster.regions().stream()
         .flatMap(it -> it.store().asStopped().entries(shard).stream())
-        .filter(it -> new String(it.value(), StandardCharsets.ISO_8859_1).contains("a secret"))
+        .filter(it -> new String(it.value(), StandardCharsets.ISO_8859_1).contains("secret"))
         .count();
   }
 }
