@@ -6,6 +6,6 @@
 
 **Cause** The newest backups were told by their names alone.
 
-**Fix** One that is named after a later time than the new backup is neither counted nor deleted.
+**Fix** One that is named after a later time than the new backup is neither counted nor deleted. [O913](O913-a-wrong-clock-had-newer-backups-deleted.md) has replaced that rule.
 
 **Test** `BackupSeriesTest`.

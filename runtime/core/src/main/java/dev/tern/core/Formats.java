@@ -12,7 +12,7 @@ public final class Formats {
   public static final Span DISK = new Span(3, 7);
 
   /** A backup's files, and the records in them. */
-  public static final Span BACKUP = new Span(1, 5);
+  public static final Span BACKUP = new Span(1, 6);
 
   /** The versions of one format that a release can work with. */
   public record Span(int oldest, int newest) {

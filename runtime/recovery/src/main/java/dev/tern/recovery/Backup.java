@@ -9,6 +9,8 @@ import dev.tern.core.Limits;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.recovery.LocationReport;
+import dev.tern.core.recovery.RecoveryRequest;
+import dev.tern.core.recovery.RecoveryResponse;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
@@ -29,6 +32,7 @@ import java.util.stream.IntStream;
 public final class Backup {
   private static final int CHASES = 10;
   private static final int TRIES = 3;
+  private static final int SHARDS_AWAITED_AT_ONCE = 256;
 
   private final RecoveryClient envoy;
   private final BackupFolder folder;
@@ -40,6 +44,7 @@ public final class Backup {
   private final List<String> names;
 
   private final String[] digests = new String[Limits.SHARDS];
+  private final Set<Integer> unshipped = new TreeSet<>();
   private final Topology atStart;
   private Topology topology;
   private long actors;
@@ -127,7 +132,8 @@ public final class Backup {
             .thenRun(folder::create)
             .thenCompose(
                 _ -> ShardSweep.run(envoy.loop(), "back up", shard -> copy(shard, pause), progress))
-            .thenCompose(_ -> pause.lasted())
+            .thenCompose(
+                _ -> pause.lasted().thenCombine(awaitStandbys(pause), (lasted, _) -> lasted))
             .thenApply(
                 lasted ->
                     lasted ? "" : "a shard was out of reach for so long that it let its letters go")
@@ -166,6 +172,33 @@ public final class Backup {
               digests[shard] = folder.write(shard, all);
               actors += held(all).size();
             });
+  }
+
+  /** Finds the regions whose promotion could take back some of what was read. */
+  private CompletableFuture<Void> awaitStandbys(LetterPause pause) {
+    return ShardSweep.run(
+        envoy.loop(),
+        "await the standby of",
+        SHARDS_AWAITED_AT_ONCE,
+        shard -> {
+          pause.requireInForce();
+          return ShardSweep.together(regions, region -> awaitStandby(region, shard))
+              .thenRun(() -> {});
+        },
+        _ -> {});
+  }
+
+  private CompletableFuture<Void> awaitStandby(Topology.Region region, int shard) {
+    return unshipped.contains(region.id())
+        ? completedFuture(null)
+        : envoy
+            .ask(region, shard, new RecoveryRequest.AwaitStandby())
+            .thenAccept(
+                answer -> {
+                  if (answer instanceof RecoveryResponse.Lapsed) {
+                    unshipped.add(region.id());
+                  }
+                });
   }
 
   /**
@@ -293,7 +326,8 @@ public final class Backup {
             actors,
             inTransit,
             List.of(digests),
-            false);
+            false,
+            List.copyOf(unshipped));
     folder.finish(manifest);
     return manifest;
   }

@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,14 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
     return file.isIncrement()
         ? file.applyTo(loadBase(file, shard).read(manifest.layout()), manifest.layout())
         : file.read(manifest.layout());
+  }
+
+  /** The same, and all that lies in the file which an increment builds on. */
+  Stream<ShardBackup> readWithBase(BackupManifest manifest, int shard) {
+    ShardFile file = loadShard(manifest, shard);
+    return Stream.concat(
+        read(manifest, shard).stream(),
+        file.isIncrement() ? loadBase(file, shard).read(manifest.layout()).stream() : Stream.of());
   }
 
   void create() {

@@ -22,6 +22,7 @@ import java.util.List;
  * @param digests the SHA-256 of each shard's file
  * @param stopped whether it was read from what was left of a stopped region. Then it may lack any
  *     update, whenever it was started, and its topology is the last that the region had saved.
+ * @param unshipped the ids of the regions whose standbys and spares lacked some of what was read
  */
 public record BackupManifest(
     int format,
@@ -33,7 +34,8 @@ public record BackupManifest(
     long actors,
     long inTransit,
     List<String> digests,
-    boolean stopped) {
+    boolean stopped,
+    List<Integer> unshipped) {
   private static final int FIRST_TO_HOLD_LETTERS = 3;
 
   /** Whether the release that took this backup held letters while it ran. */
@@ -71,7 +73,7 @@ public record BackupManifest(
 
   /** Whether it may have updates of a region that had reached neither its standby nor its spare. */
   boolean mayHoldUnshipped(int region) {
-    return stopped && regions.contains(region);
+    return stopped || unshipped.contains(region);
   }
 
   /** Whether a topology tells of a promotion of the region that came after this backup. */
@@ -121,7 +123,9 @@ public record BackupManifest(
             in.readVarLong(),
             in.readVarLong(),
             in.readList(Input::readString),
-            in.remaining() > 0 && in.readBoolean()); // Backup format 2 has no such field.
+            in.remaining() > 0 && in.readBoolean(), // Backup format 2 has no such field.
+            // Up to format 5, a backup waited until all was shipped.
+            in.remaining() > 0 ? in.readList(Input::readVarInt) : List.of());
     in.expectEnd();
     if (manifest.digests.size() != Limits.SHARDS) {
       throw new Malformed("a manifest lacks the digests of some shards");
@@ -135,5 +139,6 @@ public record BackupManifest(
         .writeVarLong(actors)
         .writeVarLong(inTransit);
     out.writeList(digests, (digest, to) -> to.writeString(digest)).writeBoolean(stopped);
+    out.writeList(unshipped, (id, to) -> to.writeVarLong(id));
   }
 }

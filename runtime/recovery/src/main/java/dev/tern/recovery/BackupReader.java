@@ -64,9 +64,9 @@ public record BackupReader(BackupFolder folder, BackupManifest manifest) {
             .toList();
   }
 
-  /** Whether it has any row of the actor besides the mark of its deletion. */
+  /** Whether its files have any row of the actor besides the mark of its deletion. */
   public boolean holds(ActorId actor) {
-    return folder.read(manifest, actor.shard()).stream().anyMatch(it -> it.holdsDataOf(actor));
+    return folder.readWithBase(manifest, actor.shard()).anyMatch(it -> it.holdsDataOf(actor));
   }
 
   /** An actor as a restore would leave it: with its part of a trade that it had yet to hear of. */

@@ -17,7 +17,10 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** A folder of backups, each named after the time at which it was begun. */
+/**
+ * A folder of backups, each named after the time at which it was begun. Their names sort in the
+ * order in which they were taken, whatever the clock did.
+ */
 public record BackupSeries(Path root) {
   private static final DateTimeFormatter NAME =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH-mm-ss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
@@ -69,7 +72,7 @@ public record BackupSeries(Path root) {
       BackupFolder fresh = new BackupFolder(root.resolve(UNFINISHED));
       BackupManifest manifest =
           take.apply(list().stream().findFirst().map(it -> fresh.since(it.folder())).orElse(fresh));
-      Path added = Files.move(fresh.path(), root.resolve(NAME.format(now)));
+      Path added = Files.move(fresh.path(), root.resolve(nextName(now, progress)));
       new DiskBackupFiles(root).syncNames();
       progress.accept("Added " + added);
       // What it replaces is deleted only once all of it has been read back.
@@ -82,13 +85,27 @@ public record BackupSeries(Path root) {
     }
   }
 
+  private String nextName(Instant now, Consumer<String> progress) {
+    String last =
+        list().stream()
+            .findFirst()
+            .map(it -> it.folder().path().getFileName().toString())
+            .orElse("");
+    if (NAME.format(now).compareTo(last) > 0) {
+      return NAME.format(now);
+    }
+    progress.accept(
+        "The clock says %s, and the last backup is named %s, so this one is named a second later. If the clock is right, rename the backups, in their order."
+            .formatted(NAME.format(now), last));
+    return NAME.format(NAME.parse(last, Instant::from).plusSeconds(1));
+  }
+
   private void prune(Path added, BackupManifest newest, int others, Consumer<String> progress)
       throws IOException {
     int complete = 0;
     for (BackupReader backup : list()) {
       Path path = backup.folder().path();
-      // One that a wrong clock has dated ahead must not take the place of those that came after it.
-      if (path.compareTo(added) >= 0 || !backup.manifest().isOf(newest.topology())) {
+      if (path.equals(added) || !backup.manifest().isOf(newest.topology())) {
         continue;
       }
       if (complete < others) {

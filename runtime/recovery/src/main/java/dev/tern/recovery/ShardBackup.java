@@ -62,7 +62,9 @@ final class ShardBackup {
     ShardBackup snapshot = new ShardBackup();
     snapshot.clockS = ShardMeta.clockIn(entries);
     for (Store.Entry entry : entries) {
-      if (StoreKeys.ofHome(entry.key()) || StoreKeys.ofJournalOrArchive(entry.key())) {
+      if (StoreKeys.ofHome(entry.key())
+          || StoreKeys.ofJournalOrArchive(entry.key())
+          || Arrays.equals(entry.key(), StoreKeys.erasureMark())) {
         snapshot.put(entry);
       } else if (entry.key()[0] == StoreKeys.images(StoreKeys.Role.COPY)[0]) {
         snapshot.rows.put(entry.key(), StoredState.load(entry.value()).header());
@@ -121,6 +123,11 @@ final class ShardBackup {
     return StoreKeys.allOf(actor).stream()
         .flatMap(this::under)
         .anyMatch(it -> !Arrays.equals(it.key(), home) || LiveState.isIn(it.value()));
+  }
+
+  /** It changes with each step of an erasure in the shard. */
+  long erasureMark() {
+    return rows.get(StoreKeys.erasureMark()) instanceof byte[] it ? new Input(it).readLong() : 0;
   }
 
   boolean anyHasAffairs() {

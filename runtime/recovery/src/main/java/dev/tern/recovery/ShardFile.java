@@ -34,9 +34,18 @@ record ShardFile(String baseDigest, byte[] packed) {
     return pack(new Output().writeList(snapshots, ShardBackup::write));
   }
 
-  /** Null if over half has changed. Later increments would then be large too. */
+  /**
+   * Null if over half has changed, since later increments would be large too. So it is after an
+   * erasure, whose actor the base may hold.
+   */
   static byte @Nullable [] increment(
       List<ShardBackup> snapshots, List<ShardBackup> base, String baseDigest) {
+    List<Long> marks = base.stream().map(ShardBackup::erasureMark).toList();
+    if (snapshots.stream()
+        .map(ShardBackup::erasureMark)
+        .anyMatch(it -> it != 0 && !marks.contains(it))) {
+      return null;
+    }
     Supplier<ShardBackup> bases = inTurn(base);
     Output changes =
         new Output().writeList(snapshots, (it, to) -> it.writeChanges(bases.get(), to));

@@ -54,7 +54,8 @@ public final class StoppedBackup {
             actors,
             0,
             digests,
-            true);
+            true,
+            regions);
     folder.finish(manifest);
     return manifest;
   }

@@ -1,6 +1,6 @@
 package dev.tern.recovery;
 
-import static dev.tern.recovery.Market.deal;
+import static dev.tern.recovery.Merchants.deal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Much changes in an actor while its version stays. The later backup wins, whatever its date. */
 final class BackupOrderTest {
   private final Drill drill = new Drill(1, "tern", 0, "west", "east", "south");
-  private final Market market = Market.open(drill);
+  private final Merchants market = Merchants.open(drill);
   @TempDir Path parent;
 
   @ParameterizedTest
@@ -48,7 +48,7 @@ final class BackupOrderTest {
     market.confirm(MerchantRef.Requests.dealAlone(Merchant.NOTARY, 0));
     BackupFolder later = dated(1000, drill.backUp(parent.resolve("later")));
 
-    Market next = Market.open(new Drill(2, "tern-2", 3, "west"));
+    Merchants next = Merchants.open(new Drill(2, "tern-2", 3, "west"));
     next.drill().restore("west", earlierFirst ? earlier : later, earlierFirst ? later : earlier);
     next.drill().world.runForMs(10_000);
 
@@ -57,7 +57,7 @@ final class BackupOrderTest {
 
   @Test
   void aRejectionBetweenTwoBackupsOfALostRegionStands() {
-    Market south = market.in("south");
+    Merchants south = market.in("south");
     south.create("ana");
     market.create("bo");
     BackupFolder earlier = dated(2000, drill.backUp(parent.resolve("earlier"), "south"));
@@ -88,7 +88,8 @@ final class BackupOrderTest {
             was.actors(),
             was.inTransit(),
             was.digests(),
-            was.stopped()));
+            was.stopped(),
+            was.unshipped()));
     return backup;
   }
 }

@@ -284,7 +284,8 @@ final class DoubtfulEffectsTest {
             was.actors() - 1,
             1,
             digests,
-            false));
+            false,
+            List.of()));
     return folder;
   }
 

@@ -151,6 +151,13 @@ final class Drill {
     world.runForMs(3000);
   }
 
+  /** For a second operator, who is beside another region. */
+  RecoveryClient envoyIn(String region) {
+    SimProcess process = new SimProcess(world, region, "visitor", SimProcess.Role.CLIENT);
+    Network network = cluster.internet().bind(process, new Address(region, "visitor", 0, 0));
+    return new RecoveryClient(process.newLoop(), network, region(region).seeds());
+  }
+
   void turnStandbysOn() {
     cluster.allowStandbys(false);
     await(Standbys.turn(envoy, true));

@@ -1,14 +1,14 @@
 package dev.tern.recovery;
 
-import static dev.tern.recovery.Market.deal;
+import static dev.tern.recovery.Merchants.deal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.testkit.trades.Merchant;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,14 +18,13 @@ import org.junit.jupiter.api.io.TempDir;
  */
 final class GivenUpSiteTest {
   private final Drill drill = new Drill(1, "tern", 0, "west", "east", "south", "north");
-  private final Market market = Market.open(drill);
-  private final Market south = market.in("south");
+  private final Merchants market = Merchants.open(drill);
+  private final Merchants south = market.in("south");
   @TempDir Path parent;
   private BackupFolder before;
   private BackupFolder oldSite;
 
-  @BeforeEach
-  void promoteAfterACut() {
+  private void promoteAfterACut(boolean savedWhileItRuns) {
     drill.turnStandbysOn();
     south.create("ana", "bo", "cy", Merchant.NOTARY);
     market.create("wes");
@@ -35,7 +34,11 @@ final class GivenUpSiteTest {
     drill.cutOff("south");
     LongStream.of(11, 12, 13).forEach(it -> south.confirm(deal(it, 10, "ana", "bo")));
     oldSite = new BackupFolder(parent.resolve("old-site"));
-    StoppedBackup.take(drill.region("south").store().asStopped(), "tern", Instant.EPOCH, oldSite);
+    if (savedWhileItRuns) {
+      drill.await(Backup.take(drill.envoyIn("south"), "tern", List.of("south"), oldSite, _ -> {}));
+    } else {
+      StoppedBackup.take(drill.region("south").store().asStopped(), "tern", Instant.EPOCH, oldSite);
+    }
     drill.promote("south");
     south.confirm(deal(2, 1, "ana", "wes"));
     drill.world.runForMs(5000);
@@ -43,9 +46,10 @@ final class GivenUpSiteTest {
 
   @Test
   void aWholeBackupFromAfterThePromotionIsAllThatCounts() {
+    promoteAfterACut(true);
     BackupFolder since = drill.backUp(parent.resolve("since"));
 
-    Market next = Market.open(new Drill(2, "tern-2", 4, "west"));
+    Merchants next = Merchants.open(new Drill(2, "tern-2", 4, "west"));
     next.drill().restore("west", before, oldSite, since);
 
     assertThat(next.deals("ana")).containsExactly(1L, 2L);
@@ -57,6 +61,7 @@ final class GivenUpSiteTest {
 
   @Test
   void theLossOfAnotherRegionBringsBackNoTradeThatWasGivenUp() {
+    promoteAfterACut(false);
     String far = bystander();
     market.in(far).create("bo");
     drill.world.runForMs(5000);
@@ -73,10 +78,11 @@ final class GivenUpSiteTest {
 
   @Test
   void withNoLaterBackupTheOldSiteNeedsAWordAndEachTornTradeIsNamed() {
+    promoteAfterACut(false);
     market.create("bo");
     drill.world.runForMs(5000);
     BackupFolder others = drill.backUp(parent.resolve("others"), "west", "east", "north");
-    Market next = Market.open(new Drill(2, "tern-2", 4, "west"));
+    Merchants next = Merchants.open(new Drill(2, "tern-2", 4, "west"));
     assertThatThrownBy(() -> next.drill().restore("west", before, oldSite, others))
         .hasMessageContaining(
             oldSite.path() + " may hold updates that the promotion of south gave up");

@@ -209,10 +209,11 @@ final class RestoredTradesTest {
   @Test
   void soItDoesIfTheCoordinatorLacksMoreTradesThanItIsGivenAgain(@TempDir Path folder) {
     Drill drill = withOneInEachRegion();
-    Market south = new Market(drill, "south");
-    new Market(drill, "west").create(LONG_KEY);
+    Merchants south = new Merchants(drill, "south");
+    new Merchants(drill, "west").create(LONG_KEY);
     BackupFolder backup = drill.backUp(folder.resolve("backup"));
-    IntStream.range(0, 350).forEach(_ -> south.confirm(Market.deal(0, 0, "m" + SOUTH, LONG_KEY)));
+    IntStream.range(0, 350)
+        .forEach(_ -> south.confirm(Merchants.deal(0, 0, "m" + SOUTH, LONG_KEY)));
     decideUnheardInEast(drill, deal(1, 30, SOUTH, EAST, WEST));
 
     lose(drill, "south");
@@ -225,11 +226,11 @@ final class RestoredTradesTest {
   @Test
   void recordsThatWentAheadToALeaverReachItsHeir() {
     Drill drill = withOneInEachRegion();
-    Market south = new Market(drill, "south");
+    Merchants south = new Merchants(drill, "south");
     south.create(LONG_KEY);
     int trades = 1300;
     IntStream.range(0, trades)
-        .forEach(_ -> south.confirm(Market.deal(0, 0, "m" + SOUTH, LONG_KEY)));
+        .forEach(_ -> south.confirm(Merchants.deal(0, 0, "m" + SOUTH, LONG_KEY)));
     drill.world.runForMs(10_000);
     ToIntFunction<String> records =
         region ->
@@ -489,6 +490,6 @@ final class RestoredTradesTest {
   }
 
   private static Drill withMerchants(Drill drill) {
-    return Market.open(drill).drill();
+    return Merchants.open(drill).drill();
   }
 }

@@ -49,6 +49,9 @@ public final class RecoveryHandler {
     }
     Consumer<RecoveryResponse> answer =
         finding -> reply(from, new RecoveryMessage.Reply(request.ticket(), finding));
+    // A region must be able to be backed up while its standby is away.
+    Consumer<RecoveryResponse> atOnce =
+        finding -> from.send(new RecoveryMessage.Reply(request.ticket(), finding));
     if (request.region() != RecoveryMessage.ANY_REGION
         && request.region() != site.cluster().region()) {
       answer.accept(new RecoveryResponse.Trouble("the host is not in that region", false));
@@ -60,7 +63,9 @@ public final class RecoveryHandler {
       case RecoveryRequest.ListHeard it ->
           enter(request.shard(), answer, _ -> answer.accept(heardWithin(it.withinMs())));
       case RecoveryRequest.Hold it ->
-          enter(request.shard(), answer, contents -> hold(contents.shard(), it, answer));
+          enter(request.shard(), answer, contents -> hold(contents.shard(), it, atOnce));
+      case RecoveryRequest.AwaitStandby _ ->
+          enter(request.shard(), answer, contents -> awaitStandby(contents.shard(), atOnce));
       case RecoveryRequest.Bind it ->
           enter(request.shard(), answer, contents -> bind(contents.shard(), it, answer));
       case RecoveryRequest.Capture _ ->
@@ -145,6 +150,16 @@ public final class RecoveryHandler {
     }
     shard.afterCommit(
         () -> answer.accept(lapsed ? new RecoveryResponse.Lapsed() : new RecoveryResponse.Done()));
+  }
+
+  private void awaitStandby(Shard shard, Consumer<RecoveryResponse> answer) {
+    shard.afterCommit(
+        () ->
+            site.standby()
+                .gate()
+                .whenSafe(
+                    () -> answer.accept(new RecoveryResponse.Done()),
+                    () -> answer.accept(new RecoveryResponse.Lapsed())));
   }
 
   private void bind(Shard shard, RecoveryRequest.Bind bind, Consumer<RecoveryResponse> answer) {

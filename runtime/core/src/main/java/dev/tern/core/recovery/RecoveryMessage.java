@@ -51,6 +51,7 @@ public sealed interface RecoveryMessage extends Message {
         }
         case RecoveryRequest.Bind it ->
             out.writeByte(8).writeVarLong(it.topologyVersion()).writeBoolean(it.serving());
+        case RecoveryRequest.AwaitStandby _ -> out.writeByte(12);
         case RecoveryRequest.ListTrades _ -> out.writeByte(9);
         case RecoveryRequest.ListHeard it -> out.writeByte(11).writeVarLong(it.withinMs());
         case RecoveryRequest.Redo it -> {
@@ -89,6 +90,7 @@ public sealed interface RecoveryMessage extends Message {
             case 9 -> new RecoveryRequest.ListTrades();
             case 10 -> redoFor(shard, in);
             case 11 -> new RecoveryRequest.ListHeard(in.readVarInt());
+            case 12 -> new RecoveryRequest.AwaitStandby();
             default -> throw new Malformed("unknown kind of errand");
           };
       return new Request(ticket, region, shard, errand);

@@ -32,6 +32,12 @@ public sealed interface RecoveryRequest {
   }
 
   /**
+   * Is done once no promotion can take back what a shard has committed. It has lapsed if neither
+   * the standby nor the spare takes that in time.
+   */
+  record AwaitStandby() implements RecoveryRequest {}
+
+  /**
    * Has a shard durably refuse to serve on any host that has not heard of a topology.
    *
    * @param serving whether it is done only once the shard confirms calls

@@ -40,7 +40,10 @@ public sealed interface RecoveryResponse {
    */
   record Verdicts(boolean all, List<VerdictPage> pages) implements RecoveryResponse {}
 
-  /** The hold that was to be renewed is over, so letters may have passed. */
+  /**
+   * The hold that was to be renewed is over, so letters may have passed; or the wait for a standby
+   * is.
+   */
   record Lapsed() implements RecoveryResponse {}
 
   /** The shard is believed to be another host's. */

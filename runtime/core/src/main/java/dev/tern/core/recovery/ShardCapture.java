@@ -41,6 +41,7 @@ final class ShardCapture extends ShardReader implements Commit.Visitor {
     super(
         shard,
         List.of(
+            StoreKeys.erasureMark(),
             StoreKeys.images(StoreKeys.Role.HOME),
             StoreKeys.trades(),
             StoreKeys.memories(),
@@ -73,7 +74,12 @@ final class ShardCapture extends ShardReader implements Commit.Visitor {
     scan(
         entries -> {
           List<Store.Entry> wanted =
-              entries.stream().filter(it -> StoreKeys.ofHome(it.key())).toList();
+              entries.stream()
+                  .filter(
+                      it ->
+                          StoreKeys.ofHome(it.key())
+                              || Arrays.equals(it.key(), StoreKeys.erasureMark()))
+                  .toList();
           if (scanned()) {
             shard.untap(this);
             instantS = shard.clockS();

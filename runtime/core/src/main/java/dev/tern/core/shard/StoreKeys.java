@@ -90,7 +90,7 @@ public final class StoreKeys {
     return new byte[] {'n'};
   }
 
-  /** A ticket that shows a replica to have all that came before. A backup leaves it out. */
+  /** A ticket that shows a replica to have all that came before. No restore puts it back. */
   public static byte[] erasureMark() {
     return new byte[] {'e'};
   }

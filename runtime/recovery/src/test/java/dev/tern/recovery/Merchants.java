@@ -16,17 +16,17 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Merchants in a drill's cluster, which are called through one region. */
-record Market(Drill drill, String via) {
-  static Market open(Drill drill) {
+record Merchants(Drill drill, String via) {
+  static Merchants open(Drill drill) {
     drill.cluster.deployUnchecked(new Catalog(List.of(MerchantType.INSTANCE)));
     drill.cluster.nodes().forEach(SimNode::crash);
     drill.cluster.nodes().forEach(SimNode::start);
     drill.world.runForMs(10_000);
-    return new Market(drill, drill.regionNames().getFirst());
+    return new Merchants(drill, drill.regionNames().getFirst());
   }
 
-  Market in(String region) {
-    return new Market(drill, region);
+  Merchants in(String region) {
+    return new Merchants(drill, region);
   }
 
   void create(String... merchants) {
