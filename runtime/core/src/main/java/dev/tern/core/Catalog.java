@@ -6,7 +6,9 @@ import dev.tern.api.Services;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
+import dev.tern.core.schema.DropMarks;
 import dev.tern.core.schema.Schema;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
   private final Int2ObjectOpenHashMap<ActorType<?>> byId = new Int2ObjectOpenHashMap<>();
   private final Map<String, ActorType<?>> byName = new TreeMap<>();
+  private final Int2IntOpenHashMap dropMarks = new Int2IntOpenHashMap();
   private final Services services;
   private final Schema schema;
   private boolean hasEffects;
@@ -49,12 +52,18 @@ public final class Catalog {
             "actor types " + clash.name() + " and " + type.name() + " share an id; rename one");
       }
       byName.put(type.name(), type);
+      dropMarks.put(type.id(), DropMarks.of(type.state()));
     }
     schema = Schema.of(byName.values());
   }
 
   public Schema schema() {
     return schema;
+  }
+
+  /** See {@link DropMarks}. */
+  public int dropMark(ActorType<?> type) {
+    return dropMarks.get(type.id());
   }
 
   public Services services() {

@@ -43,6 +43,7 @@ public final class Copy extends Activation {
   /** The newest confirmed state that the copy has. Its callers may be shown an earlier one. */
   private final ConfirmedPrefix prefix;
 
+  private final PrefixAge age;
   private final Journal journal;
   private final TentativeView view;
   private final PushedState pushed;
@@ -77,6 +78,7 @@ public final class Copy extends Activation {
       Activations<?> among,
       ActorType<?> type,
       ActorId id,
+      int dropMark,
       VerdictArchiveSweep sweep,
       CopyPages pages,
       RecentClients clients,
@@ -84,6 +86,7 @@ public final class Copy extends Activation {
       BiConsumer<CallAttempt, Boolean> tasks) {
     super(among, type, id);
     this.tasks = tasks;
+    age = new PrefixAge(type, dropMark);
     prefix = new ConfirmedPrefix(type, id, site);
     ConfirmedPrefix shown = new ConfirmedPrefix(type, id, site);
     subscription = new Subscription(shard, id);
@@ -245,7 +248,7 @@ public final class Copy extends Activation {
   }
 
   /** Starts to follow the sequencer, if the copy does not already. */
-  void follow() {
+  public void follow() {
     usedAtS = shard.clockS();
     subscription.begin(prefix.version());
   }
@@ -297,6 +300,7 @@ public final class Copy extends Activation {
       case Received it -> journal.take(it);
       case Push it -> {
         pushes.take(it, isUnused(shard, usedAtS));
+        noteAge();
         thaw();
       }
     }
@@ -345,6 +349,16 @@ public final class Copy extends Activation {
     return snapshots;
   }
 
+  PrefixAge age() {
+    return age;
+  }
+
+  private void noteAge() {
+    if (subscription.current()) {
+      age.follows(prefix.version());
+    }
+  }
+
   Journal journal() {
     return journal;
   }
@@ -364,6 +378,7 @@ public final class Copy extends Activation {
   protected void restore(StoredState image) {
     CopyHeader header = CopyHeader.read(image.header());
     pushed.restore(header, image.state());
+    age.restore(header, image.state());
     usedAtS = header.usedAtS();
     savedUsedAtS = usedAtS;
     savedVerdicts = header.position();
@@ -498,6 +513,7 @@ public final class Copy extends Activation {
         pushed.position() <= journal.accepted(),
         "a copy has verdicts on updates that it never accepted");
     pushed.prepareSave();
+    noteAge();
     savedUsedAtS = usedAtS;
     CopyHeader header =
         new CopyHeader(
@@ -511,7 +527,8 @@ public final class Copy extends Activation {
             numbered.prepareSave(),
             journal.marks().prepareSave(shard.clockS(), markPages),
             accountPages.stored(),
-            markPages.stored());
+            markPages.stored(),
+            age.drops());
     if (accountPages.expiring() || markPages.expiring()) {
       shard.afterCommit(pinned(this::expirePages));
     }

@@ -194,8 +194,12 @@ record CopyCallHandler(
     }
     boolean tentative = attempt.call().view() == View.TENTATIVE && !journal.isEmpty();
     LiveState source = tentative ? view.current() : prefix.live();
-    return source == null
-        ? view.absence()
+    if (source == null) {
+      return view.absence();
+    }
+    return copy.age().objectionTo(tentative ? view.baseVersion() : prefix.version())
+            instanceof Answer refusal
+        ? refusal
         : runs.query(attempt, source, result -> shown(result, tentative));
   }
 
@@ -290,7 +294,8 @@ record CopyCallHandler(
     if (view.refusal() instanceof Answer refusal) {
       return refusal;
     }
-    Answer outcome = state.unreadable();
+    Answer outcome = copy.age().objectionTo(view.baseVersion());
+    outcome = outcome != null ? outcome : state.unreadable();
     outcome = outcome != null ? outcome : state.refusalOfArguments(update);
     outcome = outcome != null ? outcome : view.apply(update);
     runs.pauseIfStopped(state, attempt);

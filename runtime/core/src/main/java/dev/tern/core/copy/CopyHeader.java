@@ -16,6 +16,8 @@ import dev.tern.core.state.StoredState;
  * @param usedAtS roughly when a caller last used the copy, on the shard's clock
  * @param accountPages a bit for each of the {@link RecordPages} that hold more accounts
  * @param markPages the same for marks
+ * @param drops the {@linkplain dev.tern.core.schema.DropMarks mark} of the build under which it
+ *     last followed
  */
 record CopyHeader(
     long version,
@@ -28,16 +30,29 @@ record CopyHeader(
     VerdictTable accounts,
     byte[] streamMarks,
     long accountPages,
-    long markPages) {
+    long markPages,
+    int drops) {
   static CopyHeader read(byte[] bytes) {
     if (bytes.length == 0) {
       return new CopyHeader(
-          0, 0, 0, 0, 0, 0, Location.UNKNOWN, new VerdictTable(1), StoredState.NO_BYTES, 0, 0);
+          0, 0, 0, 0, 0, 0, Location.UNKNOWN, new VerdictTable(1), StoredState.NO_BYTES, 0, 0, 0);
     }
     Input in = new Input(bytes);
     CopyHeader header = read(in, true);
     header.accounts.readDates(in);
-    return in.remaining() == 0 ? header : header.withPages(in.readLong(), in.readLong());
+    boolean hasPages = in.remaining() >= 2 * Long.BYTES;
+    return in.remaining() == 0
+        ? header
+        : header.ending(
+            hasPages ? in.readLong() : 0,
+            hasPages ? in.readLong() : 0,
+            // Disk formats before 7 end here.
+            in.remaining() > 0 ? in.readInt() : 0);
+  }
+
+  /** Whether it has a prefix, and last followed under a build that had other drops than these. */
+  boolean restsSinceBefore(int dropsOfBuild) {
+    return subscription == 0 && version > 0 && dropsOfBuild != 0 && drops != dropsOfBuild;
   }
 
   /** As {@link #read}, but without the clients' records, so it must not be saved. */
@@ -57,10 +72,11 @@ record CopyHeader(
         withClients ? VerdictTable.read(in) : new VerdictTable(0),
         withClients ? in.readBytes() : StoredState.NO_BYTES,
         0,
+        0,
         0);
   }
 
-  private CopyHeader withPages(long ofAccounts, long ofMarks) {
+  private CopyHeader ending(long ofAccounts, long ofMarks, int dropMark) {
     return new CopyHeader(
         version,
         position,
@@ -72,7 +88,8 @@ record CopyHeader(
         accounts,
         streamMarks,
         ofAccounts,
-        ofMarks);
+        ofMarks,
+        dropMark);
   }
 
   /** A stored header, for a later state that contains no more of the region's updates. */
@@ -105,6 +122,9 @@ record CopyHeader(
     accounts.writeDates(scratch.writeBytes(streamMarks));
     if (accountPages != 0 || markPages != 0) {
       scratch.writeLong(accountPages).writeLong(markPages);
+    }
+    if (drops != 0) {
+      scratch.writeInt(drops);
     }
     return scratch.toBytes();
   }

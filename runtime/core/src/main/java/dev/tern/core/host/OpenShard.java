@@ -20,6 +20,7 @@ import dev.tern.core.copy.InheritedReceiptTransfer;
 import dev.tern.core.copy.InheritedReceipts;
 import dev.tern.core.copy.KeyHorizon;
 import dev.tern.core.copy.RecentClients;
+import dev.tern.core.copy.RestingCopySweep;
 import dev.tern.core.copy.StorelessCopy;
 import dev.tern.core.copy.TailRecovery;
 import dev.tern.core.copy.UnheardVerdicts;
@@ -97,7 +98,16 @@ final class OpenShard {
             shard,
             StoreKeys.Role.COPY,
             (among, type, id) ->
-                new Copy(among, type, id, archives, pages, clients, unheard, tasks::callAtCopy));
+                new Copy(
+                    among,
+                    type,
+                    id,
+                    catalog.dropMark(type),
+                    archives,
+                    pages,
+                    clients,
+                    unheard,
+                    tasks::callAtCopy));
     shard.onOffer(new HomeShortcut(shard, catalog, ownership, copies)::take);
     shard.meta().storedCopies().start();
     this.estate = new InheritedReceiptTransfer(shard);
@@ -122,6 +132,7 @@ final class OpenShard {
     }
     shard.lapses().owed().open(ownership.homes()::activeIds);
     tails.start();
+    RestingCopySweep.start(shard, catalog, this::refreshCopy);
   }
 
   ShardContents contents() {
@@ -489,6 +500,15 @@ final class OpenShard {
   private void tidyCopy(ActorId actor) {
     if (!copies.staysDormant(actor)) {
       visitCopy(actor, Copy::tidy);
+    }
+  }
+
+  private void refreshCopy(ActorId actor) {
+    if (tails.done()
+        && shard.storeTrouble() == null
+        && troubleWaking(actor) == null
+        && !copies.staysDormant(actor)) {
+      visitCopy(actor, Copy::follow);
     }
   }
 

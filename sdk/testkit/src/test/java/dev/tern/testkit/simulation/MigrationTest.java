@@ -192,7 +192,7 @@ final class MigrationTest {
     assertThat(Migrations.dueIn(now.state(), newState(pet.formatted(NEW)))).isEmpty();
   }
 
-  private static void restart(Scenario scenario, ActorType<?> type, List<SimNode> nodes) {
+  static void restart(Scenario scenario, ActorType<?> type, List<SimNode> nodes) {
     scenario.cluster.deploy(
         new Catalog(Stream.concat(Simulation.PROBES.types().stream(), Stream.of(type)).toList()));
     nodes.forEach(SimNode::crash);
