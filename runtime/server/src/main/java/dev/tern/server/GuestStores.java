@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -45,6 +46,9 @@ final class GuestStores implements GuestDesk, AutoCloseable {
   private static final long ROUND_MS = 300;
   private static final Duration GONE_KEPT = Duration.ofMinutes(2);
 
+  /** Time enough for an operator to hear from a promoted region's own nodes that it has left. */
+  private static final Duration LEAST_LINGER = Duration.ofSeconds(30);
+
   private final Path root;
   private final Transport transport;
   private final @Nullable StoreNode holder;
@@ -54,6 +58,13 @@ final class GuestStores implements GuestDesk, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("tern-guests").daemon().factory());
   private final Map<Address, Long> goneUntilNanos = new ConcurrentHashMap<>();
+
+  /** Since when each promoted region that has left has run on. */
+  private final Map<GuestId, Long> lingersSinceNanos = new ConcurrentHashMap<>();
+
+  /** Those of them whose files an erasure waits for. */
+  private final Set<GuestId> dismissed = ConcurrentHashMap.newKeySet();
+
   private final AtomicBoolean started = new AtomicBoolean();
   private volatile NodeConfig config;
   private volatile Topology topology = Topology.EMPTY;
@@ -137,7 +148,10 @@ final class GuestStores implements GuestDesk, AutoCloseable {
     return kept;
   }
 
-  /** Takes a step of an erasure in each guest store. One that was promoted answers for itself. */
+  /**
+   * Takes a step of an erasure in each guest store. One that was promoted answers for itself, until
+   * it has left.
+   */
   List<CompletableFuture<PurgeProgress>> purge(PurgeOrder order) throws IOException {
     List<CompletableFuture<PurgeProgress>> all = new ArrayList<>();
     for (Path folder : DurableFolders.list(root)) {
@@ -147,6 +161,14 @@ final class GuestStores implements GuestDesk, AutoCloseable {
         all.add(
             CompletableFuture.completedFuture(
                 new PurgeProgress("has " + folder + ", which does not run", List.of(), 0)));
+      } else if (topology.gone(id.region())) {
+        if (lingersSinceNanos.get(id) instanceof Long since
+            && System.nanoTime() - since > LEAST_LINGER.toNanos()) {
+          dismissed.add(id);
+        }
+        all.add(
+            CompletableFuture.completedFuture(
+                new PurgeProgress("has " + folder + ", of a region that has gone", List.of(), 0)));
       } else if (guest.whole() == null) {
         boolean spare =
             Objects.requireNonNull(topology.region(id.region())).standby().spare() == region;
@@ -210,6 +232,7 @@ final class GuestStores implements GuestDesk, AutoCloseable {
       for (GuestId id : List.copyOf(guests.keySet())) {
         if (!wanted.containsKey(id)) {
           Objects.requireNonNull(guests.remove(id)).close(false);
+          sweptVersion = 0;
         }
       }
       List<Address> members =
@@ -261,7 +284,11 @@ final class GuestStores implements GuestDesk, AutoCloseable {
       boolean lingers =
           of.standing() == Topology.Standing.LEFT
               && now.latestIncarnation(of.id()) == of.id()
-              && guests.containsKey(promoted);
+              && guests.containsKey(promoted)
+              && !dismissed.contains(promoted);
+      if (lingers) {
+        lingersSinceNanos.putIfAbsent(promoted, System.nanoTime());
+      }
       if (plan.site() == region && (!of.standing().gone() || lingers)) {
         wanted.put(promoted, of);
       } else if (!of.standing().gone() && (plan.region() == region || plan.spare() == region)) {

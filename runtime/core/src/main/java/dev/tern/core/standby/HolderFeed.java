@@ -38,6 +38,7 @@ final class HolderFeed {
   private boolean probing = true;
 
   private boolean outOfLog;
+  private boolean wentBack;
   private long sentAtMs;
   private long heardAtMs;
 
@@ -69,6 +70,11 @@ final class HolderFeed {
   /** Whether the holder needs entries that the log no longer has. */
   boolean outOfLog() {
     return outOfLog;
+  }
+
+  /** Whether the holder has lost something that it had said it held, as on an old or empty disk. */
+  boolean wentBack() {
+    return wentBack;
   }
 
   long lagMs() {
@@ -104,6 +110,7 @@ final class HolderFeed {
 
   private void send(LogSpan span) {
     int sentInRound = round;
+    long heldBefore = held().position();
     long bytes = span.sizeBytes();
     long through = span.through().position();
     bytesInFlight += bytes;
@@ -114,6 +121,9 @@ final class HolderFeed {
         result -> {
           bytesInFlight -= bytes;
           requestsInFlight -= sentInRound == round ? 1 : 0;
+          wentBack |=
+              result instanceof Result.Ok<StandbyReply>(StandbyReply reply)
+                  && reply.header().through().position() < heldBefore;
           boolean taken = heard(result) && held().position() >= through;
           if (sentInRound == round) {
             probing = !taken;

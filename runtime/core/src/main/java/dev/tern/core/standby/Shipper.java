@@ -122,7 +122,7 @@ public final class Shipper {
     if (diverged) {
       return State.DIVERGED;
     }
-    if (needsFill() && !mayFill()) {
+    if (holderWentBack() || (needsFill() && !mayFill())) {
       return State.BROKEN;
     }
     if (!caughtUp && !gated()) {
@@ -135,6 +135,11 @@ public final class Shipper {
   private boolean gated() {
     gated = gated || log.vectorTerm() >= plan.term();
     return gated;
+  }
+
+  /** The two may then have a gap between them, so nothing more is stored under this term. */
+  private boolean holderWentBack() {
+    return standby.wentBack() || spare.wentBack();
   }
 
   private boolean needsFill() {
@@ -239,7 +244,7 @@ public final class Shipper {
 
   private void advanced() {
     long held = Math.max(standby.held().position(), spare.held().position());
-    if (held > stored.position(group)) {
+    if (held > stored.position(group) && !holderWentBack()) {
       stored = stored.raised(group, held);
       answerPolls(Long.MAX_VALUE);
     }

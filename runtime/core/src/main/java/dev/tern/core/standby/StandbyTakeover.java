@@ -26,11 +26,34 @@ public final class StandbyTakeover {
     this.ends = LogVector.startOf(plan.term());
   }
 
-  /** Finds out whether every group of the standby and the spare answers, and changes nothing. */
+  /**
+   * Finds out whether every group of the standby and the spare answers and has kept its part, and
+   * changes nothing.
+   */
   public void rehearse() {
-    inEachGroup(
-        (group, next) -> askBoth(group, new StandbyRequest.Ask(), (_, _) -> next.run()),
-        this::succeed);
+    inEachGroup(this::rehearse, this::succeed);
+  }
+
+  /**
+   * The standby is asked again after the spare, since a region that runs may feed both meanwhile.
+   */
+  private void rehearse(int group, Runnable next) {
+    StandbyRequest look = new StandbyRequest.Ask();
+    askBoth(
+        group,
+        look,
+        (_, spare) ->
+            ask(
+                plan.region(),
+                group,
+                look,
+                standby -> {
+                  if (standby.header().through().position() < spare.settled()) {
+                    failForGap(group);
+                  } else {
+                    next.run();
+                  }
+                }));
   }
 
   /** The directory must say {@link Standby.Phase#PROMOTING} by now, since no seal is undone. */
@@ -42,10 +65,11 @@ public final class StandbyTakeover {
     askBoth(
         group,
         new StandbyRequest.Seal(),
-        (standby, spareEnd) -> addTail(group, standby, spareEnd, next));
+        (standby, spare) -> addTail(group, standby, spare.through().position(), next));
   }
 
-  private void askBoth(int group, StandbyRequest request, BiConsumer<StandbyHeader, Long> then) {
+  private void askBoth(
+      int group, StandbyRequest request, BiConsumer<StandbyHeader, StandbyHeader> then) {
     ask(
         plan.region(),
         group,
@@ -56,17 +80,19 @@ public final class StandbyTakeover {
               || (standby.role() != Role.STANDBY && standby.role() != Role.PROMOTED)) {
             fail("the standby has no current copy of store group " + group, true);
           } else if (plan.spare() == 0 || standby.role() == Role.PROMOTED) {
-            then.accept(standby, 0L);
+            then.accept(standby, StandbyHeader.EMPTY);
           } else {
-            ask(plan.spare(), group, request, spare -> then.accept(standby, end(spare.header())));
+            ask(
+                plan.spare(),
+                group,
+                request,
+                spare -> then.accept(standby, ifCurrent(spare.header())));
           }
         });
   }
 
-  private long end(StandbyHeader spare) {
-    return spare.role() == Role.SPARE && spare.term() == plan.term()
-        ? spare.through().position()
-        : 0;
+  private StandbyHeader ifCurrent(StandbyHeader spare) {
+    return spare.role() == Role.SPARE && spare.term() == plan.term() ? spare : StandbyHeader.EMPTY;
   }
 
   private void addTail(int group, StandbyHeader standby, long spareEnd, Runnable next) {
@@ -81,7 +107,7 @@ public final class StandbyTakeover {
           if (reply.header().through().position() > end) {
             addTail(group, reply.header(), spareEnd, next);
           } else {
-            fail("the standby has lost part of its copy of store group " + group, true);
+            failForGap(group);
           }
         };
     ask(
@@ -134,6 +160,10 @@ public final class StandbyTakeover {
             then.accept(reply);
           }
         });
+  }
+
+  private void failForGap(int group) {
+    fail("the standby has lost part of its copy of store group " + group, true);
   }
 
   private void succeed() {

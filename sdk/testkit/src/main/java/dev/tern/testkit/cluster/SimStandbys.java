@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the store nodes of a simulated cluster do about standbys. Each region's watch the topology
@@ -37,10 +38,12 @@ public final class SimStandbys {
   /** The way from a process to the guest stores that a region's entry names. */
   public SimStandbyLink link(SimProcess from, Topology.Region region) {
     return new SimStandbyLink(
-        cluster.world,
-        cluster.links,
-        from,
-        holder -> guests.get(new GuestName(region.id(), holder, region.standby().since(holder))));
+        cluster.world, cluster.links, from, holder -> guestStore(region, holder));
+  }
+
+  /** What a holder keeps of a region, if it has begun to. */
+  public @Nullable SimGuestStore guestStore(Topology.Region region, int holder) {
+    return guests.get(new GuestName(region.id(), holder, region.standby().since(holder)));
   }
 
   /** Where a region's hosts would listen on its standby's machines. */

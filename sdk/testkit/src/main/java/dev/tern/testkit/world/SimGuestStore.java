@@ -15,13 +15,19 @@ import org.jspecify.annotations.Nullable;
 public final class SimGuestStore {
   final SimStore host;
   final ShardTables tables;
-  private final List<StandbyGroup> groups;
+  private final List<GroupRows> groups;
 
   public SimGuestStore(SimStore host, int groups) {
     this.host = host;
     this.tables = new ShardTables(groups);
-    this.groups =
-        IntStream.range(0, groups).mapToObj(it -> new StandbyGroup(new GroupRows(it))).toList();
+    this.groups = IntStream.range(0, groups).mapToObj(GroupRows::new).toList();
+  }
+
+  /** Returns what puts its disks back to how they are now. */
+  public Runnable copyDisks() {
+    ShardTables shards = tables.copy();
+    List<Runnable> each = groups.stream().map(it -> it.copyWith(shards)).toList();
+    return () -> each.forEach(Runnable::run);
   }
 
   int groups() {
@@ -29,7 +35,7 @@ public final class SimGuestStore {
   }
 
   StandbyGroup group(int number) {
-    return groups.get(number);
+    return new StandbyGroup(groups.get(number));
   }
 
   void endFill(int group, long term, ShardTables snapshot, LogPoint point) {
@@ -46,6 +52,17 @@ public final class SimGuestStore {
 
     GroupRows(int group) {
       this.group = group;
+    }
+
+    Runnable copyWith(ShardTables shards) {
+      StandbyHeader oldHeader = header;
+      Map<Long, ShippedEntry> oldHeld = Map.copyOf(held);
+      return () -> {
+        header = oldHeader;
+        held.clear();
+        held.putAll(oldHeld);
+        tables.replace(group, shards);
+      };
     }
 
     @Override

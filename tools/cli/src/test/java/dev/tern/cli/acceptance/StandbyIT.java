@@ -68,6 +68,13 @@ class StandbyIT {
       assertThat(until("a read", () -> in(region).entries("log"), Reply::served).entries())
           .containsExactly("filled", "shipped", "moved");
     }
+
+    SingleLogRef late = SingleLogRef.of(cluster.client("oregon"), "late");
+    until(
+        "a secret", () -> late.append("a late secret").exceptionally(_ -> 0).join(), it -> it > 0);
+    cluster.run("region leave oregon --heir frankfurt");
+    cluster.run("erase SingleLog/late --wait 600");
+    assertThat(cluster.filesWith("a late secret")).isEmpty();
   }
 
   private TestCluster.Outcome promoteOrRestart() {

@@ -36,7 +36,7 @@ final class StandbyCluster {
 
   final World world;
   final SimCluster cluster;
-  private final SimStandbys standbys;
+  final SimStandbys standbys;
   private int commands;
 
   StandbyCluster(World world, boolean onFromTheStart) {

@@ -234,6 +234,42 @@ class SitesTest {
     sites.await(() -> sites.planOf(home).region() == 0, "its heir to let it go");
   }
 
+  @Test
+  void aStandbyThatReturnsOnOldDisksCatchesUp() {
+    found(3);
+    SimRegion other = spare();
+    Runnable putBack = copyStandby();
+    buy();
+    world.runForMs(3000);
+    putBack.run();
+    settle();
+    home.destroyServers();
+
+    promote(other, "home");
+
+    assertThat(tags(other)).containsExactly(1);
+  }
+
+  @Test
+  void aSiteIsNotGivenUpForAStandbyThatHasGoneBack() {
+    found(3);
+    Runnable putBack = copyStandby();
+    buy();
+    world.runForMs(3000);
+    home.nodes().forEach(SimNode::losePower);
+    links.add(StandbyCluster.cutOff("home"));
+    world.runForMs(1000);
+    putBack.run();
+
+    assertRefused(() -> promote(spare(), "home"), "has lost part of its copy");
+  }
+
+  private Runnable copyStandby() {
+    return Objects.requireNonNull(
+            sites.standbys.guestStore(home.entry().orElseThrow(), id(standby())))
+        .copyDisks();
+  }
+
   /** The command fails, and no region has been stopped, given up or moved. */
   private void assertRefused(ThrowingCallable command, String reason) {
     Topology before = sites.topology();
