@@ -4,6 +4,9 @@ create temporary table batch (line jsonb);
 select line->>'cursor' as cursor, line->>'round' as round, line->>'caughtUp' as caught_up
 from batch where line ? 'cursor' \gset
 
+-- A feed that begins without a cursor counts its rounds anew.
+update actors set round = 0 where type = :'type' and not exists (select from feeds where type = :'type');
+
 insert into actors
 select distinct on (line->>'key') :'type', line->>'key', (line->'version')::bigint, line->'state', :round
 from batch where line ? 'key' and not line ? 'deleted'

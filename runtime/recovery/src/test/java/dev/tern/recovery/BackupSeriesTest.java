@@ -1,8 +1,8 @@
 package dev.tern.recovery;
 
-import dev.tern.api.spi.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.data.ErasureStep;
 import dev.tern.core.data.StateQuery;
@@ -51,7 +51,8 @@ final class BackupSeriesTest {
 
     drill.await(
         reader.call(
-            Request.of(new StateQuery(SingleProbeType.INSTANCE, StateQuery.ERASE), "ana", new byte[0])));
+            Request.of(
+                new StateQuery(SingleProbeType.INSTANCE, StateQuery.ERASE), "ana", new byte[0])));
     add("2027-01-02", 1);
     assertThat(new BackupSeries(root).list()).singleElement().matches(it -> it.holds(ana));
 

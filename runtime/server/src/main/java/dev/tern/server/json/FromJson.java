@@ -15,12 +15,16 @@ import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Shape.Primitive;
 import dev.tern.api.spi.codec.Sizes;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -165,13 +169,14 @@ final class FromJson {
   private void writeMap(Shape.MapOf map, JsonNode value) {
     MapKeys keys = MapKeys.of(map.key());
     Sizes.write(value.size(), out);
+    Set<ByteBuffer> written = new HashSet<>();
     if (keys == MapKeys.PAIRED) {
       require(value.isArray(), "an array of [key, value] pairs", value);
       for (int i = 0; i < value.size(); i++) {
         JsonNode pair = value.get(i);
         path.addLast(i);
         require(pair.isArray() && pair.size() == 2, "a [key, value] pair", pair);
-        writeAt(0, map.key(), pair.get(0));
+        writeKey(0, map.key(), pair.get(0), written);
         writeAt(1, map.value(), pair.get(1));
         path.removeLast();
       }
@@ -179,9 +184,28 @@ final class FromJson {
     }
     require(value.isObject(), "an object", value);
     for (Map.Entry<String, JsonNode> entry : value.properties()) {
-      writeAt("(a key)", map.key(), keyOf(entry.getKey(), keys));
+      writeKey("(a key)", map.key(), keyOf(entry.getKey(), keys), written);
       writeAt(entry.getKey(), map.value(), entry.getValue());
     }
+  }
+
+  /** Of two spellings of one key, the map would keep only the last one's value. */
+  private void writeKey(Object step, Shape shape, JsonNode key, Set<ByteBuffer> written) {
+    int start = out.size();
+    writeAt(step, shape, key);
+    if (isEqualByBytes(shape)
+        && !written.add(ByteBuffer.wrap(Arrays.copyOfRange(out.array(), start, out.size())))) {
+      throw problem("has one key twice");
+    }
+  }
+
+  /** The others may go by identity, and are judged as they are decoded. */
+  private static boolean isEqualByBytes(Shape key) {
+    return switch (key.bare()) {
+      case Shape.Scalar _, Shape.Boxed _, Shape.EnumOf _ -> true;
+      case Shape.OptionalOf(Shape value) -> isEqualByBytes(value);
+      default -> false;
+    };
   }
 
   private static JsonNode keyOf(String name, MapKeys keys) {

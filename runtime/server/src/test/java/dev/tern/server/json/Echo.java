@@ -173,6 +173,11 @@ class Echo {
   }
 
   @Query
+  Map<Instant, Long> dated(Map<Instant, Long> value) {
+    return value;
+  }
+
+  @Query
   Map<List<Long>, String> paired(Map<List<Long>, String> value) {
     return value;
   }

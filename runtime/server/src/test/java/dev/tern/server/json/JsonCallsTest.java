@@ -109,6 +109,7 @@ class JsonCallsTest {
           longs    | [[1,true]]             | value[1] must be a whole number
           numbered | [{"07":[]}]            | value.(a key) must be a whole number
           numbered | [{"1":[],"1":[]}]      | Duplicate field
+          dated    | [{"2027-01-31T18:00:00Z":1,"2027-01-31T19:00:00+01:00":2}] | has one key twice
           numbered | [{"1":["cups"]}]       | value.1[0] must be one of [CUPS, COINS]
           paired   | [[[[1]]]]              | value[0] must be a [key, value] pair
           card     | [{"rank":1}]           | value lacks its field Suit suit
