@@ -120,6 +120,25 @@ internal static class ClusterTests
         Same(heard, Enumerable.Range(1, 30).Select(i => $"{i} {i}"));
     }
 
+    public static async Task AFollowerEndsOnceItsEventsAreTakenBack()
+    {
+        using TernClient west = Connect(West);
+        foreach (int lines in new[] { 0, 3 })
+        {
+            ConcurrentQueue<string> heard = [];
+            MirrorRef tavern = MirrorRef.Of(west, $"retold-{lines}");
+            await tavern.Say("first");
+            using Watch following = tavern.Following().Talk(0, (line, _) => heard.Enqueue(line));
+            await Eventually(() => !heard.IsEmpty);
+            await Task.Delay(20);
+
+            await tavern.Retell(lines);
+
+            await Fails<InvalidCallException>(following.Ended, "the log has gone back, as after a restore or a promotion; follow it anew, from 0");
+            Same(heard.Count, 1);
+        }
+    }
+
     public static async Task ASocketGetsOnlyWhatItsTokenAllows()
     {
         foreach (string? token in new[] { null, "forged", Ask("token bo player 3600") })

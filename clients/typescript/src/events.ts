@@ -7,16 +7,19 @@ export interface Events<E> {
   last: number;
   /** Those up to it, the oldest first. */
   events: E[];
+  /** For the latest events, something by which a follower knows each again. */
+  stamps?: number[];
 }
 
 /** In place of a number: the latest event, and those just before it. */
 export const RECENT = -1;
 
 const RETRY_MS = 500;
+const WENT_BACK = "the log has gone back, as after a restore or a promotion; follow it anew, from 0";
 
 /**
  * Gives a listener each event after a number, once and in order. If the log has dropped some, the
- * numbers jump.
+ * numbers jump. It ends as `Invalid` if a restore or a promotion takes back an event that it has given.
  *
  * @param query one that returns `EventLog.after`, such as `room.chat`. That of a multi-instance
  *   actor must be in the confirmed view.
@@ -30,17 +33,25 @@ export function follow<E>(
   listener: (event: E, number: number) => void,
 ): Watch {
   let seen = after;
-  let announced = after;
+  let seenStamp: number | undefined;
+  let announced = 0;
   let asking = false;
   let over = false;
   let fail: (failure: unknown) => void;
 
-  const tell = ({ last, events }: Events<E>) => {
+  const tell = ({ last, events, stamps = [] }: Events<E>) => {
+    const stampOf = (number: number) => stamps[stamps.length - 1 - (last - number)];
+    if (seenStamp !== undefined && (stampOf(seen) ?? seenStamp) !== seenStamp) {
+      throw new Invalid(WENT_BACK);
+    }
     events.forEach((event, index) => {
       const number = last - events.length + 1 + index;
       if (number > seen && !over) listener(event, number);
     });
-    seen = Math.max(seen, last);
+    if (last >= seen) {
+      seen = last;
+      seenStamp = stampOf(last);
+    }
   };
 
   const catchUp = async () => {
@@ -58,6 +69,7 @@ export function follow<E>(
     if (tentative) {
       throw new Invalid('tentative events may change their numbers; follow withView("confirmed")');
     }
+    if (result.last < announced) throw new Invalid(WENT_BACK);
     announced = result.last;
     if (seen < 0 || result.last - result.events.length <= seen) tell(result);
     else if (!asking) catchUp().catch(fail);

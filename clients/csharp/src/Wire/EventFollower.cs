@@ -9,12 +9,14 @@ namespace Tern.Wire
     internal sealed class EventFollower<T>
     {
         private const long RetryMs = 500;
+        private const string WentBack = "the log has gone back, as after a restore or a promotion; follow it anew, from 0";
 
         private readonly ActorHandle _actor;
         private readonly Session _session;
         private readonly ActorMethod<Events<T>> _method;
         private readonly Action<T, long> _listener;
         private long _seen;
+        private int? _seenStamp;
         private long _announced;
         private bool _asking;
 
@@ -31,6 +33,10 @@ namespace Tern.Wire
 
         private void Pushed(Events<T> recent)
         {
+            if (recent.Last < _announced)
+            {
+                throw new InvalidCallException(WentBack);
+            }
             _announced = recent.Last;
             if (_seen < 0 || recent.Last - recent.All.Count <= _seen)
             {
@@ -44,12 +50,19 @@ namespace Tern.Wire
 
         private void Tell(Events<T> events)
         {
+            if (_seenStamp is int before && events.StampOf(_seen) is int now && now != before)
+            {
+                throw new InvalidCallException(WentBack);
+            }
             long first = events.Last - events.All.Count + 1;
             for (long number = Math.Max(first, _seen + 1); number <= events.Last && !Watch.Ended.IsCompleted; number++)
             {
                 _listener(events.All[(int)(number - first)], number);
             }
-            _seen = Math.Max(_seen, events.Last);
+            if (events.Last >= _seen)
+            {
+                (_seen, _seenStamp) = (events.Last, events.StampOf(events.Last));
+            }
         }
 
         private void CatchUp()

@@ -90,6 +90,15 @@ public class Mirror {
     talk.publish(context, line);
   }
 
+  /** To a follower this looks like a restore, after which more was said. */
+  @Update
+  public void retell(Context context, int lines) {
+    talk = new EventLog<>();
+    for (int i = 0; i < lines; i++) {
+      talk.publish(context, "retold");
+    }
+  }
+
   @Query
   public Events<String> talk(long after) {
     return talk.after(after);

@@ -1,5 +1,6 @@
 package dev.tern.api;
 
+import dev.tern.api.spi.Answer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -16,6 +17,7 @@ final class EventFollower<E> implements Watch {
   private final ObjLongConsumer<E> listener;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private long seen;
+  private @Nullable Integer seenStamp;
   private long announced;
   private boolean asking;
 
@@ -49,6 +51,10 @@ final class EventFollower<E> implements Watch {
           "tentative events may change their numbers; follow withView(View.CONFIRMED)");
     }
     Events<E> recent = reading.result();
+    if (recent.last() < announced) {
+      wentBack();
+      return;
+    }
     announced = recent.last();
     if (seen < 0 || recent.last() - recent.events().size() <= seen) {
       tell(recent);
@@ -77,6 +83,10 @@ final class EventFollower<E> implements Watch {
   }
 
   private void tell(Events<E> some) {
+    if (seenStamp != null && some.stampOf(seen) instanceof Integer now && !now.equals(seenStamp)) {
+      wentBack();
+      return;
+    }
     long number = some.last() - some.events().size();
     try {
       for (E event : some.events()) {
@@ -87,7 +97,17 @@ final class EventFollower<E> implements Watch {
     } catch (RuntimeException | AssertionError failure) {
       end(failure);
     }
-    seen = Math.max(seen, some.last());
+    if (some.last() >= seen) {
+      seen = some.last();
+      seenStamp = some.stampOf(seen);
+    }
+  }
+
+  private void wentBack() {
+    end(
+        new Invalid(
+            Answer.Flaw.NOT_FOUND,
+            "the log has gone back, as after a restore or a promotion; follow it anew, from 0"));
   }
 
   private void end(@Nullable Throwable failure) {

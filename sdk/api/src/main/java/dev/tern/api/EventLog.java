@@ -52,7 +52,9 @@ public final class EventLog<E> {
    */
   public Events<E> after(long number) {
     List<E> found = new ArrayList<>();
+    List<Integer> stamps = new ArrayList<>();
     for (Entry<E> entry : entries.reversed()) {
+      stamps.add((int) entry.atMs);
       if (number < 0
           ? entry.atMs < entries.getLast().atMs - RECENT_MS
           : last - found.size() <= number) {
@@ -60,6 +62,6 @@ public final class EventLog<E> {
       }
       found.add(entry.event);
     }
-    return new Events<>(last, found.reversed());
+    return new Events<>(last, found.reversed(), stamps.reversed());
   }
 }

@@ -85,7 +85,7 @@ final class CSharpValues {
     }
     Map<String, Shape> fields =
         it.fields().get().stream().collect(toMap(Field::name, Field::shape));
-    return fields.size() == 2
+    return fields.size() == (fields.containsKey("stamps") ? 3 : 2)
             && fields.get("last") == Primitive.LONG
             && fields.get("events") instanceof Shape.ListOf events
         ? events.element()

@@ -1,0 +1,75 @@
+package dev.tern.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A follower has been given three events, and then its log goes back and grows again. */
+final class EventFollowerTest {
+  private record Turn(String key, Instant now, RandomGenerator random) implements Context {}
+
+  private record OpenWatch(CompletableFuture<Void> ended) implements Watch {
+    @Override
+    public void close() {}
+  }
+
+  private final List<Integer> heard = new ArrayList<>();
+  private EventLog<Integer> log = new EventLog<>();
+  private Consumer<Reading<Events<Integer>>> watcher = _ -> {};
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 3, 10})
+  void itEndsIfSomeOfThoseWereTakenBack(int publishedSince) {
+    Watch follower = followAndGoBackTo(1, publishedSince);
+
+    assertThat(follower.ended()).isCompletedExceptionally();
+    assertThat(follower.ended().exceptionNow()).isInstanceOf(Invalid.class);
+    assertThat(heard).containsExactly(1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 10})
+  void itGoesOnIfNoneWas(int publishedSince) {
+    Watch follower = followAndGoBackTo(3, publishedSince);
+
+    assertThat(follower.ended()).isNotDone();
+    assertThat(heard).hasSize(3 + publishedSince).isSorted();
+  }
+
+  private Watch followAndGoBackTo(int kept, int publishedSince) {
+    Watch follower =
+        Events.<Integer>follow(
+            after -> CompletableFuture.completedFuture(log.after(after)),
+            (_, listener) -> {
+              watcher = listener;
+              return new OpenWatch(new CompletableFuture<>());
+            },
+            0,
+            (event, _) -> heard.add(event));
+    publish(1, 3);
+    push();
+    log = new EventLog<>();
+    publish(1, kept);
+    publish(100, publishedSince);
+    push();
+    return follower;
+  }
+
+  private void publish(int firstSecond, int count) {
+    for (int second = firstSecond; second < firstSecond + count; second++) {
+      log.publish(
+          new Turn("room", Instant.ofEpochSecond(second), RandomGenerator.getDefault()), second);
+    }
+  }
+
+  private void push() {
+    watcher.accept(new Reading<>(log.after(Events.RECENT), 0, false, 0, 0, 0));
+  }
+}
