@@ -84,7 +84,7 @@ record NodeComponents(
       guest.onSync().set(stalls::synced);
       store = guest.store();
     } else {
-      store = config.is(Role.STORE) ? await(loop.submit(open::get)) : null;
+      store = config.is(Role.STORE) ? await(loop.submit(open)) : null;
     }
     IdentityAgent identity =
         store != null
