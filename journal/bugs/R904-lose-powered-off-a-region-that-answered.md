@@ -12,6 +12,6 @@
 `promote --accept-data-loss` goes ahead, for drills, unless the region keeps the standby of one that is silent.
 Teaching the command the relays would have missed a region that it cannot reach for reasons of its own, such as a firewall.
 
-A command that is given just as a region goes down waits up to 3 s more, and 10 s if a second region is out of reach. The question is new in wire format 7.
+A command that is given just as a region goes down waits up to 3 s more, and 10 to 20 s if some of the hosts that it asks are out of reach. The question is new in wire format 7.
 
 **Test** `SitesTest#aRegionThatOnlyTheCommandCannotReachIsNeitherLostNorPromoted` and `#aDrillDoesNotGiveUpTheStandbyOfADestroyedRegion`.

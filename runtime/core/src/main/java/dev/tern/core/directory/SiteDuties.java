@@ -1,7 +1,6 @@
 package dev.tern.core.directory;
 
 import dev.tern.core.directory.Topology.Region;
-import dev.tern.core.directory.Topology.Standing;
 import java.util.List;
 import java.util.Optional;
 
@@ -43,12 +42,18 @@ public record SiteDuties(Topology topology, Region site) {
         .or(() -> wards().stream().map(this::awaitsRelease).findFirst());
   }
 
-  /** Until a new standby is ready, the one that it replaces is the best copy. */
+  /** Until a new standby is ready, the best copy is the one before, which no topology names. */
   private Optional<String> awaitsFill() {
     return topology.regions().stream()
-        .filter(it -> it.standing() == Standing.ACTIVE)
-        .filter(it -> it.standby().phase() == Standby.Phase.FILLING && it.standby().region() != 0)
-        .map(it -> "the new standby of " + it.name() + " is not ready yet")
+        .filter(it -> !it.standing().succeeded() && it.id() != site.id())
+        .filter(it -> it.standby().phase() == Standby.Phase.FILLING)
+        .filter(it -> it.standing().lost() || it.standby().region() != 0)
+        .map(
+            it ->
+                it.standing().lost()
+                    ? "%s may hold the last whole standby of %s, which is lost; restore it"
+                        .formatted(site.name(), it.name())
+                    : "the new standby of " + it.name() + " is not ready yet")
         .findFirst();
   }
 

@@ -24,6 +24,20 @@ class SiteDutiesTest {
     assertThat(needOf(asSpare.promoted())).isEmpty();
   }
 
+  @Test
+  void aLeaveWaitsForARegionThatIsLostInARefillUntilThatIsRestored() {
+    Region leaver = LEFT.with(Standing.LEAVING, EAST.id());
+    Region west = WEST.with(Standby.NEVER.renewed(leaver.id(), 0, 1).renewed(EAST.id(), 0, 1));
+
+    for (Standing standing :
+        List.of(Standing.ACTIVE, Standing.FENCING, Standing.LOST, Standing.RECOVERED)) {
+      Topology topology = Topology.EMPTY.with(EAST).with(west.with(standing, 0)).with(leaver);
+      assertThat(new SiteDuties(topology, leaver).beforeLeaving().isEmpty())
+          .as("whether it may end while the west is %s", standing)
+          .isEqualTo(standing == Standing.RECOVERED);
+    }
+  }
+
   private static Optional<String> needOf(Standby west) {
     return new SiteDuties(Topology.EMPTY.with(EAST).with(WEST.with(west)).with(LEFT), LEFT)
         .beforeDestruction();
