@@ -78,11 +78,12 @@ public final class AppScanner {
     return types;
   }
 
-  /** Earlier code still links, but would part shared objects and ignore recorded initial values. */
+  /** Other code may load, and then part shared objects, or fail only as it reads a state. */
   private static void requireThisRelease(ActorType<?> type) {
-    if (!(type.state().codec() instanceof CompoundCodec)) {
+    if (!(type.state().codec() instanceof CompoundCodec<?> it
+        && it.revision() == CompoundCodec.REVISION)) {
       throw new BadConfig(
-          type.name() + " was compiled against an earlier release of Tern; compile it again");
+          type.name() + " was compiled against another release of Tern; compile it again");
     }
   }
 

@@ -67,6 +67,28 @@ final class BuildCheckTest {
   }
 
   @Test
+  void whatTheLastReleaseGeneratedIsNotFitButMayBeCheckedAgainst() throws IOException {
+    Path generated = app.resolve("built/HeroType.java");
+    Files.writeString(
+        generated,
+        Files.readString(generated)
+            .replaceAll("@Override\\s+public int revision\\(\\) [^}]+}", ""));
+    String[] arguments = {
+      "-proc:none",
+      "-d",
+      app.toString(),
+      generated.toString(),
+      app + "/Hero.java",
+      app + "/Dice.java"
+    };
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+    BuildCheck check = BuildCheck.after(List.of(app));
+
+    assertThatThrownBy(() -> check.requireFit(List.of(app)))
+        .hasMessageContaining("compile it again");
+  }
+
+  @Test
   void aBuildThatDropsAFieldIsFitButSaysSo(@TempDir Path later) throws IOException {
     String hero =
         """

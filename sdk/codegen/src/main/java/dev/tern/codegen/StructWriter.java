@@ -59,6 +59,10 @@ final class StructWriter {
     return TypeSpec.classBuilder(constants.codecClass(name))
         .addModifiers(PRIVATE, STATIC, FINAL)
         .addSuperinterface(ParameterizedTypeName.get(ClassName.get(CompoundCodec.class), name))
+        .addMethod(
+            TypeWriter.override("revision", TypeName.INT)
+                .addStatement("return $L", CompoundCodec.REVISION)
+                .build())
         .addMethod(shapeMethod())
         .addMethod(writeMethod())
         .addMethod(readMethod())

@@ -6,6 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The codec of a record, class, array or collection: a value that a state may hold twice. */
 public interface CompoundCodec<T> extends Codec<T> {
+  /** Raise this in a release whose nodes must not run what earlier compilers generated. */
+  int REVISION = 1;
+
+  /** That of the compiler, if this codec was generated. */
+  default int revision() {
+    return 0;
+  }
+
   /**
    * Reads the value from its own bytes, whether or not it has been met before.
    *
