@@ -27,6 +27,7 @@ final class RecordPages {
   private static final int STALE_BYTES_ALLOWED = 1 << 10;
   private static final int REWRITTEN_BYTES_A_SAVE = 1 << 20;
   private static final int INDEX_BYTES_AN_ID = 24;
+  private static final int MOST_ENTRY_HEAD_BYTES = 23;
   private static final long EXPIRES_EVERY_S = 120;
 
   /** Takes the first {@code length} bytes of a value. */
@@ -35,11 +36,19 @@ final class RecordPages {
   }
 
   private static final class Page {
-    final Output bytes = new Output();
+    Output bytes = new Output();
     final Long2IntOpenHashMap entryAt = new Long2IntOpenHashMap(2);
     int liveBytes;
     int savedBytes;
     long earliestExpiryS = Long.MAX_VALUE;
+
+    /** Grows by an eighth. Pages fill in step, so to double would double their memory at once. */
+    void reserve(int moreBytes) {
+      int neededBytes = bytes.size() + moreBytes;
+      if (neededBytes > bytes.array().length) {
+        bytes = new Output(neededBytes + neededBytes / 8).writeRaw(bytes.array(), 0, bytes.size());
+      }
+    }
 
     /** Indexes the entries from an offset on. */
     void index(int from) {
@@ -175,6 +184,7 @@ final class RecordPages {
       pages[pageOf(id)] = page;
     }
     int at = page.bytes.size();
+    page.reserve(MOST_ENTRY_HEAD_BYTES + record.size());
     page.bytes.writeLong(id).writeVarLong(expiresAtS).writeBytes(record.array(), 0, record.size());
     page.index(at);
   }
