@@ -104,6 +104,9 @@ record OwnLetters(
   }
 
   private boolean fire(Reminder due) {
+    if (due.lackedZone() != null) {
+      return false;
+    }
     useUp(due);
     if (agenda.putOffIfEarly(due, wallMs())) {
       return true;

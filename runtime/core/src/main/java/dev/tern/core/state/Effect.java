@@ -146,9 +146,16 @@ public sealed interface Effect {
    * @param termEndMs when its delay is over: counted from the update that asks for it, and once it
    *     is set, on the shard's clock. Only one that a doubtful clock has set keeps its term.
    * @param schedule null unless it repeats
+   * @param lackedZone the schedule's time zone, if this JVM does not know it. The schedule then has
+   *     the offset at which it was last worked out, and the reminder must not fire.
    */
   record Reminder(
-      String name, long dueMs, long termEndMs, Send letter, @Nullable Recurrence schedule)
+      String name,
+      long dueMs,
+      long termEndMs,
+      Send letter,
+      @Nullable Recurrence schedule,
+      @Nullable String lackedZone)
       implements Effect {
     /** Starts the names that the runtime keeps for itself. */
     public static final String RESERVED = "tern:";
@@ -164,6 +171,11 @@ public sealed interface Effect {
     /** A shorter period than this makes a tick, which keeps its actor in memory. */
     private static final long SHORTEST_SLEEP_MS = 10_000;
 
+    public Reminder(
+        String name, long dueMs, long termEndMs, Send letter, @Nullable Recurrence schedule) {
+      this(name, dueMs, termEndMs, letter, schedule, null);
+    }
+
     public Reminder(String name, long dueMs, long termEndMs, Send letter) {
       this(name, dueMs, termEndMs, letter, null);
     }
@@ -176,8 +188,10 @@ public sealed interface Effect {
       String name = in.readString();
       long dueMs = in.readVarLong();
       if (dueMs == SCHEDULE_FOLLOWS) {
-        return new Reminder(
-            name, in.readVarLong(), NO_TERM, Send.read(in), RecurrenceCodec.read(in));
+        long nextMs = in.readVarLong();
+        Send letter = Send.read(in);
+        RecurrenceCodec.Stored it = RecurrenceCodec.read(in, nextMs);
+        return new Reminder(name, nextMs, NO_TERM, letter, it.schedule(), it.lackedZone());
       }
       return dueMs == TERM_FOLLOWS
           ? new Reminder(name, in.readVarLong(), in.readLong(), Send.read(in))
@@ -185,7 +199,7 @@ public sealed interface Effect {
     }
 
     public Reminder withTermEnd(long atMs) {
-      return new Reminder(name, dueMs, atMs, letter, schedule);
+      return new Reminder(name, dueMs, atMs, letter, schedule, lackedZone);
     }
 
     public boolean isTick() {
@@ -198,14 +212,15 @@ public sealed interface Effect {
       Instant next =
           Objects.requireNonNull(schedule)
               .next(Instant.ofEpochMilli(dueMs), Instant.ofEpochMilli(wallMs));
-      return new Reminder(name, next.toEpochMilli(), NO_TERM, letter.causedBy(""), schedule);
+      return new Reminder(
+          name, next.toEpochMilli(), NO_TERM, letter.causedBy(""), schedule, lackedZone);
     }
 
     public void write(Output out) {
       out.writeString(name);
       if (schedule != null) {
         letter.write(out.writeVarLong(SCHEDULE_FOLLOWS).writeVarLong(dueMs));
-        RecurrenceCodec.write(schedule, out);
+        RecurrenceCodec.write(schedule, lackedZone, out);
         return;
       }
       if (termEndMs != NO_TERM || dueMs == TERM_FOLLOWS) {
@@ -218,7 +233,7 @@ public sealed interface Effect {
 
     @Override
     public Reminder causedBy(String player) {
-      return new Reminder(name, dueMs, termEndMs, letter.causedBy(player), schedule);
+      return new Reminder(name, dueMs, termEndMs, letter.causedBy(player), schedule, lackedZone);
     }
 
     @Override

@@ -7,6 +7,8 @@ import dev.tern.api.Recurrence;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
 import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
 
 /** A state of any size, with a tick or a timer. */
 @Actor(Instances.SINGLE)
@@ -24,6 +26,13 @@ public class Realm {
   public void turnIn(UpdateContext context, int delayMs, int mapBytes) {
     grow(mapBytes);
     context.startTimer("turn", Duration.ofMillis(delayMs), RealmRef.self().turn());
+  }
+
+  @Update
+  public void turnDailyIn(UpdateContext context, int delayMs, String zone) {
+    ZonedDateTime first = context.now().plusMillis(delayMs).atZone(ZoneId.of(zone));
+    context.repeat(
+        "turn", Recurrence.daily(first.toLocalTime(), first.getZone()), RealmRef.self().turn());
   }
 
   @Update
