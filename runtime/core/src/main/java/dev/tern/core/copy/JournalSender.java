@@ -20,6 +20,9 @@ final class JournalSender {
 
   private static final int READ_AHEAD_BATCHES = 256;
 
+  /** For so long after the last progress, an answer with none still puts off a repeat. */
+  private static final int REPEATS_DRAIN_MS = 10_000;
+
   private final Shard shard;
   private final Journal journal;
   private final Subscription link;
@@ -32,6 +35,7 @@ final class JournalSender {
   private Journal.@Nullable Entry unsent;
   private long flyingBytes;
   private long highestReceived;
+  private long advancedAtMs;
   private int creditBytes;
   private long creditEndsMs = Long.MIN_VALUE;
   private boolean refilling;
@@ -79,6 +83,10 @@ final class JournalSender {
     }
     if (news.position() > highestReceived) {
       highestReceived = news.position();
+      advancedAtMs = nowMs;
+      retry.restart(nowMs);
+    } else if (flyingBytes > Received.FREE_BYTES && nowMs - advancedAtMs < REPEATS_DRAIN_MS) {
+      // It is reading what was sent twice. To send all again would keep a thin link full of that.
       retry.restart(nowMs);
     }
     skipThrough(news.position());

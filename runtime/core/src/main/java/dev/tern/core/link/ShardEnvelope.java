@@ -20,6 +20,8 @@ import dev.tern.core.link.ShardMessage.FetchEstate;
 import dev.tern.core.link.ShardMessage.Forward;
 import dev.tern.core.link.ShardMessage.Handover;
 import dev.tern.core.link.ShardMessage.JournalsResolved;
+import dev.tern.core.link.ShardMessage.LinkProbe;
+import dev.tern.core.link.ShardMessage.LinkProbed;
 import dev.tern.core.link.ShardMessage.Marks;
 import dev.tern.core.link.ShardMessage.Moved;
 import dev.tern.core.link.ShardMessage.Pull;
@@ -163,6 +165,8 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               .writeBytes(it.page());
       case ResultsStored it ->
           begin(72, it, out).writeVarLong(it.ticket()).writeBoolean(it.declined());
+      case LinkProbe it -> begin(73, it, out).writeVarLong(it.ticket());
+      case LinkProbed it -> begin(74, it, out).writeVarLong(it.ticket());
       case Ahead it -> begin(14, it, out).writeList(it.verdicts(), ShardEnvelope::writePage);
     }
   }
@@ -269,6 +273,8 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readVarLong());
       case 71 -> new Results(ActorId.read(in), in.readVarInt(), in.readVarLong(), in.readBytes());
       case 72 -> new ResultsStored(ActorId.read(in), in.readVarLong(), in.readBoolean());
+      case 73 -> new LinkProbe(ActorId.read(in), in.readVarLong());
+      case 74 -> new LinkProbed(ActorId.read(in), in.readVarLong());
       case 90 -> new ShardMessage.Offences(in.readBytes());
       default -> throw new Malformed("unknown kind of shard message");
     };

@@ -194,6 +194,12 @@ public sealed interface ShardMessage {
       long askedMs)
       implements AboutActor {}
 
+  /** Follows a large {@link Push}. The receiving shard answers at once, and without its copy. */
+  record LinkProbe(ActorId actor, long ticket) implements AboutActor {}
+
+  /** Says that nothing which was sent before a {@link LinkProbe} is still on its way. */
+  record LinkProbed(ActorId actor, long ticket) implements AboutActor {}
+
   /** One step along an actor's confirmed order: a delta, or a snapshot if it has no base. */
   record Step(long baseVersion, byte[] bytes) {
     public static final long NO_BASE = -1;

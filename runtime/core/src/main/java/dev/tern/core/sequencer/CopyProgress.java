@@ -100,6 +100,10 @@ final class CopyProgress {
   @Nullable Runnable afterSave;
 
   final Backoff retry = new Backoff();
+  final PushWindow window = new PushWindow();
+
+  /** The pages of the saves since the window shut, or null if no push waits for it. */
+  @Nullable List<VerdictPage> withheld;
 
   CopyProgress(int region, long version) {
     this.region = region;

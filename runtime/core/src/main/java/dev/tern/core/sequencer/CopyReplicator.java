@@ -6,12 +6,13 @@ import dev.tern.core.ActorId;
 import dev.tern.core.activation.SavePacer;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.SendPacer;
+import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Ahead;
 import dev.tern.core.link.ShardMessage.Cached;
+import dev.tern.core.link.ShardMessage.LinkProbe;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.link.ShardMessage.Subscribe;
-import dev.tern.core.link.ShardMessage.ToCopy;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
@@ -117,8 +118,16 @@ public final class CopyReplicator {
         if (!topology.is(follower.region, Topology.Standing.RECOVERING)) {
           take(follower, follower.position);
         }
+      } else if (follower.window.isShut(nowMs)) {
+        follower.awaitFrom(nowMs);
+        if (shard.reaches(follower.region) && follower.window.probeIsDue(nowMs)) {
+          send(follower, new LinkProbe(id, follower.window.lastTicket()), 0);
+        }
       } else if (!shard.reaches(follower.region)) {
         follower.retry.expedite();
+      } else if (follower.withheld != null) {
+        follower.awaitFrom(nowMs);
+        pace.request();
       } else if (follower.retry.fire(nowMs)) {
         follower.baseVersion = follower.cachedVersion;
         follower.catchingUp = true;
@@ -129,6 +138,11 @@ public final class CopyReplicator {
       }
     }
     unmarkIfDone();
+  }
+
+  /** Takes a region's answer to a {@link LinkProbe}. */
+  public void probed(int region, long ticket) {
+    follower(region).window.probed(ticket, shard.site().loop().millis());
   }
 
   /** The verdicts that must go with a handover. */
@@ -311,8 +325,17 @@ public final class CopyReplicator {
     long version = seat.savedVersion();
     List<VerdictPage> fresh = follower.unpushed;
     follower.unpushed = List.of();
+    if (follower.withheld != null) {
+      follower.withheld.addAll(fresh);
+      fresh = follower.withheld;
+      follower.withheld = null;
+    }
     boolean news = follower.catchingUp || !fresh.isEmpty() || follower.baseVersion != version;
     if (!news || (!follower.following && follower.untaken.isEmpty())) {
+      return;
+    }
+    if (follower.behind(version) && follower.window.isShut(shard.site().loop().millis())) {
+      follower.withheld = new ArrayList<>(fresh);
       return;
     }
     if (!shard.reaches(follower.region)) {
@@ -362,6 +385,8 @@ public final class CopyReplicator {
             && verdicts <= shard.site().thresholds().updatesAtOnce()
             && isInStepHere(follower)
             && shard.offer(push);
+    long repeatedBytes =
+        follower.catchingUp ? pages.stream().mapToLong(it -> it.bytes().length).sum() : 0;
     follower.pushing(version, heavy);
     if (taken) {
       shard.site().stats().add(HostStats.Event.PUSH_TAKEN_AT_ONCE);
@@ -370,6 +395,16 @@ public final class CopyReplicator {
       follower.unwritten.clear();
     } else {
       send(follower, push, lastBytes + stepBytes);
+      probeIfLarge(follower, stepBytes + repeatedBytes);
+    }
+  }
+
+  private void probeIfLarge(CopyProgress follower, long pushedBytes) {
+    if (pushedBytes > LIGHT_BYTES && follower.region != shard.site().cluster().region()) {
+      long ticket = shard.nextTicket();
+      shard.afterCommit(
+          () -> follower.window.sent(ticket, pushedBytes, shard.site().loop().millis()));
+      send(follower, new LinkProbe(id, ticket), 0);
     }
   }
 
@@ -387,7 +422,7 @@ public final class CopyReplicator {
         && !LiveState.isDeleted(seat.savedState());
   }
 
-  private void send(CopyProgress follower, ToCopy message, int bytes) {
+  private void send(CopyProgress follower, ShardMessage message, int bytes) {
     Runnable send = () -> shard.send(follower.region, message);
     boolean here = follower.region == shard.site().cluster().region();
     shard.afterCommit(here ? send : () -> conveyor.add(bytes, send));

@@ -22,6 +22,7 @@ public final class SimLinks {
   private ReadBehavior readBehavior = ReadBehavior.LATEST;
   private boolean mayHoldBehindCuts = true;
   private long extraDelayNanos;
+  private long bytesAMs = Long.MAX_VALUE;
 
   public SimLinks(World world) {
     this.world = world;
@@ -55,6 +56,16 @@ public final class SimLinks {
   /** Has every message between regions take so much longer. */
   public void delayByMs(long ms) {
     extraDelayNanos = ms * World.MS;
+  }
+
+  /** Has each connection between regions carry no more than this. */
+  public void narrowTo(long mostBytesAMs) {
+    bytesAMs = mostBytesAMs;
+  }
+
+  /** How long a message keeps those behind it waiting. */
+  long transferNanos(long distanceNanos, int bytes) {
+    return distanceNanos > LOCAL_NANOS ? bytes * World.MS / bytesAMs : 0;
   }
 
   public void add(Cut cut) {
