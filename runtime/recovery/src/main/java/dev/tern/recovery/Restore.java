@@ -153,8 +153,8 @@ public final class Restore {
   }
 
   /**
-   * Actors that {@link #goBackTogether} send their letters at once, and receivers of another age
-   * could have had those. So the backups may change only if one that rules that out remains.
+   * Actors that go back together send their letters at once, and receivers of another age could
+   * have had those. So the backups may change only if one that rules that out remains.
    */
   private void requireSameMoment(Topology topology) {
     RestoreAttempt earlier = topology.latestRestore();
