@@ -1,5 +1,7 @@
 package dev.tern.server;
 
+import dev.tern.core.directory.SiteDuties;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.http.Gateway;
@@ -20,11 +22,11 @@ record NodePurge(NodeConfig config, NodeComponents parts, GuestStores guests) {
     Gateway first = parts.gateways().getFirst();
     return first
         .endpoint()
-        .submit(() -> first.routes().region())
-        .thenComposeAsync(region -> advance(order, region));
+        .submit(() -> Map.entry(first.routes().region(), first.routes().topology()))
+        .thenComposeAsync(known -> advance(order, known.getKey(), known.getValue()));
   }
 
-  private CompletableFuture<PurgeReport> advance(PurgeOrder order, int region) {
+  private CompletableFuture<PurgeReport> advance(PurgeOrder order, int region, Topology topology) {
     List<CompletableFuture<PurgeProgress>> all = new ArrayList<>();
     all.add(
         parts.store() instanceof StoreNode store && config.store().postgresUrl() == null
@@ -36,11 +38,12 @@ record NodePurge(NodeConfig config, NodeComponents parts, GuestStores guests) {
       return CompletableFuture.failedFuture(e);
     }
     return CompletableFuture.allOf(all.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> report(region, all.stream().map(CompletableFuture::join).toList()));
+        .thenApply(
+            _ -> report(region, topology, all.stream().map(CompletableFuture::join).toList()));
   }
 
   /** The first is of the region's own store. */
-  private PurgeReport report(int region, List<PurgeProgress> stores) {
+  private PurgeReport report(int region, Topology topology, List<PurgeProgress> stores) {
     List<String> left = new ArrayList<>();
     stores.stream()
         .filter(it -> !it.left().isEmpty())
@@ -51,6 +54,9 @@ record NodePurge(NodeConfig config, NodeComponents parts, GuestStores guests) {
     }
     if (config.store().postgresUrl() != null) {
       left.add("the files of " + config.region() + " are PostgreSQL's, which Tern cannot purge");
+    }
+    if (topology.region(region) instanceof Topology.Region own) {
+      new SiteDuties(topology, topology.siteOf(own)).beforeErasure().ifPresent(left::add);
     }
     // A guest's members bear the name of the region that it stands by for.
     List<Address> members =

@@ -42,6 +42,17 @@ public record SiteDuties(Topology topology, Region site) {
         .or(() -> wards().stream().map(this::awaitsRelease).findFirst());
   }
 
+  /** Why an erasure cannot end, if the site has gone and its machines run on for a guest. */
+  public Optional<String> beforeErasure() {
+    return topology.guestsOf(site.id()).stream()
+        .filter(_ -> !site.runsAtHome())
+        .map(
+            it ->
+                "the old store of %s is on the machines that run %s; have %s leave, and destroy them"
+                    .formatted(site.name(), it.name(), it.name()))
+        .findFirst();
+  }
+
   /** Until a new standby is ready, the best copy is the one before, which no topology names. */
   private Optional<String> awaitsFill() {
     return topology.regions().stream()

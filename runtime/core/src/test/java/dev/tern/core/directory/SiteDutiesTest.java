@@ -38,6 +38,18 @@ class SiteDutiesTest {
     }
   }
 
+  @Test
+  void anErasureWaitsForMachinesThatOutliveTheirRegion() {
+    Topology topology =
+        Topology.EMPTY
+            .with(EAST)
+            .with(WEST.with(Standby.NEVER.renewed(LEFT.id(), 0, 1).promoted()));
+    Region active = LEFT.with(Standing.ACTIVE, 0);
+
+    assertThat(new SiteDuties(topology.with(LEFT), LEFT).beforeErasure()).isPresent();
+    assertThat(new SiteDuties(topology.with(active), active).beforeErasure()).isEmpty();
+  }
+
   private static Optional<String> needOf(Standby west) {
     return new SiteDuties(Topology.EMPTY.with(EAST).with(WEST.with(west)).with(LEFT), LEFT)
         .beforeDestruction();

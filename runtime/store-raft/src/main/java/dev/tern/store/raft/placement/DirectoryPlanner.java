@@ -1,6 +1,7 @@
 package dev.tern.store.raft.placement;
 
 import dev.tern.core.Check;
+import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Address;
@@ -59,7 +60,8 @@ public final class DirectoryPlanner {
     if (!underWay) {
       plannedFrom = members;
       boolean settled = nowMs - startedAtMs >= StoreNodes.FRESH_MS;
-      wanted = settled ? replace(members).or(() -> resize(members)).orElse(members) : members;
+      wanted =
+          settled ? replace(members, topology).or(() -> resize(members)).orElse(members) : members;
       Check.that(
           wanted.equals(members) || PlacementPlan.isOneStep(members, wanted),
           "a plan moves several members");
@@ -72,10 +74,19 @@ public final class DirectoryPlanner {
     return region.standby().siteTerm() > 0 ? Standing.LOST : region.standing();
   }
 
-  private Optional<List<Address>> replace(List<Address> members) {
+  /** Of three regions, a leaver votes until it has left, or neither other could be promoted. */
+  private static boolean needsLeaver(Topology topology) {
+    List<Topology.Region> staying =
+        topology.regions().stream().filter(it -> standingOf(it) == Standing.ACTIVE).toList();
+    return staying.size() == InitialMembers.REPLICAS - 1
+        && staying.stream().anyMatch(it -> it.standby().phase() != Standby.Phase.OFF);
+  }
+
+  private Optional<List<Address>> replace(List<Address> members, Topology topology) {
     for (Address member : members) {
+      Standing standing = standings.getOrDefault(member.region(), Standing.ACTIVE);
       boolean departing =
-          standings.getOrDefault(member.region(), Standing.ACTIVE) != Standing.ACTIVE;
+          standing.gone() || (standing == Standing.LEAVING && !needsLeaver(topology));
       if (departing
           || offers.values().stream()
               .anyMatch(heard -> heard.offer().unwanted().contains(member))) {

@@ -2,6 +2,7 @@ package dev.tern.store.raft.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Region;
 import dev.tern.core.directory.Topology.Standing;
@@ -40,6 +41,17 @@ class DirectoryPlannerTest {
     assertThat(leave(1)).containsExactly("b", "c", "d");
     assertThat(leave(2)).hasSize(3).containsOnly("c", "d");
     assertThat(join("a")).containsExactly("a", "c", "d");
+  }
+
+  @Test
+  void ofThreeRegionsWithStandbysALeaverVotesUntilItHasLeft() {
+    Stream.of("a", "b", "c").forEach(this::join);
+    regions.replaceAll(it -> it.with(Standby.NEVER.wanted()));
+
+    assertThat(leave(1)).containsExactly("a", "b", "c");
+
+    regions.set(0, regions.getFirst().with(Standing.LEFT, 2));
+    assertThat(settle()).hasSize(3).containsOnly("b", "c");
   }
 
   @Test
