@@ -6,8 +6,10 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallDates;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.shard.HostStats;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import java.nio.file.Path;
@@ -94,6 +96,42 @@ final class RestoredOutcomesTest {
     assertThat(drill.confirm("east", safe)).containsExactly(3L);
     assertThat(drill.confirm("east", since)).containsExactly(1L, 4L);
     assertThat(drill.confirm("east", since)).containsExactly(1L, 4L);
+  }
+
+  @Test
+  void norForThatOfANumberedKeyAndNorDoesItsHeir() {
+    drill.confirm("west", MultiProbeRef.Requests.append("lobby", 1, 0));
+    BackupFolder backup = drill.backUp(folder, "west");
+    Request undone = numberedInTheSouth("lobby", 2);
+    Request safe = numberedInTheSouth("hall", 3);
+    Request since = numberedInTheSouth("lobby", 4);
+    drill.confirm("south", undone);
+    drill.confirm("south", safe);
+    drill.region("west").destroy();
+    drill.declareLost("west");
+    drill.restore("east", backup);
+
+    assertThat(drill.call("south", undone)).hasExactlyElementsOfTypes(Answer.InDoubt.class);
+    assertThat(drill.confirm("south", safe)).containsExactly(3L);
+    assertThat(drill.confirm("south", since)).containsExactly(1L, 4L);
+    drill.cluster.nodes().forEach(SimNode::crash);
+    drill.cluster.nodes().forEach(SimNode::start);
+    drill.world.runForMs(10_000);
+    assertThat(drill.confirm("south", since)).containsExactly(1L, 4L);
+    assertThat(drill.call("south", undone)).hasExactlyElementsOfTypes(Answer.InDoubt.class);
+
+    drill.region("south").nodes().getFirst().requestLeave("east");
+    assertThat(drill.world.runUntil(() -> drill.region("south").is(Topology.Standing.LEFT), 60_000))
+        .isTrue();
+    drill.world.runForMs(5000);
+    assertThat(drill.confirm("east", since)).containsExactly(1L, 4L);
+    assertThat(drill.call("east", undone)).hasExactlyElementsOfTypes(Answer.InDoubt.class);
+  }
+
+  private Request numberedInTheSouth(String actor, int number) {
+    int south = drill.region("south").entry().orElseThrow().id();
+    return MultiProbeRef.Requests.append(actor, number, 0)
+        .withIdempotencyKey("tern#%d.9f3c0a17b2d4e688.%d.1".formatted(south, number));
   }
 
   @Test

@@ -30,6 +30,11 @@ final class ClientVerdicts {
 
   private static final long NONE = Long.MAX_VALUE;
 
+  /** Flags of a stored account. Disk formats before 7 have only the first. */
+  private static final int HAS_ARCHIVE = 1;
+
+  private static final int HAS_ERA = 2;
+
   private static final int HAS_DECIDED = 1;
   private static final int HAS_OPENING_TIME = 2;
 
@@ -96,6 +101,14 @@ final class ClientVerdicts {
   private long termFloor;
   private long termBeganS;
 
+  /** The era in which the last confirmation came. */
+  private int era;
+
+  /**
+   * Confirmations below this number may be of an earlier one, and a restore of the actor followed.
+   */
+  private long undoneBelow;
+
   ClientVerdicts(long client) {
     this.client = client;
   }
@@ -131,6 +144,23 @@ final class ClientVerdicts {
 
   void raiseFloor(long to) {
     floor = Math.max(floor, to);
+  }
+
+  /**
+   * Comes before a confirmation is added.
+   *
+   * @param settledEra of the cluster, which no later restore of the actor can have
+   */
+  void confirmingIn(int actorsEra, int settledEra) {
+    if (era < actorsEra) {
+      undoneBelow = Math.max(undoneBelow, confirmed.end());
+    }
+    era = Math.max(era, Math.max(actorsEra, settledEra));
+  }
+
+  /** Whether a restore of the actor to this era may have undone a number's confirmation. */
+  boolean outdatedIn(int laterEra, long number) {
+    return era < laterEra || number < undoneBelow;
   }
 
   void add(VerdictRun run) {
@@ -274,7 +304,12 @@ final class ClientVerdicts {
     account.forgottenBelow = in.readVarLong();
     account.termFloor = in.readVarLong();
     account.termBeganS = in.readVarLong();
-    if (in.readBoolean()) {
+    int flags = in.readByte();
+    if ((flags & HAS_ERA) != 0) {
+      account.era = in.readVarInt();
+      account.undoneBelow = in.readVarLong();
+    }
+    if ((flags & HAS_ARCHIVE) != 0) {
       for (Extent extent : account.extents()) {
         extent.start = in.readVarLong();
         extent.end = in.readVarLong();
@@ -295,7 +330,10 @@ final class ClientVerdicts {
       out.writeVarLong(decidedFrom);
     }
     out.writeVarLong(forgottenBelow).writeVarLong(termFloor).writeVarLong(termBeganS);
-    out.writeBoolean(hasArchived());
+    out.writeByte((hasArchived() ? HAS_ARCHIVE : 0) | (era == 0 ? 0 : HAS_ERA));
+    if (era != 0) {
+      out.writeVarLong(era).writeVarLong(undoneBelow);
+    }
     if (hasArchived()) {
       extents().forEach(extent -> out.writeVarLong(extent.start).writeVarLong(extent.end));
     }

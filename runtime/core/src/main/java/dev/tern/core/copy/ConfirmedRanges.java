@@ -29,6 +29,11 @@ final class ConfirmedRanges {
     return bounds.size() / 2;
   }
 
+  /** The number after the highest, or 0. */
+  long end() {
+    return bounds.isEmpty() ? 0 : bounds.getLong(bounds.size() - 1);
+  }
+
   void add(VerdictRun confirmed) {
     version = Math.max(version, confirmed.firstVersion() + confirmed.count() - 1);
     long start = confirmed.start();

@@ -18,6 +18,7 @@ import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.StopCause;
 import java.util.Iterator;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a copy's callers: it runs their queries, and takes their updates into the journal. */
@@ -149,7 +150,7 @@ record CopyCallHandler(
   private void updateNamed(CallAttempt attempt, @Nullable StoredOutcome memory) {
     if (memory == null) {
       update(attempt, null, shard.clockS());
-    } else if (doubtAfterRestore(memory) instanceof Answer doubt) {
+    } else if (doubtAfterRestore(memory::outdatedIn) instanceof Answer doubt) {
       attempt.answer(doubt);
     } else {
       update(attempt, memory.answerTo(attempt.call()), memory.keptAtS());
@@ -160,14 +161,14 @@ record CopyCallHandler(
    * A verdict is kept here and the state elsewhere, so a restore takes back the one and not the
    * other. Null if none has, since this verdict was given.
    */
-  private @Nullable Answer doubtAfterRestore(StoredOutcome verdict) {
-    if (verdict.outdatedIn(subscription.sequencer().era())) {
+  private @Nullable Answer doubtAfterRestore(IntPredicate outdatedIn) {
+    if (outdatedIn.test(subscription.sequencer().era())) {
       shard.site().stats().add(HostStats.Event.OUTCOME_OUTDATED);
       return new Answer.InDoubt(
           "this update was confirmed, and the actor has since been restored from a backup that may lack it; read the actor, and if need be submit it under a new key");
     }
     // An heir has the verdicts of a region that left, and may never have had a copy of its own.
-    return !subscription.current() && verdict.outdatedIn(shard.site().cluster().topology().era())
+    return !subscription.current() && outdatedIn.test(shard.site().cluster().topology().era())
         ? new Answer.InDoubt("the actor's region has yet to say whether it was restored; try again")
         : null;
   }
@@ -181,11 +182,17 @@ record CopyCallHandler(
     ClientVerdicts account =
         numbered.hear(call.client(), attempt.call().floor(), attempt.from(), copy.usedAtS());
     account.noteDate(attempt.call().bornMs());
-    boolean queued = numbered.isQueued(call);
-    update(
-        attempt,
-        queued ? stillQueued() : VerdictStore.recall(account, call.sequence(), archived),
-        copy.usedAtS());
+    Answer earlier =
+        numbered.isQueued(call)
+            ? stillQueued()
+            : VerdictStore.recall(account, call.sequence(), archived);
+    if (earlier instanceof Answer.Confirmed
+        && doubtAfterRestore(era -> account.outdatedIn(era, call.sequence()))
+            instanceof Answer doubt) {
+      attempt.answer(doubt);
+    } else {
+      update(attempt, earlier, copy.usedAtS());
+    }
   }
 
   private Answer query(CallAttempt attempt) {

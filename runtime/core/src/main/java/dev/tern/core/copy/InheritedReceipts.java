@@ -300,7 +300,7 @@ public final class InheritedReceipts {
             ? it.version()
             : null;
     if (!receipt.id().named()) {
-      attempt.answerAfterCommit(numberedOutcome(receipt, found, leftAtS));
+      attempt.answerAfterCommit(numberedOutcome(receipt, found, leftAtS, topology.era()));
     } else if (found.getFirst() instanceof StoredOutcome own) {
       attempt.answerAfterCommit(forReceipt(own));
     } else {
@@ -312,7 +312,7 @@ public final class InheritedReceipts {
 
   /** {@code leftAtS} is the leaver's clock, or null if part of its estate may be missing. */
   private static Answer numberedOutcome(
-      UpdateReceipt receipt, List<@Nullable StoredOutcome> found, @Nullable Long leftAtS) {
+      UpdateReceipt receipt, List<@Nullable StoredOutcome> found, @Nullable Long leftAtS, int era) {
     VerdictRuns archived = new VerdictRuns();
     for (StoredOutcome page : found.subList(1, 3)) {
       if (page != null) {
@@ -330,6 +330,14 @@ public final class InheritedReceipts {
       accounts.overflowsTo(pages::find);
     }
     ClientVerdicts account = accounts.find(client);
+    // The repeat of a key asks with no date. Unlike a receipt, it is told whether the update
+    // stands.
+    if (receipt.issuedAtS() == 0
+        && account != null
+        && account.outdatedIn(era, receipt.id().sequence())
+        && account.verdictOn(receipt.id().sequence(), archived) instanceof Answer.Confirmed) {
+      return FORGOTTEN;
+    }
     if (leftAtS == null) {
       Answer recorded =
           account == null ? null : recorded(account, receipt.id().sequence(), archived);

@@ -148,7 +148,7 @@ final class Receipts {
                   .bornAt(shard.forgotten().dateMs()));
       deliveries.add(run, null);
     } else {
-      numbered.decide(run);
+      numbered.decide(run, copy.sequencer().era());
     }
   }
 }

@@ -10,6 +10,7 @@ import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.call.VerdictRun.Kind;
 import dev.tern.core.copy.VerdictArchive.Excerpt;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Peer;
 import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.HostStats;
@@ -200,7 +201,7 @@ final class VerdictStore {
   }
 
   /** Records a run and queues it for its client. The copy must be saved afterwards. */
-  void decide(VerdictRun run) {
+  void decide(VerdictRun run, int actorsEra) {
     long nowS = shard.clockS();
     ClientVerdicts account = accounts.touch(run.first().client(), nowS, judgingTimeS);
     recent.add(id, account.client, nowS);
@@ -209,6 +210,11 @@ final class VerdictStore {
     if (run.kind() == Kind.LOST) {
       // No attempt at it may have come yet, so its own date is not known.
       account.noteDate(shard.forgotten().dateMs());
+    }
+    if (run.confirmed()) {
+      Topology topology = shard.site().cluster().topology();
+      int era = topology.era();
+      account.confirmingIn(actorsEra, era == 0 || topology.recovering() ? 0 : era);
     }
     account.add(run);
     deliveries.add(run, account);
@@ -368,7 +374,7 @@ final class VerdictStore {
         break;
       } else {
         run = missing(track, account, archived, number, last);
-        decide(run);
+        decide(run, /* actorsEra= */ 0);
         saves.beforeTelling();
       }
       runs++;
