@@ -7,6 +7,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
 import dev.tern.core.data.ScanRange;
+import dev.tern.core.data.StateReader;
 import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.BackupManifest;
@@ -100,6 +101,11 @@ final class ExportCommand implements Callable<Integer> {
                             "The answer lacks Tern's headers. Is that a node?"));
         output.write(page.body(), next, Double.parseDouble(progress));
       } while (next != null);
+    } catch (LocalClusterException e) {
+      if (String.valueOf(e.getMessage()).contains(StateReader.WENT_BACK)) {
+        output.forgetCursor();
+      }
+      throw e;
     }
   }
 

@@ -36,6 +36,11 @@ final class ExportProgress implements AutoCloseable {
     bar.show(progress, actors.get());
   }
 
+  /** Says that the export cannot be resumed. */
+  void forgetCursor() {
+    cursor = null;
+  }
+
   @Override
   public void close() {
     Runtime.getRuntime().removeShutdownHook(onSignal);

@@ -358,8 +358,7 @@ public final class ActorEffects {
 
   /**
    * For an actor that has gone back in time, while others may not have. A reminder that is overdue
-   * may have fired, and only an operator can tell. A deletion concerns no other actor. Save its
-   * header next.
+   * may have fired, and only an operator can tell. Save its header next.
    */
   public void doubt() {
     mailbag.doubt();
@@ -371,7 +370,7 @@ public final class ActorEffects {
 
   /** Gives such an actor its parts of the trades that it has missed, in order, and saves it. */
   public void redo(List<TradeRecord> missed) {
-    trades().redo(missed, it -> mailbag.rejected(it, DeadLetter.Cause.RESTORED));
+    trades().redo(missed, mailbag);
     save();
     pursue();
   }

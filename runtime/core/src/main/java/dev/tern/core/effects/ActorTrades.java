@@ -252,24 +252,21 @@ final class ActorTrades implements TradingActor {
   /**
    * Gives an actor that has gone back in time its parts of later trades. Save it next.
    *
-   * @param doubted takes each part that fails now, and each letter that one may have sent before
+   * @param mailbag keeps each part that fails now, and each letter that one may have sent before
    */
-  void redo(List<TradeRecord> missed, Consumer<Send> doubted) {
-    UnaryOperator<List<Effect>> withoutLetters =
-        asked -> {
-          asked.stream().filter(Send.class::isInstance).map(Send.class::cast).forEach(doubted);
-          return asked.stream().filter(it -> !(it instanceof Send)).toList();
-        };
+  void redo(List<TradeRecord> missed, OutgoingLetters mailbag) {
     long beganNanos = shard.site().loop().nanos();
     for (TradeRecord trade : missed) {
       TradeRecord.Share own = trade.shareOf(id());
       if (participant.releaseFor(trade) instanceof byte[] held) {
-        change(held, withoutLetters);
+        change(held, mailbag::setLettersAside);
       } else if (own.canRunAgain()) {
         if (shard.site().loop().nanos() - beganNanos < LONGEST_REDO_NANOS && runAgain(trade)) {
-          effects.take(withoutLetters.apply(seat.live().takeEffects()), seat.live());
+          effects.take(mailbag.setLettersAside(seat.live().takeEffects()), seat.live());
         } else {
-          doubted.accept(new Send(id(), own.part().method(), own.part().arguments(), null, ""));
+          mailbag.rejected(
+              new Send(id(), own.part().method(), own.part().arguments(), null),
+              DeadLetter.Cause.RESTORED);
         }
       }
       keep(trade);
