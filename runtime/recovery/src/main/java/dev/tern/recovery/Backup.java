@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
 public final class Backup {
   private static final int CHASES = 10;
   private static final int TRIES = 3;
-  private static final int SHARDS_AWAITED_AT_ONCE = 256;
+  private static final int SHARDS_CHECKED_AT_ONCE = 256;
 
   private final RecoveryClient envoy;
   private final BackupFolder folder;
@@ -45,6 +45,7 @@ public final class Backup {
 
   private final String[] digests = new String[Limits.SHARDS];
   private final Set<Integer> unshipped = new TreeSet<>();
+  private final Set<Integer> untrusted = new TreeSet<>();
   private final Topology atStart;
   private Topology topology;
   private long actors;
@@ -133,7 +134,7 @@ public final class Backup {
             .thenCompose(
                 _ -> ShardSweep.run(envoy.loop(), "back up", shard -> copy(shard, pause), progress))
             .thenCompose(
-                _ -> pause.lasted().thenCombine(awaitStandbys(pause), (lasted, _) -> lasted))
+                _ -> pause.lasted().thenCombine(checkCaptures(pause), (lasted, _) -> lasted))
             .thenApply(
                 lasted ->
                     lasted ? "" : "a shard was out of reach for so long that it let its letters go")
@@ -174,31 +175,36 @@ public final class Backup {
             });
   }
 
-  /** Finds the regions whose promotion could take back some of what was read. */
-  private CompletableFuture<Void> awaitStandbys(LetterPause pause) {
+  /**
+   * Finds the regions whose promotion could take back some of what was read, and those whose stores
+   * may have gone back.
+   */
+  private CompletableFuture<Void> checkCaptures(LetterPause pause) {
     return ShardSweep.run(
         envoy.loop(),
-        "await the standby of",
-        SHARDS_AWAITED_AT_ONCE,
+        "check",
+        SHARDS_CHECKED_AT_ONCE,
         shard -> {
           pause.requireInForce();
-          return ShardSweep.together(regions, region -> awaitStandby(region, shard))
+          return ShardSweep.together(regions, region -> checkCapture(region, shard))
               .thenRun(() -> {});
         },
         _ -> {});
   }
 
-  private CompletableFuture<Void> awaitStandby(Topology.Region region, int shard) {
-    return unshipped.contains(region.id())
-        ? completedFuture(null)
-        : envoy
-            .ask(region, shard, new RecoveryRequest.AwaitStandby())
-            .thenAccept(
-                answer -> {
-                  if (answer instanceof RecoveryResponse.Lapsed) {
-                    unshipped.add(region.id());
-                  }
-                });
+  private CompletableFuture<Void> checkCapture(Topology.Region region, int shard) {
+    return envoy
+        .ask(region, shard, new RecoveryRequest.CheckCapture(!unshipped.contains(region.id())))
+        .thenApply(RecoveryResponse.CaptureChecked.class::cast)
+        .thenAccept(
+            checked -> {
+              if (!checked.shipped()) {
+                unshipped.add(region.id());
+              }
+              if (!checked.trusted()) {
+                untrusted.add(region.id());
+              }
+            });
   }
 
   /**
@@ -327,7 +333,8 @@ public final class Backup {
             inTransit,
             List.of(digests),
             false,
-            List.copyOf(unshipped));
+            List.copyOf(unshipped),
+            List.copyOf(untrusted));
     folder.finish(manifest);
     return manifest;
   }

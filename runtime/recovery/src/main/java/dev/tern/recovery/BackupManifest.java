@@ -23,6 +23,7 @@ import java.util.List;
  * @param stopped whether it was read from what was left of a stopped region. Then it may lack any
  *     update, whenever it was started, and its topology is the last that the region had saved.
  * @param unshipped the ids of the regions whose standbys and spares lacked some of what was read
+ * @param untrusted the ids of those that had restarted, and could not tell whether on old disks
  */
 public record BackupManifest(
     int format,
@@ -35,7 +36,8 @@ public record BackupManifest(
     long inTransit,
     List<String> digests,
     boolean stopped,
-    List<Integer> unshipped) {
+    List<Integer> unshipped,
+    List<Integer> untrusted) {
   private static final int FIRST_TO_HOLD_LETTERS = 3;
 
   /** Whether the release that took this backup held letters while it ran. */
@@ -55,6 +57,15 @@ public record BackupManifest(
         .toList();
   }
 
+  /** The names of the regions that were read, and of which it may lack any confirmed update. */
+  public List<String> perhapsStale() {
+    return regions.stream().filter(this::mayBeStale).map(id -> region(id).name()).toList();
+  }
+
+  private boolean mayBeStale(int region) {
+    return stopped || untrusted.contains(region);
+  }
+
   /** Whether a region that had neither left nor been lost was not read. */
   public boolean lacksLivingRegion() {
     return topology.regions().stream()
@@ -63,7 +74,7 @@ public record BackupManifest(
 
   /** Whether it has every region, as of a time at which no letter passed. */
   boolean isWhole() {
-    return !stopped && omitted().isEmpty();
+    return perhapsStale().isEmpty() && omitted().isEmpty();
   }
 
   /** Whether it is whole, and no actor escaped it. */
@@ -90,7 +101,7 @@ public record BackupManifest(
 
   /** Whether it has every actor of a region, from that region or from its heir. */
   boolean holds(int region) {
-    return !stopped
+    return !mayBeStale(topology.successor(region))
         && inTransit == 0
         && (regions.contains(region) || regions.contains(topology.successor(region)));
   }
@@ -125,6 +136,7 @@ public record BackupManifest(
             in.readList(Input::readString),
             in.remaining() > 0 && in.readBoolean(), // Backup format 2 has no such field.
             // Up to format 5, a backup waited until all was shipped.
+            in.remaining() > 0 ? in.readList(Input::readVarInt) : List.of(),
             in.remaining() > 0 ? in.readList(Input::readVarInt) : List.of());
     in.expectEnd();
     if (manifest.digests.size() != Limits.SHARDS) {
@@ -140,5 +152,6 @@ public record BackupManifest(
         .writeVarLong(inTransit);
     out.writeList(digests, (digest, to) -> to.writeString(digest)).writeBoolean(stopped);
     out.writeList(unshipped, (id, to) -> to.writeVarLong(id));
+    out.writeList(untrusted, (id, to) -> to.writeVarLong(id));
   }
 }

@@ -55,6 +55,7 @@ public final class StoppedBackup {
             0,
             digests,
             true,
+            regions,
             regions);
     folder.finish(manifest);
     return manifest;

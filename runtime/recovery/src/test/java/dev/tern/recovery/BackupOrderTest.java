@@ -89,7 +89,8 @@ final class BackupOrderTest {
             was.inTransit(),
             was.digests(),
             was.stopped(),
-            was.unshipped()));
+            was.unshipped(),
+            was.untrusted()));
     return backup;
   }
 }

@@ -285,6 +285,7 @@ final class DoubtfulEffectsTest {
             1,
             digests,
             false,
+            List.of(),
             List.of()));
     return folder;
   }

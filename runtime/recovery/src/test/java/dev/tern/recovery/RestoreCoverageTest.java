@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Standing;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.probe.SingleProbeRef;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,21 @@ final class RestoreCoverageTest {
   @BeforeEach
   void anaLivesInTheWest() {
     drill.confirm("west", SingleProbeRef.Requests.append("ana", 1, 0));
+  }
+
+  @Test
+  void aRegionThatRestartedInACutDoesNotVouchForItsBackup(@TempDir Path root) {
+    Drill cut = new Drill(1, "tern", 0, "east", "west");
+    cut.cutOff("east");
+    assertThat(cut.backUp(root.resolve("before"), "east").describe().perhapsStale()).isEmpty();
+    cut.region("east").nodes().forEach(SimNode::losePower);
+    cut.region("east").nodes().forEach(SimNode::start);
+    cut.world.runForMs(20_000);
+
+    BackupManifest since = cut.backUp(root.resolve("since"), "east").describe();
+
+    assertThat(since.perhapsStale()).containsExactly("east");
+    assertThat(since.holds(since.regions().getFirst())).isFalse();
   }
 
   @Test

@@ -64,8 +64,8 @@ public final class RecoveryHandler {
           enter(request.shard(), answer, _ -> answer.accept(heardWithin(it.withinMs())));
       case RecoveryRequest.Hold it ->
           enter(request.shard(), answer, contents -> hold(contents.shard(), it, atOnce));
-      case RecoveryRequest.AwaitStandby _ ->
-          enter(request.shard(), answer, contents -> awaitStandby(contents.shard(), atOnce));
+      case RecoveryRequest.CheckCapture it ->
+          enter(request.shard(), answer, contents -> check(contents.shard(), it, answer));
       case RecoveryRequest.Bind it ->
           enter(request.shard(), answer, contents -> bind(contents.shard(), it, answer));
       case RecoveryRequest.Capture _ ->
@@ -152,14 +152,16 @@ public final class RecoveryHandler {
         () -> answer.accept(lapsed ? new RecoveryResponse.Lapsed() : new RecoveryResponse.Done()));
   }
 
-  private void awaitStandby(Shard shard, Consumer<RecoveryResponse> answer) {
-    shard.afterCommit(
-        () ->
-            site.standby()
-                .gate()
-                .whenSafe(
-                    () -> answer.accept(new RecoveryResponse.Done()),
-                    () -> answer.accept(new RecoveryResponse.Lapsed())));
+  private void check(
+      Shard shard, RecoveryRequest.CheckCapture check, Consumer<RecoveryResponse> answer) {
+    boolean trusted = shard.witnesses().trusted();
+    Runnable shipped = () -> answer.accept(new RecoveryResponse.CaptureChecked(trusted, true));
+    Runnable unshipped = () -> answer.accept(new RecoveryResponse.CaptureChecked(trusted, false));
+    if (check.awaitsStandby()) {
+      shard.afterCommit(() -> site.standby().gate().whenSafe(shipped, unshipped));
+    } else {
+      unshipped.run();
+    }
   }
 
   private void bind(Shard shard, RecoveryRequest.Bind bind, Consumer<RecoveryResponse> answer) {

@@ -51,7 +51,7 @@ public sealed interface RecoveryMessage extends Message {
         }
         case RecoveryRequest.Bind it ->
             out.writeByte(8).writeVarLong(it.topologyVersion()).writeBoolean(it.serving());
-        case RecoveryRequest.AwaitStandby _ -> out.writeByte(12);
+        case RecoveryRequest.CheckCapture it -> out.writeByte(12).writeBoolean(it.awaitsStandby());
         case RecoveryRequest.ListTrades _ -> out.writeByte(9);
         case RecoveryRequest.ListHeard it -> out.writeByte(11).writeVarLong(it.withinMs());
         case RecoveryRequest.Redo it -> {
@@ -90,7 +90,7 @@ public sealed interface RecoveryMessage extends Message {
             case 9 -> new RecoveryRequest.ListTrades();
             case 10 -> redoFor(shard, in);
             case 11 -> new RecoveryRequest.ListHeard(in.readVarInt());
-            case 12 -> new RecoveryRequest.AwaitStandby();
+            case 12 -> new RecoveryRequest.CheckCapture(in.readBoolean());
             default -> throw new Malformed("unknown kind of errand");
           };
       return new Request(ticket, region, shard, errand);
@@ -151,6 +151,8 @@ public sealed interface RecoveryMessage extends Message {
         case RecoveryResponse.Elsewhere it -> it.owner().write(out.writeByte(4));
         case RecoveryResponse.Trouble it ->
             out.writeByte(5).writeString(it.reason()).writeBoolean(it.lasting());
+        case RecoveryResponse.CaptureChecked it ->
+            out.writeByte(9).writeBoolean(it.trusted()).writeBoolean(it.shipped());
         case RecoveryResponse.Lapsed _ -> out.writeByte(6);
         case RecoveryResponse.Heard it ->
             out.writeByte(8).writeList(it.regions(), (id, to) -> to.writeVarLong(id));
@@ -188,6 +190,7 @@ public sealed interface RecoveryMessage extends Message {
                 new RecoveryResponse.Verdicts(
                     in.readBoolean(), in.readList(it -> VerdictPage.of(it.readBytes())));
             case 8 -> new RecoveryResponse.Heard(in.readList(Input::readVarInt));
+            case 9 -> new RecoveryResponse.CaptureChecked(in.readBoolean(), in.readBoolean());
             default -> throw new Malformed("unknown kind of finding");
           };
       return new Reply(ticket, finding);

@@ -32,10 +32,11 @@ public sealed interface RecoveryRequest {
   }
 
   /**
-   * Is done once no promotion can take back what a shard has committed. It has lapsed if neither
-   * the standby nor the spare takes that in time.
+   * Asks how far all that has been read of a shard can be relied on.
+   *
+   * @param awaitsStandby whether to give the standby some seconds to take it
    */
-  record AwaitStandby() implements RecoveryRequest {}
+  record CheckCapture(boolean awaitsStandby) implements RecoveryRequest {}
 
   /**
    * Has a shard durably refuse to serve on any host that has not heard of a topology.

@@ -41,9 +41,12 @@ public sealed interface RecoveryResponse {
   record Verdicts(boolean all, List<VerdictPage> pages) implements RecoveryResponse {}
 
   /**
-   * The hold that was to be renewed is over, so letters may have passed; or the wait for a standby
-   * is.
+   * @param trusted whether the shard knows that its store has not gone back
+   * @param shipped whether no promotion can take back what it has committed
    */
+  record CaptureChecked(boolean trusted, boolean shipped) implements RecoveryResponse {}
+
+  /** The hold that was to be renewed is over, so letters may have passed. */
   record Lapsed() implements RecoveryResponse {}
 
   /** The shard is believed to be another host's. */

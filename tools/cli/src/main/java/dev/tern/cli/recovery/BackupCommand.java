@@ -37,7 +37,10 @@ import picocli.CommandLine.Spec;
     description =
         "Copy the actors of a running cluster, or of a stopped region, to a folder, or check such a copy.")
 public final class BackupCommand implements Callable<Integer> {
-  /** The exit code when a backup of all was written, but a region was away. */
+  /**
+   * The exit code when a backup of all was written, but a region was away or could not vouch for
+   * its disks.
+   */
   private static final int PARTIAL = 3;
 
   /** Either a new backup or a check. */
@@ -167,6 +170,16 @@ public final class BackupCommand implements Callable<Integer> {
       return 0;
     }
     List<String> omitted = manifest.omitted();
+    if (!manifest.perhapsStale().isEmpty()) {
+      out.printf(
+          "The backup is sound, but may lack confirmed updates of %s, which had restarted and could not check its disks with the other regions. It holds %d actors of %s in cluster %s. Keep the last whole backup, and restore both together.%n",
+          String.join(", ", manifest.perhapsStale()),
+          manifest.actors(),
+          manifest.regionNames(),
+          manifest.cluster());
+      adviseNewCluster(manifest, out);
+      return task.taking == null ? 0 : PARTIAL;
+    }
     out.printf(
         "The backup %s. It holds %d actors of %s in cluster %s, with all that was confirmed before %s.%n",
         omitted.isEmpty() ? "is whole" : "is sound, but lacks " + String.join(", ", omitted),

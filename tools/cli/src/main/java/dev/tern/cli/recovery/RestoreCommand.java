@@ -107,8 +107,7 @@ public final class RestoreCommand implements Runnable {
     Set<String> stopped =
         sources.stream()
             .map(Restore.Source::manifest)
-            .filter(BackupManifest::stopped)
-            .flatMap(it -> it.regionNames().stream())
+            .flatMap(it -> it.perhapsStale().stream())
             .collect(Collectors.toSet());
     restore(entrance, sources, cluster.regions().getFirst(), stopped, false, out);
   }
