@@ -17,4 +17,6 @@ A commit's number in each shard's file would be simpler, but released backups la
 
 It costs one more reading of each backup when a new cluster is given several complete ones, and one small write a shard in each backup.
 
+A first form of this fix had [a fault of its own](R1105-a-move-made-the-older-backup-the-later.md).
+
 **Test** `BackupOrderTest`.

@@ -176,6 +176,7 @@ final class ShardBackup {
         : 0;
   }
 
+  /** A handover's version does not count, since it goes with no rise of the generation. */
   StoreProgress progress() {
     return sightings()
         .map(
@@ -183,7 +184,7 @@ final class ShardBackup {
                 new StoreProgress(
                     0,
                     BigInteger.valueOf(it.location().generation()),
-                    it.holdsState() ? version(it.actor()) : 0,
+                    it.kind() == LocationReport.Kind.RESIDENT ? version(it.actor()) : 0,
                     0))
         .reduce(
             new StoreProgress(acceptedLosses(), BigInteger.ZERO, 0, clockS), StoreProgress::plus);

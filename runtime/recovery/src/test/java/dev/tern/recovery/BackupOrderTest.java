@@ -73,6 +73,26 @@ final class BackupOrderTest {
     assertThat(drill.call("west", tooDear).getFirst()).isInstanceOf(Answer.Rejected.class);
   }
 
+  @Test
+  void theProgressOfAShardNeverFallsWhileAnActorMovesAwayAndBack() {
+    market.create("ana");
+    int shard = ActorId.of(MerchantType.INSTANCE.id(), "ana").shard();
+    Request move = MerchantRef.Requests.holdings("ana").withMoveHere();
+    List<StoreProgress> readings = new ArrayList<>();
+
+    for (String region : List.of("east", "west")) {
+      drill.client(region).caller().call(move, _ -> {});
+      for (int step = 0; step < 150; step++) {
+        drill.world.runForMs(20);
+        var rows = drill.region("west").store().asStopped().entries(shard);
+        readings.add(ShardBackup.ofStored(rows).progress());
+      }
+    }
+
+    assertThat(readings).isSorted();
+    assertThat(readings.getLast().generations()).isEqualTo(3);
+  }
+
   /** The backup as it would be had its machine's clock shown that second. */
   private static BackupFolder dated(long second, BackupFolder backup) {
     BackupManifest was = backup.describe();
