@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -75,7 +74,7 @@ final class BackupSelection {
   private final List<Source> used;
 
   /** Empty until {@link #rank}, and unless several backups {@link #goBackTogether}. */
-  private final Map<BackupManifest, Moment> moments = new IdentityHashMap<>();
+  private final IdentityHashMap<BackupManifest, Moment> moments = new IdentityHashMap<>();
 
   BackupSelection(Topology now, List<Source> given) {
     this.now = now;
