@@ -38,7 +38,7 @@ Only a task of a multi-instance actor with no idempotency key still runs there, 
 The code is never told that an update was refused or is in doubt. Another attempt may have applied it, so that is not a fact to act on. A failed
 query is told, but only when nothing else is under way. Otherwise another branch's step would log the failure, and no retry could fare better.
 The seeds showed that this was not enough. One branch did not catch its failure, another caught its own and made an update, and the step
-held both, so the task was rejected half-way. Tern cannot see whether a failure was caught, so a step now holds at most one.
+held both, so the task was rejected half-way. [task-failures.md](task-failures.md) says how Tern now sees whether a failure was caught.
 
 Steps are separate records, each written once. One record that grows would be read back before each write, and a late page of an
 old handover could overwrite it with a shorter one. They last until the outcome replaces them, and [amendments](bugs/E6-a-long-cut-pays-twice.md) between them say which updates are still safe to repeat.

@@ -14,6 +14,8 @@ import dev.tern.core.state.ActorFailures;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,7 @@ final class BlockingCall<T> {
   private record Ending(
       @Nullable Object result, @Nullable Throwable thrown, byte @Nullable [] bytes) {}
 
-  final CompletableFuture<T> future = new CompletableFuture<>();
+  final CompletableFuture<T> future;
   private final Loop loop;
   private final ClassLoader application;
 
@@ -41,7 +43,12 @@ final class BlockingCall<T> {
   private @Nullable Ending ending;
 
   BlockingCall(
-      Loop loop, ClassLoader application, Function<Throwable, String> reporter, Callable<T> work) {
+      Loop loop,
+      ClassLoader application,
+      Function<Throwable, String> reporter,
+      Callable<T> work,
+      CompletableFuture<T> future) {
+    this.future = future;
     this.loop = loop;
     this.application = application;
     this.reporter = reporter;
@@ -59,12 +66,26 @@ final class BlockingCall<T> {
                   then.accept(new Answer.Confirmed(0, null));
                 });
           } catch (Throwable e) {
-            failed(e, then);
+            failed(unwrapRejection(e), then);
           }
         };
     if (!loop.offload(errand)) {
       failed(new Refused(Answer.Cause.OVERLOADED, "too much blocking work is under way"), then);
     }
+  }
+
+  /** Work that waits for a future gets that future's rejection in a wrapper. */
+  private static Throwable unwrapRejection(Throwable thrown) {
+    return (thrown instanceof CompletionException || thrown instanceof ExecutionException)
+            && thrown.getCause() instanceof Rejected it
+        ? it
+        : thrown;
+  }
+
+  /** What the code is told that the work threw, unless that was its last word. */
+  @Nullable Throwable passingFailure() {
+    Throwable thrown = Objects.requireNonNull(ending).thrown();
+    return thrown instanceof Rejected ? null : thrown;
   }
 
   /** What the log is to hold of the ending. */

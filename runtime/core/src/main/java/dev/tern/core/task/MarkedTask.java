@@ -1,6 +1,5 @@
 package dev.tern.core.task;
 
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A task that has a mark, and how its runs have fared in this epoch. */
@@ -12,8 +11,6 @@ final class MarkedTask {
   /** One fault may be chance, such as a pause of the process or a host of the last build. */
   private static final int FAULTS_OF_STUCK = 3;
 
-  private static final int RUNS_THAT_SETTLE_FAILURES = 2;
-
   /** Time enough for a node to start again, so that work which ends nodes leaves a majority. */
   private static final long PAUSE_AFTER_UNENDED_WORK_MS = LONGEST_PAUSE_MS;
 
@@ -22,6 +19,7 @@ final class MarkedTask {
   private static final String WORK_NEVER_ENDS =
       "its host has ended during its blocking work again and again, and that work may be why";
 
+  final FailureFindings findings = new FailureFindings();
   TaskMark mark;
 
   /** Whether a timer or a queue holds it for its next run. */
@@ -29,8 +27,6 @@ final class MarkedTask {
 
   private long pauseMs = FIRST_PAUSE_MS;
   private int faults;
-  private Set<Integer> lastFailures = Set.of();
-  private int runsWithThoseFailures;
   private String lastFault = "";
 
   MarkedTask(TaskMark mark) {
@@ -45,15 +41,9 @@ final class MarkedTask {
     if (ending.progressed()) {
       pauseMs = FIRST_PAUSE_MS;
       faults = 0;
-      runsWithThoseFailures = 0;
     } else if (ofShard) {
       switch (ending.cause()) {
         case WAITING -> faults = trouble() == null ? 0 : faults;
-        case SEVERAL_FAILURES -> {
-          runsWithThoseFailures =
-              ending.failedCalls().equals(lastFailures) ? runsWithThoseFailures + 1 : 1;
-          lastFailures = ending.failedCalls();
-        }
         case FAULT -> {
           faults++;
           lastFault = ending.reason();
@@ -84,10 +74,5 @@ final class MarkedTask {
   /** Why the task is stuck, or null if it only waits. */
   @Nullable String trouble() {
     return faults >= FAULTS_OF_STUCK ? lastFault : null;
-  }
-
-  /** Whether just these pieces of work have failed in so many runs that a step may hold them. */
-  boolean haveSettled(Set<Integer> failures) {
-    return failures.equals(lastFailures) && runsWithThoseFailures >= RUNS_THAT_SETTLE_FAILURES;
   }
 }

@@ -6,7 +6,6 @@ import dev.tern.core.shard.HostStats;
 import dev.tern.core.task.RunEnding.Cause;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,8 +72,7 @@ final class RunCloser {
   private void close(Consumer<CallAttempt> tell, Cause cause, String reason) {
     if (!closed) {
       closed = true;
-      Set<Integer> failures = Set.copyOf(nextStep.failures());
-      onEnd.accept(new RunEnding(cause, reason, nextStep.hasWritten(), failures));
+      onEnd.accept(new RunEnding(cause, reason, nextStep.hasProgressed()));
       attempts.forEach(tell);
       log.release();
     }

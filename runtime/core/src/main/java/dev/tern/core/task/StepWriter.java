@@ -1,32 +1,33 @@
 package dev.tern.core.task;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.core.task.TaskCall.Kind;
 import dev.tern.core.task.TaskStep.Told;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What one run's code has been told and has asked since its last step, until that is logged. */
 final class StepWriter {
   private final TaskLog log;
+  private final ToldFailures failures;
   private final InDoubtUpdates exposures;
   private final OutcomeReleaser releases;
   private final UnloggedAnswers heard;
   private final List<TaskCall> calls = new ArrayList<>();
 
-  /** By number, the calls whose failures the code was told. A retry may fare better. */
-  private final Set<Integer> failures = new HashSet<>(0);
-
-  private boolean readFailed;
   private boolean heardOfUpdates;
   private boolean runWasStopped;
-  private boolean hasWritten;
+  private boolean hasProgressed;
 
-  StepWriter(TaskLog log, TaskCalls code, InDoubtUpdates exposures, OutcomeReleaser releases) {
+  StepWriter(
+      TaskLog log,
+      TaskCalls code,
+      ToldFailures failures,
+      InDoubtUpdates exposures,
+      OutcomeReleaser releases) {
     this.log = log;
+    this.failures = failures;
     this.exposures = exposures;
     this.releases = releases;
     this.heard = new UnloggedAnswers(code);
@@ -37,17 +38,8 @@ final class StepWriter {
     return calls;
   }
 
-  Set<Integer> failures() {
-    return failures;
-  }
-
-  /** Whether one of the {@link #failures} is a query's. */
-  boolean readFailed() {
-    return readFailed;
-  }
-
-  boolean hasWritten() {
-    return hasWritten;
+  boolean hasProgressed() {
+    return hasProgressed;
   }
 
   /** Takes an answer that the code is about to be told. */
@@ -56,22 +48,24 @@ final class StepWriter {
     heardOfUpdates |= call.updates();
   }
 
-  /** Says that the next answer is a failure, which a retry need not meet. */
-  void expectFailureOf(TaskCall call) {
-    writeAnswers();
-    failures.add(call.number);
-    readFailed |= call.kind == Kind.READ;
+  void retract(TaskCall call) {
+    heard.add(Told.retraction(call.number));
+    retracted(call);
   }
 
-  /** Only the last failure is known to be caught. To log one that is not would doom every retry. */
-  boolean mayHoldUncaughtFailure() {
-    return failures.size() > 1 && (readFailed || !log.haveSettled(failures));
+  /** An update that was lost then leaves again, with the step that says so. */
+  void retracted(TaskCall call) {
+    if (call.updates()) {
+      call.renew();
+      calls.add(call);
+    }
   }
 
   /** Says that the calls so far are those of a step that an earlier run logged. */
   void replayed(TaskStep step) {
     exposures.logged(step, calls);
     calls.clear();
+    failures.logged();
   }
 
   /**
@@ -80,21 +74,24 @@ final class StepWriter {
    */
   @Nullable List<TaskCall> write() {
     UnloggedAnswers.Part part = heard.first();
-    TaskStep step = new TaskStep(part.heard(), part.fingerprint(), log.now());
+    TaskStep step =
+        new TaskStep(part.heard(), part.fingerprint(), log.now()).withDigest(part.digest());
     if (!log.append(step)) {
       return null;
     }
-    hasWritten = true;
-    if (heard.fitOneStep()) {
+    hasProgressed |= part.heard().isEmpty() || !part.heard().stream().allMatch(Told::isRetraction);
+    log.findings().clear();
+    boolean isLast = heard.fitOneStep();
+    if (isLast) {
       releases.logged();
       heardOfUpdates = false;
-      failures.clear();
-      readFailed = false;
+      failures.logged();
     }
     heard.removeFirst();
     List<TaskCall> logged = new ArrayList<>(calls);
-    logged.removeIf(it -> it.number >= part.calls());
-    calls.subList(0, logged.size()).clear();
+    Predicate<TaskCall> later = it -> !isLast && (it.number >= part.calls() || it.renewals > 0);
+    logged.removeIf(later);
+    calls.removeIf(later.negate());
     exposures.logged(step, logged);
     return logged;
   }
@@ -109,7 +106,7 @@ final class StepWriter {
     if (heardOfUpdates
         && !runWasStopped
         && calls.isEmpty()
-        && failures.isEmpty()
+        && failures.areLogged()
         && heard.fitOneStep()) {
       write();
     }

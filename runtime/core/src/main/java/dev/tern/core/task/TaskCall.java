@@ -11,6 +11,7 @@ import dev.tern.core.shard.TaskKeyStamp;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One thing that a task's code has asked for, until it has been told the last answer. */
@@ -57,6 +58,13 @@ final class TaskCall {
 
   final Consumer<Answer> listener;
   State state = State.UNSENT;
+
+  /** Gives an update its id, and all that hangs on that, by how often it has been renewed. */
+  IntConsumer identifier = _ -> {};
+
+  int renewals;
+  boolean renewsIfLost;
+  @Nullable CallId id;
   @Nullable OwnUpdate ownUpdate;
   @Nullable Awaited awaited;
   @Nullable TaskKeyStamp postmark;
@@ -96,6 +104,18 @@ final class TaskCall {
     this.kind = kind;
     this.sender = then -> sender.send(this, then);
     this.listener = listener;
+  }
+
+  /** Makes a new update of one that was lost, and so will never be applied under its old id. */
+  void renew() {
+    identifier.accept(++renewals);
+    state = State.UNSENT;
+    doubtful = false;
+    renewsIfLost = false;
+  }
+
+  boolean lostBy(Answer answer) {
+    return updates() && answer instanceof Answer.Rejected it && it.lost();
   }
 
   /** The floor of an attempt that leaves now. */

@@ -10,6 +10,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
@@ -47,6 +48,8 @@ final class TaskCalls implements TaskContext {
   private final Consumer<TaskCall> onCall;
   private final Function<Throwable, String> reporter;
   private final Map<ActorId, Integer> updatesByCallee = new HashMap<>();
+  private final TaskFutures futures = new TaskFutures();
+  private final CallsDigester digester;
   private int count;
   private int mintedKeys;
   private long fingerprint;
@@ -58,7 +61,7 @@ final class TaskCalls implements TaskContext {
   TaskCalls(
       Loop loop,
       Caller caller,
-      Services services,
+      Catalog catalog,
       TaskLog log,
       CallAttempt attempt,
       Consumer<TaskCall> onCall,
@@ -66,7 +69,7 @@ final class TaskCalls implements TaskContext {
     this.reporter = reporter;
     this.loop = loop;
     this.caller = caller;
-    this.services = services;
+    this.services = catalog.services();
     this.application = attempt.method().type().getClass().getClassLoader();
     this.log = log;
     this.call = attempt.call();
@@ -74,11 +77,16 @@ final class TaskCalls implements TaskContext {
     this.onCall = onCall;
     // A run whose updates would have other ids must not go on from this one's log.
     this.fingerprint = log.hasDoubtfulNumber() ? 2 : 0;
+    this.digester = new CallsDigester(catalog, fingerprint);
   }
 
-  /** A hash of the calls so far and their order. It is odd once there is any. */
+  /** A hash of the bytes of the calls so far, in their order. It is odd once there is any. */
   long fingerprint() {
     return fingerprint;
+  }
+
+  CallsDigest digest() {
+    return digester.digest();
   }
 
   int count() {
@@ -87,6 +95,15 @@ final class TaskCalls implements TaskContext {
 
   long version() {
     return version;
+  }
+
+  TaskFutures futures() {
+    return futures;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> newFuture() {
+    return futures.create();
   }
 
   @Override
@@ -132,7 +149,10 @@ final class TaskCalls implements TaskContext {
     Output content = new Output(request.arguments().length + 128).writeBytes(callee.bytes());
     content.writeInt(request.method().id()).writeLong(request.ifVersion());
     content.writeString(Objects.requireNonNullElse(request.idempotencyKey(), ""));
-    content.writeByte(request.view().ordinal()).writeRaw(request.arguments());
+    content.writeByte(request.view().ordinal());
+    digester.add(content);
+    digester.addArguments(request.method(), request.arguments());
+    content.writeRaw(request.arguments());
     if (request.method().kind() == ActorMethod.Kind.QUERY) {
       add(Kind.READ, content, then -> caller.query(request, 0, then), watched);
       return;
@@ -149,43 +169,71 @@ final class TaskCalls implements TaskContext {
             toCopy ? Kind.REGIONAL_UPDATE : Kind.UPDATE,
             content,
             (it, then) -> {
+              CallId current = Objects.requireNonNull(it.id);
               if (toTask && it.doubtful) {
-                caller.repeatTask(request, id, it.floorNow(), then);
+                caller.repeatTask(request, current, it.floorNow(), then);
               } else {
-                caller.call(request, id, it.floorNow(), then);
+                caller.call(request, current, it.floorNow(), then);
               }
             },
             watched);
     update.callsTask = toTask;
     update.birthRegion = callee.birthRegion();
     update.needsResult = request.method().result() != Shape.Primitive.VOID;
+    CallId stamp =
+        request.idempotencyKey() == null || log.numbersUpdates() ? null : log.childId(-count);
+    update.identifier =
+        times ->
+            identify(
+                update,
+                request,
+                callee,
+                renewed(id, times),
+                stamp == null ? null : renewed(stamp, times));
+    update.identifier.accept(0);
+    onCall.accept(update);
+  }
+
+  /** All tasks that have lost an update of one idempotency key come to the same next id. */
+  private static CallId renewed(CallId first, int times) {
+    if (times == 0) {
+      return first;
+    }
+    // No key's text begins with this byte.
+    Output out = new Output().writeByte(0xFF).writeInt(times);
+    first.write(out);
+    CallId next = CallId.digestOf(out.toBytes());
+    return first.awaited() ? next.asAwaited(first.day()) : next;
+  }
+
+  private void identify(
+      TaskCall update, Request request, ActorId callee, CallId id, @Nullable CallId stamp) {
+    update.id = id;
     update.floor = floorFor(id);
     if (id.awaited()) {
       update.awaited = new TaskCall.Awaited(callee, List.of(id));
-    } else if (request.idempotencyKey() != null && !log.numbersUpdates()) {
-      update.postmark = TaskKeyStamp.insteadOf(log.childId(-count));
+    } else if (stamp != null) {
+      update.postmark = TaskKeyStamp.insteadOf(stamp);
       update.awaited = new TaskCall.Awaited(callee, update.postmark.ids(id));
     }
-    if (!multi && callee.equals(call.actor())) {
+    if (request.method().type().instances() == Instances.SINGLE && callee.equals(call.actor())) {
       update.ownUpdate = ownUpdate(request, id);
     } else if (update.kind == Kind.REGIONAL_UPDATE) {
       update.regional = message(callee, request, id);
     }
-    onCall.accept(update);
   }
 
   @Override
   public void inquire(String receipt, Consumer<Answer> listener) {
-    add(
-        Kind.READ,
-        new Output().writeString(receipt),
-        then -> caller.inquire(receipt, then),
-        listener);
+    Output content = new Output().writeString(receipt);
+    digester.add(content);
+    add(Kind.READ, content, then -> caller.inquire(receipt, then), listener);
   }
 
   @Override
   public <T> CompletableFuture<T> blocking(Callable<T> work) {
-    BlockingCall<T> blocking = new BlockingCall<>(loop, application, reporter, work);
+    BlockingCall<T> blocking = new BlockingCall<>(loop, application, reporter, work, newFuture());
+    digester.add(new Output());
     TaskCall asked =
         number(
             Kind.BLOCKING, new Output(), (_, then) -> blocking.start(then), _ -> blocking.tell());

@@ -10,7 +10,6 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.core.Limits;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.state.ActorFailures;
-import java.util.concurrent.CompletionException;
 
 /** Notes what one task's code throws, and words it for its caller. */
 record TaskFailures(ActorFailures failures, CallAttempt first) {
@@ -40,11 +39,7 @@ record TaskFailures(ActorFailures failures, CallAttempt first) {
   }
 
   /** Words what the task's future failed with. */
-  Answer rejection(Throwable failure, boolean counted) {
-    Throwable thrown =
-        failure instanceof CompletionException && failure.getCause() instanceof Throwable cause
-            ? cause
-            : failure;
+  Answer rejection(Throwable thrown, boolean counted) {
     return switch (thrown) {
       case Rejected it -> ActorFailures.rejection(it);
       case Refused _, InDoubt _, Invalid _ ->

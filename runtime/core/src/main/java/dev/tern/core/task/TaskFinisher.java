@@ -13,7 +13,6 @@ import dev.tern.core.shard.TaskStorage;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -221,7 +220,7 @@ public final class TaskFinisher implements ResidentTasks {
     } else if (method == null || method.kind() != ActorMethod.Kind.TASK || arguments == null) {
       storage.release();
       String reason = arguments == null ? UnfinishedTaskAnswers.LOG_GONE.reason() : METHOD_MISSING;
-      ended(task, new RunEnding(RunEnding.Cause.FAULT, reason, false, Set.of()), true);
+      ended(task, new RunEnding(RunEnding.Cause.FAULT, reason, false), true);
     } else {
       CallAttempt unheard = new CallAttempt(task.mark.toCall(arguments), method, _ -> false, null);
       unheard.enter(shard);

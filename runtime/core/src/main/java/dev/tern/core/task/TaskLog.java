@@ -22,7 +22,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +39,9 @@ final class TaskLog {
   private static final int OUTCOME = -1;
 
   private static final int ARGUMENTS = -2;
+
+  /** Added to a step's {@link Vintage} if its digest follows, as it does from disk format 7 on. */
+  private static final int HAS_DIGEST = 0x40;
 
   /** What the first run drew or read, and every later run takes over. */
   private record Origin(long seed, long wallMs, int birthRegion) {}
@@ -169,7 +171,11 @@ final class TaskLog {
       out.writeLong(origin.seed()).writeLong(origin.wallMs()).writeVarLong(origin.birthRegion());
     }
     step.write(out, shard.site().wallClocks().now());
-    out.writeByte(vintage.ordinal());
+    if (step.digest() instanceof CallsDigest digest) {
+      digest.write(out.writeByte(vintage.ordinal() | HAS_DIGEST));
+    } else {
+      out.writeByte(vintage.ordinal());
+    }
     if (numbersUpdates()) {
       out.writeVarLong(floor);
     }
@@ -245,9 +251,13 @@ final class TaskLog {
     return noCaller;
   }
 
-  /** See {@link MarkedTask#haveSettled}. */
-  boolean haveSettled(Set<Integer> failures) {
-    return marks.get(name) instanceof MarkedTask it && it.haveSettled(failures);
+  boolean isMarked() {
+    return marks.get(name) != null;
+  }
+
+  /** They last as long as the task's mark. */
+  FailureFindings findings() {
+    return marks.get(name) instanceof MarkedTask it ? it.findings : new FailureFindings();
   }
 
   /** Runs an update of the task's own actor, whose writes then follow those of the last step. */
@@ -349,7 +359,11 @@ final class TaskLog {
             }
             TaskStep step =
                 TaskStep.read(in, shard.clockS(), ageS, shard.site().wallClocks().now());
-            vintage = in.remaining() > 0 ? in.readEnum(Vintage.ALL) : Vintage.NO_HOLDS;
+            int marked = in.remaining() > 0 ? in.readByte() : Vintage.NO_HOLDS.ordinal();
+            vintage = Vintage.ALL[marked & ~HAS_DIGEST];
+            if ((marked & HAS_DIGEST) != 0) {
+              step = step.withDigest(CallsDigest.read(in));
+            }
             floor = in.remaining() > 0 ? in.readVarLong() : call.floor();
             earlier.add(step);
             amending = step.isAmendment() && step.sent().generation() == storage.generation();

@@ -4,10 +4,16 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.task.TaskStep.Told;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Tells a run's code what earlier runs were told, and checks that it makes the same calls. */
+/**
+ * Tells a run's code what earlier runs were told, and checks that it makes the same calls. It
+ * leaves out a failure that turned out to be uncaught, and one whose call has had another answer
+ * since.
+ */
 final class TaskReplay {
   /** The run that is catching up. */
   interface Run {
@@ -23,21 +29,23 @@ final class TaskReplay {
   }
 
   private final Shard shard;
+  private final TaskLog log;
   private final List<TaskStep> steps;
   private final TaskCalls code;
   private final StepWriter writer;
   private final RunCloser closer;
   private final Run run;
 
+  /** By a call's number, how many of its answers are still to come. */
+  private final Map<Integer, Integer> answersLeft = new HashMap<>(0);
+
+  private boolean hasWithheld;
+
   TaskReplay(
-      Shard shard,
-      List<TaskStep> steps,
-      TaskCalls code,
-      StepWriter writer,
-      RunCloser closer,
-      Run run) {
+      Shard shard, TaskLog log, TaskCalls code, StepWriter writer, RunCloser closer, Run run) {
     this.shard = shard;
-    this.steps = steps;
+    this.log = log;
+    this.steps = log.earlier();
     this.code = code;
     this.writer = writer;
     this.closer = closer;
@@ -45,6 +53,8 @@ final class TaskReplay {
   }
 
   void start() {
+    steps.forEach(
+        step -> step.heard().forEach(it -> answersLeft.merge(it.call(), 1, Integer::sum)));
     replay(0, 0);
   }
 
@@ -58,6 +68,20 @@ final class TaskReplay {
           diverged();
           return;
         }
+        boolean isLast = answersLeft.merge(call.number, -1, Integer::sum) == 0;
+        if (told.isRetraction()) {
+          writer.retracted(call);
+          continue;
+        }
+        boolean mayPass = !call.updates() || call.lostBy(told.answer());
+        if (mayPass && !isLast) {
+          continue;
+        }
+        if (mayPass && log.findings().isWithheld(call.number)) {
+          hasWithheld = true;
+          writer.retract(call);
+          continue;
+        }
         if (call.work != null && !call.work.recall(told.answer())) {
           redo(call, BlockingCall.threw(told.answer()), at, i + 1);
           return;
@@ -67,7 +91,7 @@ final class TaskReplay {
           return;
         }
       }
-      if (!step.isAmendment() && step.fingerprint() != code.fingerprint()) {
+      if (!step.isAmendment() && !step.hasCallsOf(code)) {
         diverged();
         return;
       }
@@ -77,7 +101,15 @@ final class TaskReplay {
   }
 
   private void diverged() {
-    closer.cannotGoOn(HostStats.Event.TASK_DIVERGED, UnfinishedTaskAnswers.DIVERGED);
+    if (!hasWithheld) {
+      closer.cannotGoOn(HostStats.Event.TASK_DIVERGED, UnfinishedTaskAnswers.DIVERGED);
+      return;
+    }
+    // A caller's run proves nothing, since it may have other arguments.
+    if (log.hasNoCaller()) {
+      log.findings().lastWithheldIsNeeded();
+    }
+    closer.answer(UnfinishedTaskAnswers.INTERRUPTED);
   }
 
   /**

@@ -6,10 +6,12 @@ import static dev.tern.core.task.UnfinishedTaskAnswers.INTERRUPTED;
 import static dev.tern.core.task.UnfinishedTaskAnswers.QUARANTINED;
 import static dev.tern.core.task.UnfinishedTaskAnswers.STRANDED;
 
+import dev.tern.api.Lost;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.NewerArgument;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.core.Catalog;
 import dev.tern.core.Check;
@@ -23,6 +25,8 @@ import dev.tern.core.state.LiveState;
 import dev.tern.core.task.RunEnding.Cause;
 import dev.tern.core.task.TaskCall.Kind;
 import dev.tern.core.task.TaskCall.State;
+import dev.tern.core.task.ToldFailures.ToldFailure;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +59,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   private final InDoubtUpdates exposures;
   private final OutcomeReleaser releases;
   private final TaskCalls code;
+  private final ToldFailures told;
   private final StepWriter nextStep;
   private final TaskSender sender;
   private final RunCloser closer;
@@ -63,12 +68,20 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   /** By number, the calls whose last answer the code has not been told. */
   private final Map<Integer, TaskCall> open = new LinkedHashMap<>();
 
+  /** How many of the code's updates and pieces of blocking work are not known to be lost. */
+  private int deeds;
+
   private boolean hasReadLog;
   private boolean replaying = true;
   private boolean advancing;
 
+  private @Nullable CompletableFuture<byte[]> running;
+
   /** What the code's future came to. */
   private @Nullable Answer result;
+
+  /** What it failed with. */
+  private @Nullable Throwable ending;
 
   TaskRun(
       Shard shard,
@@ -89,12 +102,13 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
         new TaskCalls(
             shard.site().loop(),
             caller,
-            catalog.services(),
+            catalog,
             log,
             attempt,
             this::asked,
             thrown -> failures.report(thrown, true));
-    this.nextStep = new StepWriter(log, code, exposures, releases);
+    this.told = new ToldFailures(log, code);
+    this.nextStep = new StepWriter(log, code, told, exposures, releases);
     this.sender = new TaskSender(shard, attempt, log, exposures, relays, this);
     this.closer = new RunCloser(shard.site().stats(), log, nextStep, onEnd);
     this.beganMs = shard.site().loop().millis();
@@ -156,7 +170,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
 
   /** Ends an {@link #overdue} run. If it has only waited for itself, so will the next. */
   void expire() {
-    if (nextStep.hasWritten() || open.values().stream().anyMatch(TaskCall::updates)) {
+    if (nextStep.hasProgressed() || open.values().stream().anyMatch(TaskCall::updates)) {
       abandon();
     } else {
       fault(CUT_SHORT, "a run got no further in three minutes; see its blocking work and futures");
@@ -169,7 +183,6 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
       closer.answer(log.earlier().isEmpty() ? banned : QUARANTINED);
       return;
     }
-    CompletableFuture<byte[]> running;
     try {
       running = type.start(method(), new Input(first.call().arguments()), code);
     } catch (Malformed e) {
@@ -190,7 +203,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
         running.whenComplete(
             (value, failure) ->
                 shard.site().loop().execute(() -> shard.run(() -> returned(value, failure))));
-    new TaskReplay(shard, log.earlier(), code, nextStep, closer, this).start();
+    new TaskReplay(shard, log, code, nextStep, closer, this).start();
   }
 
   @Override
@@ -210,7 +223,13 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
       return;
     }
     replaying = false;
-    List<TaskCall> unsent = open.values().stream().filter(TaskCall::underWay).toList();
+    FailureFindings findings = log.findings();
+    open.values().forEach(it -> it.renewsIfLost = findings.isToRenew(it.number));
+    List<TaskCall> unsent =
+        open.values().stream()
+            .filter(TaskCall::underWay)
+            .filter(it -> it.renewals == 0 || !nextStep.calls().contains(it))
+            .toList();
     if (log.earlier().isEmpty()) {
       unsent.stream().filter(it -> it.kind == Kind.READ).forEach(sender::send);
     } else {
@@ -231,6 +250,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
       log.delayMove();
     }
     if (call.kind != Kind.READ) {
+      deeds++;
       nextStep.calls().add(call);
       advanceSoon();
     } else if (!replaying) {
@@ -248,7 +268,12 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
       releases.heard(call, answer);
       return;
     }
-    if (!call.undecidedBy(answer)) {
+    if (call.lostBy(answer) && call.renewsIfLost) {
+      nextStep.retract(call);
+    } else if (call.lostBy(answer)) {
+      call.state = State.FAILED;
+      call.failure = answer;
+    } else if (!call.undecidedBy(answer)) {
       hear(call, answer);
     } else if (call.worthRepeating(answer, shard.site().loop().millis())) {
       sender.send(call);
@@ -276,17 +301,18 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   @Override
   public void tell(TaskCall call, Answer answer) {
     releases.heard(call, answer);
+    deeds -= call.lostBy(answer) ? 1 : 0;
     call.tentative = call.updates() && answer instanceof Answer.Tentative;
     if (!call.tentative) {
       open.remove(call.number);
     }
     try {
-      call.listener.accept(answer);
+      told.tell(call, answer);
     } catch (RunStopped e) {
       stopped(e);
     } catch (RuntimeException e) {
       failures.report(e, true);
-      if (call.updates()) {
+      if (call.updates() || e instanceof NewerArgument) {
         // The answer stays out of the log, which would else say that it led to no call.
         closer.answer(UnfinishedTaskAnswers.RESULT_UNREADABLE);
       }
@@ -311,14 +337,18 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
       return;
     }
     result = new Answer.Rejected(String.valueOf(stop.getMessage()), false);
+    ending = stop;
     nextStep.runStopped();
     replaying = false;
     advanceSoon();
   }
 
   private void returned(byte @Nullable [] value, @Nullable Throwable failure) {
-    if ((failure instanceof CompletionException ? failure.getCause() : failure)
-        instanceof RunStopped stop) {
+    Throwable thrown =
+        failure instanceof CompletionException && failure.getCause() instanceof Throwable cause
+            ? cause
+            : failure;
+    if (thrown instanceof RunStopped stop) {
       stopped(stop);
     }
     if (result != null) {
@@ -332,9 +362,10 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
     }
     // Blocking work that failed has been counted, and a run that has ended decides nothing.
     result =
-        failure == null
+        thrown == null
             ? TaskFailures.unlessTooLarge(new Answer.Confirmed(code.version(), value))
-            : failures.rejection(failure, nextStep.failures().isEmpty() && !closer.closed());
+            : failures.rejection(thrown, told.areLogged() && !closer.closed());
+    ending = thrown;
     advance();
   }
 
@@ -348,7 +379,10 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
 
   private void advance() {
     advancing = false;
-    if (closer.closed() || replaying || sender.awaitsDirectory(nextStep.calls())) {
+    if (closer.closed() || replaying || (result == null && codeHasEnded())) {
+      return;
+    }
+    if (endsForUncaughtFailure() || sender.awaitsDirectory(nextStep.calls())) {
       return;
     }
     if (nextStep.calls().isEmpty()) {
@@ -358,9 +392,45 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
     }
   }
 
+  /** Whether the task has done nothing but lose updates, so that its caller may submit it anew. */
+  private boolean isWhollyLost(Throwable thrown) {
+    return thrown instanceof Lost && deeds == 0;
+  }
+
+  /** True a turn before {@link #returned} hears how. */
+  private boolean codeHasEnded() {
+    return running != null && running.isDone();
+  }
+
+  /** What the code has asked since such a failure, as in a {@code whenComplete}, never leaves. */
+  private boolean endsForUncaughtFailure() {
+    if (ending == null || isWhollyLost(ending)) {
+      return false;
+    }
+    for (ToldFailure failure : told.uncaughtBehind(ending, !exposures.isEmpty())) {
+      if (failure.isLogged() && !log.findings().withhold(failure.call)) {
+        continue;
+      }
+      log.findings().renew(failure.call);
+      boolean hidden = !failure.isBehind(ending);
+      if (failure.isLogged()
+          || (hidden && log.findings().putLast(failure.call))
+          || failure.kind != Kind.BLOCKING) {
+        closer.answer(INTERRUPTED);
+      } else {
+        workFailed();
+      }
+      return true;
+    }
+    return false;
+  }
+
   private void finishOrStall() {
     if (result != null && open.values().stream().noneMatch(it -> it.updates() && !it.tentative)) {
-      finish(result);
+      finish(
+          ending != null && isWhollyLost(ending) && result instanceof Answer.Rejected it
+              ? new Answer.Rejected(it.reason(), true)
+              : result);
     } else if (!open.isEmpty() && open.values().stream().noneMatch(TaskCall::underWay)) {
       nothingUnderWay();
     }
@@ -377,10 +447,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   }
 
   private void logStep() {
-    if (nextStep.mayHoldUncaughtFailure()) {
-      Cause cause = nextStep.readFailed() ? Cause.WAITING : Cause.SEVERAL_FAILURES;
-      closer.answer(INTERRUPTED, cause, WORK_FAILED);
-    } else if (shard.batchFull()) {
+    if (shard.batchFull()) {
       shard.afterCommit(this::advanceSoon);
     } else if (nextStep.write() instanceof List<TaskCall> logged) {
       if (logged.stream().anyMatch(it -> it.kind == Kind.BLOCKING)) {
@@ -398,8 +465,8 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   }
 
   /**
-   * A failed read is told only now. Any sooner, another branch's next step would log the failure,
-   * and every retry would have to meet it again.
+   * A failure that may pass is told only now. Any sooner, another branch's next step would log the
+   * failure, and every retry would have to meet it again.
    */
   private void nothingUnderWay() {
     for (TaskCall call : open.values()) {
@@ -408,24 +475,47 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
         return;
       }
     }
-    for (TaskCall call : open.values()) {
-      if (call.state == State.FAILED) {
-        nextStep.expectFailureOf(call);
-        hear(call, Objects.requireNonNull(call.failure));
-        advanceSoon();
-        return;
+    FailureFindings findings = log.findings();
+    List<TaskCall> failed =
+        open.values().stream()
+            .filter(it -> it.state == State.FAILED)
+            .sorted(Comparator.comparing(it -> findings.turnOf(it.number)))
+            .toList();
+    if (failed.isEmpty()) {
+      closer.cannotGoOn(HostStats.Event.TASK_STRANDED, STRANDED);
+    } else {
+      tellFailures(failed);
+    }
+  }
+
+  /**
+   * Stops at the first that the code is seen to act on. If there is none it tells all, so that the
+   * code's future fails if it can. Those that it is seen to catch go first, if need be in another
+   * run.
+   */
+  private void tellFailures(List<TaskCall> failed) {
+    nextStep.writeAnswers();
+    for (TaskCall call : failed) {
+      hear(call, Objects.requireNonNull(call.failure));
+      boolean caught = told.last().wasSeenCaught();
+      if (caught
+          && log.isMarked()
+          && log.findings().putOff(told.perhapsUncaught(false), told.perhapsUncaught(true))) {
+        closer.answer(INTERRUPTED);
+      }
+      if (closer.closed()
+          || result != null
+          || codeHasEnded()
+          || (caught && told.last().ledToCalls())) {
+        break;
       }
     }
-    closer.cannotGoOn(HostStats.Event.TASK_STRANDED, STRANDED);
+    advanceSoon();
   }
 
   private void finish(Answer outcome) {
     Check.that(nextStep.calls().isEmpty(), "a task ends with calls that are not in its log");
-    if (nextStep.readFailed() && outcome instanceof Answer.Rejected) {
-      closer.answer(INTERRUPTED);
-    } else if (!nextStep.failures().isEmpty() && outcome instanceof Answer.Rejected) {
-      workFailed();
-    } else if (log.finish(outcome)) {
+    if (log.finish(outcome)) {
       releases.finished();
       closer.answerAfterCommit(log.unlessOutdated(outcome));
     } else {

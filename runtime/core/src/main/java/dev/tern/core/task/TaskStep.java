@@ -9,21 +9,41 @@ import dev.tern.core.shard.WallClocks;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of a {@link TaskLog}: what a task was told since the entry before, and what that led it
  * to ask.
  *
  * @param heard in the order that the task's code was told them
- * @param fingerprint of all the calls that the task had made by then, in order
+ * @param fingerprint of the bytes of all the calls that the task had made by then, in order
  * @param sent where and when the task ran, and so made this step's calls
  * @param amended by number, updates of earlier steps whose exposure has changed. An entry that has
  *     any is an {@linkplain #amendment amendment}, and holds nothing else.
+ * @param digest of the same calls. Disk format 6 had none.
  */
 record TaskStep(
-    List<Told> heard, long fingerprint, InDoubtUpdate sent, Map<Integer, InDoubtUpdate> amended) {
+    List<Told> heard,
+    long fingerprint,
+    InDoubtUpdate sent,
+    Map<Integer, InDoubtUpdate> amended,
+    @Nullable CallsDigest digest) {
   /** An answer to one of the task's calls, which are numbered from 0 as they are made. */
   record Told(int call, Answer answer) {
+    private static final Answer RETRACTION = new Answer.InDoubt("(retracted)");
+
+    /**
+     * Says that this run was not told the call's logged failure, so no later one may be. An update
+     * goes on under its next id.
+     */
+    static Told retraction(int call) {
+      return new Told(call, RETRACTION);
+    }
+
+    boolean isRetraction() {
+      return answer.equals(RETRACTION);
+    }
+
     private static Told read(Input in) {
       int call = in.readVarInt();
       Answer answer = AnswerCodec.read(in);
@@ -45,11 +65,21 @@ record TaskStep(
   }
 
   TaskStep(List<Told> heard, long fingerprint, InDoubtUpdate sent) {
-    this(heard, fingerprint, sent, Map.of());
+    this(heard, fingerprint, sent, Map.of(), null);
   }
 
   static TaskStep amendment(InDoubtUpdate now, Map<Integer, InDoubtUpdate> amended) {
-    return new TaskStep(List.of(), 0, now, amended);
+    return new TaskStep(List.of(), 0, now, amended, null);
+  }
+
+  TaskStep withDigest(CallsDigest ofCalls) {
+    return new TaskStep(heard, fingerprint, sent, amended, ofCalls);
+  }
+
+  /** Whether a run's code has made just the calls that this step's had. */
+  boolean hasCallsOf(TaskCalls code) {
+    return fingerprint == code.fingerprint()
+        || (digest != null && digest.agreesWith(code.digest()));
   }
 
   boolean isAmendment() {
@@ -74,7 +104,7 @@ record TaskStep(
     for (int left = in.readCount(); left > 0; left--) {
       amended.put(in.readVarInt(), InDoubtUpdate.read(in, writtenAtS));
     }
-    return new TaskStep(heard, fingerprint, sent, amended);
+    return new TaskStep(heard, fingerprint, sent, amended, null);
   }
 
   void write(Output out, WallClocks.Reading wall) {

@@ -53,7 +53,7 @@ final class UnfinishedTaskAnswers {
 
   static final Answer RESULT_UNREADABLE =
       new Answer.InDoubt(
-          "the task is part done, and this build cannot read the result of one of its updates; deploy"
+          "the task is part done, and this build cannot read the result of one of its calls; deploy"
               + " a build that can");
 
   private UnfinishedTaskAnswers() {}

@@ -15,8 +15,8 @@ final class UnloggedAnswers {
   /** Any one answer fits. */
   private static final int MOST_STEP_BYTES = Limits.RESULT_BYTES;
 
-  /** The answers of one step, with the fingerprint and the count of the calls made by its end. */
-  record Part(List<Told> heard, long fingerprint, int calls) {}
+  /** The answers of one step, with the hashes and the count of the calls made by its end. */
+  record Part(List<Told> heard, long fingerprint, CallsDigest digest, int calls) {}
 
   private final TaskCalls code;
   private final ArrayDeque<Part> full = new ArrayDeque<>(0);
@@ -53,7 +53,7 @@ final class UnloggedAnswers {
   }
 
   private Part latestPart() {
-    return new Part(latest, code.fingerprint(), code.count());
+    return new Part(latest, code.fingerprint(), code.digest(), code.count());
   }
 
   private void clearLatest() {

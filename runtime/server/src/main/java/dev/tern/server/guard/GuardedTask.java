@@ -106,7 +106,7 @@ final class GuardedTask implements TaskContext {
   @Override
   public <T> CompletableFuture<T> blocking(Callable<T> work) {
     checkUse();
-    CompletableFuture<T> told = new CompletableFuture<>();
+    CompletableFuture<T> told = newFuture();
     BiConsumer<T, Throwable> tell = (value, e) -> step(it -> settle(it, value, e), told);
     Callable<T> guarded =
         () -> BlockingRun.call(work, loader, BLOCKING_LIMIT_MS, BLOCKING_GRACE_MS);
@@ -141,6 +141,11 @@ final class GuardedTask implements TaskContext {
     } else {
       future.completeExceptionally(e);
     }
+  }
+
+  @Override
+  public <T> CompletableFuture<T> newFuture() {
+    return context.newFuture();
   }
 
   @Override

@@ -111,7 +111,8 @@ public record Target(
   /**
    * Nothing may be thrown into the event loop that brought the answer, or the future would hang.
    * But a task's must hang if the result of its update cannot be read, since its code might make up
-   * for an update that was applied. The throw ends that run.
+   * for an update that was applied. So must that of a query which a later build can read. The throw
+   * ends that run.
    */
   private <T> void settle(
       ActorMethod method, CompletableFuture<T> future, Answer answer, Function<Answer, T> reader) {
@@ -119,7 +120,7 @@ public record Target(
       future.complete(reader.apply(answer));
     } catch (RuntimeException failure) {
       if (tern instanceof TaskContext
-          && method.kind() != ActorMethod.Kind.QUERY
+          && (method.kind() != ActorMethod.Kind.QUERY || failure instanceof NewerArgument)
           && (answer instanceof Answer.Confirmed || answer instanceof Answer.Tentative)) {
         throw failure;
       }

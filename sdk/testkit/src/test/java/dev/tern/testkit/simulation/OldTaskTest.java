@@ -33,6 +33,11 @@ final class OldTaskTest {
    */
   private static final int NEWER_BYTES = 19;
 
+  /** Disk format 7 follows that flag with a digest, and sets a bit in it. */
+  private static final int DIGEST_BYTES = 9;
+
+  private static final int HAS_DIGEST = 0x40;
+
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
 
   @ParameterizedTest
@@ -138,7 +143,9 @@ final class OldTaskTest {
     byte[] key = StoreKeys.outcome(CROWN, 0, CallId.digestOf(name.toBytes()));
     StoredOutcome stored =
         StoredOutcome.read(scenario.west.store().peek(CROWN.shard(), key).orElseThrow());
-    byte[] step = result(stored.answer());
+    byte[] step =
+        Arrays.copyOf(result(stored.answer()), result(stored.answer()).length - DIGEST_BYTES);
+    step[step.length - 1] ^= HAS_DIGEST;
     byte[] old =
         new Output()
             .writeRaw(Arrays.copyOf(step, step.length - lessBytes))

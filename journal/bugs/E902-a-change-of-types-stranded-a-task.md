@@ -1,0 +1,14 @@
+# E902. A change of types that needs nothing stranded the tasks under way
+
+**Partly fixed.** A step that disk format 6 logged is still compared by its bytes.
+
+**Found by** a test of a studio's game from outside.
+
+**Showed** A task had made its debit when a build widened a number in its argument, or reordered an enum. It was stuck for good, as if it made other calls.
+
+**Cause** The log knew the calls by a hash of their bytes.
+
+**Fix** A step also has a `CallsDigest`, which ignores the widths of whole numbers and the order within sets and maps, in a trade's parts too. Each field has a hash of its own, and one that only one side has is not compared.
+One hash of a canonical form would be smaller, but no later build could take a dropped field out of it. It costs 9 bytes a step and 16 for each field, and one more pass over the arguments.
+
+**Test** `TaskAcrossBuildsTest`, which also checks that other values are still noticed.

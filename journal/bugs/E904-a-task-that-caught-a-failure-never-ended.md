@@ -1,0 +1,13 @@
+# E904. A task that caught a failure and threw `Rejected` never ended
+
+**Fixed.** What Tern cannot see of a task's futures is [E912](E912-a-handler-that-tern-cannot-see.md).
+
+**Found by** a test of a studio's game from outside.
+
+**Showed** A task turned a library's exception into `Rejected("bad receipt")`. Every repeat was in doubt, and the work ran 20 times in 25 s.
+
+**Cause** Any rejection that followed an unlogged failure was taken for that failure.
+
+**Fix** The run looks at what the future failed with; see [task-failures.md](../task-failures.md). A `Rejected` that blocking work gets from `join` or `get`, in a wrapper, is now its last word too.
+
+**Test** `TaskShapesTest#aHandlerThatRejectsEndsTheTask`.

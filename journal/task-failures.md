@@ -1,0 +1,33 @@
+# Whether a task has caught a failure
+
+**The problem.** A query or blocking work may fail, and an update may be lost, and the next try may fare better. If the task's code catches that, its choice must be logged. If not, logging it ends the task half done.
+Tern guessed from what followed: an update meant caught, and a rejection meant not. Both guesses were wrong in plain use ([E908](bugs/E908-an-observer-was-taken-for-a-handler.md), [E904](bugs/E904-a-task-that-caught-a-failure-never-ended.md)).
+
+## The design
+
+Such failures are told once nothing else is under way. `ToldFailures` then reads what the code did.
+
+| what the run sees | what it does |
+| --- | --- |
+| The task's future fails with the failure, or with a wrapper that is no `Rejected`. | It ends with no outcome, and sends nothing that the code has asked since. |
+| The future fails with an exception that is older than the failure, and no handler was seen. A join shows only one branch's. | The same. |
+| That happens only after another branch's step has logged the failure. | The next run leaves it out. If the code still makes the logged calls, none rested on it, so the log retracts it and the call is made again. |
+| One failure is seen to be caught, after others that are not. | The next run tells that one first, so that the others need not be logged. |
+| Anything else | The failure is caught. |
+
+`TaskFutures` sees handlers, through a subclass of `CompletableFuture`. What one run has found out is in the `FailureFindings` of the task's mark, in memory only.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Only compare the future's exception with the failure | It mends both scripts. But a neighbour's rejection then hides an uncaught failure, which the old guess had tried again. |
+| Go on once three runs have met the same failures, as before | An outage of a few seconds ends a task half done. |
+| Count a handler only for the very exception that it is given | Built first. A handler of several branches is given one, so the others looked uncaught, and drawn tasks never ended. |
+| Find the least set of failures that leads to an update, by running again | A hundred failures under one handler take a hundred runs. |
+| Hold back what `whenComplete` asks until the task ends | It reorders a task's updates, and old logs would not replay. |
+
+## What it costs
+
+A task with one failure, or several that are each caught, goes on in the same run; several used to take three runs. Several under one handler take one run more, about a second.
+A refund that is made from `whenComplete` now waits while the work is tried again. [E912](bugs/E912-a-handler-that-tern-cannot-see.md) is left.

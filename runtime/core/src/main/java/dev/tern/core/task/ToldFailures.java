@@ -1,0 +1,169 @@
+package dev.tern.core.task;
+
+import dev.tern.api.Rejected;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.RunStopped;
+import dev.tern.api.spi.Target;
+import dev.tern.core.task.TaskCall.Kind;
+import dev.tern.core.task.TaskFutures.Handling;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The failures of queries and blocking work, and the losses of updates, that one run's code has
+ * been told, and what it did with each. They may pass, so one that the code does not catch must not
+ * decide the task.
+ */
+final class ToldFailures {
+  private static final int MOST_CAUSES = 32;
+
+  /** One of them. */
+  static final class ToldFailure {
+    final int call;
+    final Kind kind;
+    private final Throwable thrown;
+    private final int round;
+    private boolean ledToCalls;
+
+    /** False also if its handler is one that {@link TaskFutures} cannot see. */
+    private boolean seenCaught;
+
+    private boolean logged;
+
+    private ToldFailure(TaskCall call, Throwable thrown, int round) {
+      this.call = call.number;
+      this.kind = call.kind;
+      this.thrown = thrown;
+      this.round = round;
+    }
+
+    boolean isLogged() {
+      return logged;
+    }
+
+    boolean wasSeenCaught() {
+      return seenCaught;
+    }
+
+    boolean ledToCalls() {
+      return ledToCalls;
+    }
+
+    boolean isBehind(Throwable outer) {
+      return causesOf(outer).anyMatch(this::is);
+    }
+
+    /** A reference makes an exception of its own from an answer. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean is(Throwable other) {
+      return other == thrown
+          || (kind != Kind.BLOCKING
+              && other.getClass() == thrown.getClass()
+              && other.toString().equals(thrown.toString()));
+    }
+  }
+
+  private final TaskLog log;
+  private final TaskCalls code;
+  private final List<ToldFailure> all = new ArrayList<>(0);
+  private int loggedCount;
+
+  ToldFailures(TaskLog log, TaskCalls code) {
+    this.log = log;
+    this.code = code;
+  }
+
+  /** Tells the code any answer, and takes note if it is such a failure. */
+  void tell(TaskCall call, Answer answer) {
+    if (!(passingFailure(call, answer) instanceof Throwable thrown)) {
+      call.listener.accept(answer);
+      return;
+    }
+    int callsBefore = code.count();
+    ToldFailure told = new ToldFailure(call, thrown, code.futures().beginRound());
+    all.add(told);
+    try {
+      call.listener.accept(answer);
+    } finally {
+      told.ledToCalls = code.count() > callsBefore;
+      FailureFindings findings = log.findings();
+      if (code.futures().endRound().stream().anyMatch(ToldFailures::catches)) {
+        findings.sawCaught(call.number);
+      }
+      told.seenCaught = findings.wasSeenCaught(call.number);
+    }
+  }
+
+  private static @Nullable Throwable passingFailure(TaskCall call, Answer answer) {
+    if (call.work != null) {
+      return call.work.passingFailure();
+    }
+    return call.lostBy(answer) || (call.kind == Kind.READ && call.undecidedBy(answer))
+        ? Target.failureOf(answer)
+        : null;
+  }
+
+  private static boolean catches(Handling handling) {
+    Future<?> outcome = handling.outcome();
+    Throwable root = causesOf(handling.failure()).toList().getLast();
+    return outcome.state() != Future.State.FAILED
+        || causesOf(outcome.exceptionNow()).noneMatch(root::equals);
+  }
+
+  /** To wrap a failure is to throw it on, unless the wrapper is a rejection. */
+  private static Stream<Throwable> causesOf(Throwable outer) {
+    return Stream.iterate(
+            outer, Objects::nonNull, it -> it instanceof Rejected ? null : it.getCause())
+        .limit(MOST_CAUSES);
+  }
+
+  ToldFailure last() {
+    return all.getLast();
+  }
+
+  boolean areLogged() {
+    return loggedCount == all.size();
+  }
+
+  /** Says that the log holds all so far. */
+  void logged() {
+    unlogged().forEach(it -> it.logged = true);
+    loggedCount = all.size();
+  }
+
+  /** The calls whose failures the next step would hold, though they may not have been caught. */
+  List<Integer> perhapsUncaught(boolean ledToCalls) {
+    return unlogged().stream()
+        .filter(it -> !it.seenCaught && it.ledToCalls == ledToCalls)
+        .map(it -> it.call)
+        .toList();
+  }
+
+  /**
+   * Those that went uncaught if the task's future has failed with this, the latest first. A future
+   * that joins two branches shows the failure of only one, so an older exception may hide them. One
+   * that led to calls which are in the log is never among them.
+   */
+  List<ToldFailure> uncaughtBehind(Throwable ending, boolean hiddenToo) {
+    return all.reversed().stream()
+        .filter(it -> !it.logged || !it.ledToCalls)
+        .filter(
+            it ->
+                ending instanceof RunStopped
+                    ? !it.logged
+                    : it.isBehind(ending) || (hiddenToo && !it.seenCaught && isOlder(ending, it)))
+        .toList();
+  }
+
+  private boolean isOlder(Throwable ending, ToldFailure failure) {
+    return causesOf(ending).anyMatch(it -> code.futures().predates(it, failure.round));
+  }
+
+  private List<ToldFailure> unlogged() {
+    return all.subList(loggedCount, all.size());
+  }
+}

@@ -1,0 +1,128 @@
+package dev.tern.testkit.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Instances;
+import dev.tern.api.View;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
+import dev.tern.core.schema.SchemaHistory;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.Wiring;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A task has taken goods from Ana and cannot reach Bo, when another build is deployed. */
+final class TaskAcrossBuildsTest {
+  private static final String FIRST =
+      """
+      enum Coin { GOLD, GEMS }
+      sealed interface Wrapping {}
+      record Crate(int nails) implements Wrapping {}
+      record Sack(int nails) implements Wrapping {}
+      static final class Goods {
+        int potions = 3; String label = "fragile";
+        float purity = 1; { purity /= 10; }
+        short[] marks = {-2, 300};
+        Set<Byte> lots = new LinkedHashSet<>(); { lots.add((byte) -1); lots.add((byte) 7); }
+        EnumMap<Coin, Long> coins = new EnumMap<>(Map.of(Coin.GOLD, 5L, Coin.GEMS, 1L));
+        List<Wrapping> wrappings = new ArrayList<>(List.of(new Crate(4), new Crate(6)));
+      }
+      long potions = 10;
+      @Update void open() {}
+      @Update void take(Goods goods, EnumSet<Coin> accepted) { potions -= goods.potions; }
+      @Update void insure(Goods goods) {}
+      @Update void give(Goods goods) { potions += goods.potions; }
+      @Query long quote(Goods goods) { return 1; }
+      @Query long potions() { return potions; }
+      @Task static java.util.concurrent.CompletableFuture<Void> ship(TaskContext context) {
+        Goods goods = new Goods();
+        TraderRef ana = TraderRef.of(context, "ana");
+        return ana.quote(goods)
+            .thenCompose(_ -> ana.take(goods, EnumSet.allOf(Coin.class)))
+            .thenCompose(_ -> context.together(TraderRef.to("ana").insure(goods)))
+            .thenCompose(_ -> TraderRef.of(context, "bo").give(goods));
+      }
+      """;
+
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          int (potions?) =                    | long $1 =
+          Crate\\(int                         | Crate(long
+          float                               | double
+          short                               | int
+          Byte(.*)byte(.*)byte                | Long$1long$2long
+          GOLD, GEMS                          | GEMS, GOLD
+          (int potions = 3;) (String.*)       | $2 $1
+          String label                        | @RenamedFrom("label") String tag
+          (?s)(static final.*)String label.*?;| @Dropped("label") $1
+          """)
+  void itIsFinishedAfterAChangeOfTypes(String pattern, String replacement) {
+    assertThat(endUnder(pattern, replacement)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(List.of(potions("ana"), potions("bo"))).containsExactly(7L, 13L);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          int potions = 3        | long potions = 4
+          5L(.*)1L               | 1L$15L
+          new Crate\\(4          | new Sack(4
+          Crate\\(4(.*)Crate\\(6 | Crate(6$1Crate(4
+          """)
+  void itMakesNoCallIfItWouldPassOtherValues(String pattern, String replacement) {
+    assertThat(endUnder(pattern, replacement).toString()).contains("the same calls");
+    assertThat(potions("bo")).isEqualTo(10);
+  }
+
+  private Answer endUnder(String pattern, String replacement) {
+    String second = FIRST.replaceAll(pattern, replacement);
+    assertThat(second).isNotEqualTo(FIRST);
+    assertThat(SchemaHistory.NONE.with(build(FIRST).schema()).objection(build(second).schema()))
+        .isEmpty();
+    scenario.deploy(build(FIRST));
+    scenario.settled(scenario.inWest, request("ana", "open"));
+    scenario.settled(scenario.inEast, request("bo", "open"));
+    Request ship = request("ana", "ship").withIdempotencyKey("once");
+    scenario.partition();
+    scenario.settled(scenario.inWest, ship);
+    assertThat(potions("ana")).isEqualTo(7);
+
+    scenario.cluster.nodes().forEach(SimNode::crash);
+    scenario.heal();
+    scenario.deploy(build(second));
+    scenario.world.runForMs(15_000);
+    return scenario.settled(scenario.inWest, ship);
+  }
+
+  private long potions(String key) {
+    Answer answer =
+        scenario.settled(scenario.inWest, request(key, "potions").withView(View.LATEST));
+    return new Input(requireNonNull(((Answer.Confirmed) answer).result())).readLong();
+  }
+
+  private static Request request(String key, String method) {
+    return CompiledActors.request(type(FIRST), key, method, new Output());
+  }
+
+  private static Catalog build(String source) {
+    return new Catalog(List.of(type(source)));
+  }
+
+  private static ActorType<?> type(String source) {
+    return CompiledActors.type("Trader", Instances.SINGLE, source);
+  }
+}

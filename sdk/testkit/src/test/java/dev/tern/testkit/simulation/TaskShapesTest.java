@@ -1,0 +1,216 @@
+package dev.tern.testkit.simulation;
+
+import static dev.tern.testkit.treasury.Courier.Form.ALL;
+import static dev.tern.testkit.treasury.Courier.Form.ALL_BY_JDK;
+import static dev.tern.testkit.treasury.Courier.Form.COMBINE;
+import static dev.tern.testkit.treasury.Courier.Form.DECLINED;
+import static dev.tern.testkit.treasury.Courier.Form.DECLINED_IN_WORK;
+import static dev.tern.testkit.treasury.Courier.Form.IGNORE;
+import static dev.tern.testkit.treasury.Courier.Form.IN_TURN;
+import static dev.tern.testkit.treasury.Courier.Form.OBSERVE;
+import static dev.tern.testkit.treasury.Courier.Form.QUERY_LEG;
+import static dev.tern.testkit.treasury.Courier.Form.REFUND;
+import static dev.tern.testkit.treasury.Courier.Form.REFUND_AND_RETHROW;
+import static dev.tern.testkit.treasury.Courier.Form.REJECT;
+import static dev.tern.testkit.treasury.Courier.Form.RETHROW;
+import static dev.tern.testkit.treasury.Courier.Form.TRADE_LEG;
+import static dev.tern.testkit.treasury.Courier.Form.WORK_LEG;
+import static dev.tern.testkit.treasury.Courier.Form.WRAP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Services;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.treasury.Courier.Customs;
+import dev.tern.testkit.treasury.Courier.Form;
+import dev.tern.testkit.treasury.Courier.Plan;
+import dev.tern.testkit.treasury.CourierRef;
+import dev.tern.testkit.treasury.CourierType;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A task of any shape ends as its code says. A leg that has taken also gives, unless a handler
+ * stands above it, and then the task ends even if that leg's work fails for ever.
+ */
+final class TaskShapesTest {
+  private static final Plan WORK = Plan.of(WORK_LEG);
+  private static final List<Form> CATCHING = List.of(IGNORE, REJECT, REFUND, REFUND_AND_RETHROW);
+  private static final List<Form> PASSING = List.of(OBSERVE, OBSERVE, RETHROW, WRAP);
+  private static final List<Form> LEAVES =
+      List.of(WORK_LEG, WORK_LEG, WORK_LEG, TRADE_LEG, QUERY_LEG, DECLINED, DECLINED_IN_WORK);
+
+  private record Leg(String name, boolean caught) {}
+
+  private record Trial(String key, Plan plan, List<Leg> failing) {
+    Request request() {
+      return CourierRef.Requests.carry(key, plan).withIdempotencyKey("once");
+    }
+  }
+
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private final List<Trial> trials = new ArrayList<>();
+  private final Set<String> failingNow = new HashSet<>();
+  private final Set<String> failingForEver = new HashSet<>();
+
+  @Test
+  void anObserverDoesNotCatchAFailure() {
+    failEverywhere(Plan.of(OBSERVE, WORK));
+    failEverywhere(Plan.of(OBSERVE, Plan.of(ALL_BY_JDK, WORK, Plan.of(OBSERVE, WORK))));
+    failEverywhere(Plan.of(OBSERVE, Plan.of(QUERY_LEG)));
+
+    assertThat(problems(false)).isEmpty();
+  }
+
+  @Test
+  void aTradeThatIsLostAfterAnUpdateIsSubmittedAnew() {
+    failEverywhere(Plan.of(TRADE_LEG));
+    failEverywhere(Plan.of(ALL, Plan.of(TRADE_LEG), Plan.of(REFUND, Plan.of(ALL_BY_JDK, WORK))));
+
+    assertThat(problems(true)).isEmpty();
+  }
+
+  @Test
+  void aHandlerThatRejectsEndsTheTask() {
+    failEverywhere(Plan.of(REJECT, WORK));
+    CATCHING.forEach(it -> failEverywhere(Plan.of(it, Plan.of(ALL_BY_JDK, WORK, WORK, WORK))));
+    failEverywhere(Plan.of(REJECT, Plan.of(ALL, WORK, WORK)));
+    failEverywhere(Plan.of(IN_TURN, WORK, Plan.of(DECLINED_IN_WORK)));
+
+    assertThat(problems(false)).isEmpty();
+  }
+
+  @Test
+  void aBranchIsNotCaughtByItsNeighboursHandlerNorHiddenByItsRejection() {
+    failEverywhere(Plan.of(ALL, WORK, Plan.of(REFUND, WORK)));
+    failEverywhere(Plan.of(ALL, WORK, Plan.of(REFUND, Plan.of(ALL_BY_JDK, WORK, WORK))));
+    failEverywhere(Plan.of(ALL, Plan.of(DECLINED), WORK));
+
+    assertThat(problems(false)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("E912")
+  void norByARejectionThatOnlyTheJdksFuturesHaveHeld() {
+    failEverywhere(Plan.of(ALL, Plan.of(REJECT, Plan.of(ALL_BY_JDK, Plan.of(DECLINED))), WORK));
+
+    assertThat(problems(false)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void tasksOfManyShapesEndAsTheirCodeSays(long seed) {
+    Random random = new Random(seed);
+    while (trials.size() < 300) {
+      failEverywhere(draw(random, 4));
+    }
+
+    assertThat(problems(seed % 2 == 0)).isEmpty();
+  }
+
+  private static Plan draw(Random random, int depth) {
+    return switch (depth == 0 ? 0 : random.nextInt(7)) {
+      case 0 -> Plan.of(oneOf(LEAVES, random));
+      case 1, 2 -> Plan.of(oneOf(PASSING, random), draw(random, depth - 1));
+      case 3 -> Plan.of(oneOf(CATCHING, random), draw(random, depth - 1));
+      default ->
+          Plan.of(
+              oneOf(List.of(IN_TURN, COMBINE, ALL), random),
+              draw(random, depth - 1),
+              draw(random, depth - 1));
+    };
+  }
+
+  private static Form oneOf(List<Form> forms, Random random) {
+    return forms.get(random.nextInt(forms.size()));
+  }
+
+  /** Adds a trial for the failure of each leg, and one for that of all. */
+  private void failEverywhere(Plan plan) {
+    List<Leg> legs = legsOf(plan, "p", false);
+    legs.forEach(it -> trials.add(new Trial("t" + trials.size(), plan, List.of(it))));
+    trials.add(new Trial("t" + trials.size(), plan, legs));
+  }
+
+  private static List<Leg> legsOf(Plan plan, String name, boolean caught) {
+    List<Leg> legs = new ArrayList<>();
+    if (plan.form() == WORK_LEG || plan.form() == QUERY_LEG || plan.form() == TRADE_LEG) {
+      legs.add(new Leg(name, caught));
+    }
+    for (int i = 0; i < plan.parts().size(); i++) {
+      legs.addAll(legsOf(plan.parts().get(i), name + i, caught || CATCHING.contains(plan.form())));
+    }
+    return legs;
+  }
+
+  /** Runs all trials through an outage, in which every query fails too. */
+  private List<String> problems(boolean withCrash) {
+    Customs customs =
+        leg -> {
+          if (failingNow.contains(leg) || failingForEver.contains(leg)) {
+            throw new IOException("connection reset");
+          }
+          return true;
+        };
+    scenario.deploy(
+        new Catalog(
+            List.of(CourierType.INSTANCE), List.of(), Services.NONE.with(Customs.class, customs)));
+    scenario.settled(scenario.inEast, CourierRef.Requests.note("far", "open"));
+    for (Trial trial : trials) {
+      scenario.call(scenario.inWest, CourierRef.Requests.note(trial.key(), "open"));
+      for (Leg leg : trial.failing()) {
+        (leg.caught() ? failingForEver : failingNow).add(trial.key() + "/" + leg.name());
+      }
+    }
+    scenario.partition();
+    trials.forEach(it -> scenario.inWest.caller().call(it.request(), _ -> {}));
+    scenario.world.runForMs(3000);
+    if (withCrash) {
+      scenario.west.nodes().forEach(SimNode::crash);
+      scenario.west.nodes().forEach(SimNode::start);
+    }
+    scenario.world.runForMs(60_000);
+    scenario.heal();
+    failingNow.clear();
+    for (int i = 0; i < 40 && (i == 0 || scenario.taskMarks() > 0); i++) {
+      scenario.world.runForMs(15_000);
+    }
+    List<String> problems = new ArrayList<>();
+    for (Trial trial : trials) {
+      problemsOf(trial).forEach(it -> problems.add(it + " in " + trial + "\n"));
+    }
+    return problems;
+  }
+
+  /** It reads the notes first, so that no repeat can have helped the task along. */
+  private List<String> problemsOf(Trial trial) {
+    List<?> notes =
+        (List<?>) scenario.confirmed(scenario.inWest, CourierRef.Requests.notes(trial.key()));
+    List<String> problems = new ArrayList<>();
+    if (Set.copyOf(notes).size() < notes.size()) {
+      problems.add("an update came twice: " + notes);
+    }
+    for (Leg leg : legsOf(trial.plan(), "p", false)) {
+      if (!leg.caught()
+          && notes.contains("take " + leg.name()) != notes.contains("give " + leg.name())) {
+        problems.add(leg.name() + " is half done");
+      }
+    }
+    Answer last = scenario.call(scenario.inWest, trial.request()).getFirst();
+    if (!(last instanceof Answer.Confirmed || last instanceof Answer.Rejected)) {
+      problems.add("the end is " + last);
+    }
+    return problems;
+  }
+}

@@ -1,0 +1,152 @@
+package dev.tern.testkit.treasury;
+
+import static java.util.concurrent.CompletableFuture.allOf;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tern.api.Actor;
+import dev.tern.api.Instances;
+import dev.tern.api.Query;
+import dev.tern.api.Rejected;
+import dev.tern.api.Task;
+import dev.tern.api.TaskContext;
+import dev.tern.api.Update;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Runs a task of any shape, and keeps a list of the updates that it makes. */
+@Actor(Instances.SINGLE)
+public class Courier {
+  /** The outside service, which is asked under the name of a leg. */
+  public interface Customs {
+    boolean clear(String leg) throws IOException;
+  }
+
+  /** What one node of a plan does. A leg takes, does something that may fail, and then gives. */
+  public enum Form {
+    WORK_LEG,
+    QUERY_LEG,
+    TRADE_LEG,
+    DECLINED,
+    DECLINED_IN_WORK,
+    OBSERVE,
+    RETHROW,
+    WRAP,
+    IGNORE,
+    REJECT,
+    REFUND,
+    REFUND_AND_RETHROW,
+    IN_TURN,
+    COMBINE,
+    ALL,
+    /** What is chained to this is chained to a future of the JDK's making. */
+    ALL_BY_JDK
+  }
+
+  /** A task's code, as a tree. A part's name is its parent's and its index. */
+  public record Plan(Form form, List<Plan> parts) {
+    public static Plan of(Form form, Plan... parts) {
+      return new Plan(form, List.of(parts));
+    }
+
+    @Override
+    public String toString() {
+      return parts.isEmpty() ? form.name() : form.name() + parts;
+    }
+  }
+
+  private final List<String> notes = new ArrayList<>();
+
+  @Update
+  public void note(String note) {
+    notes.add(note);
+  }
+
+  @Update
+  public void decline() {
+    throw new Rejected("declined");
+  }
+
+  @Update
+  public void agree() {}
+
+  @Query
+  public List<String> notes() {
+    return notes;
+  }
+
+  @Task
+  public static CompletableFuture<Void> carry(TaskContext context, Plan plan) {
+    return run(context, plan, "p");
+  }
+
+  private static CompletableFuture<Void> run(TaskContext context, Plan plan, String name) {
+    CourierRef self = CourierRef.of(context, context.key());
+    List<CompletableFuture<Void>> parts = new ArrayList<>();
+    for (int i = 0; i < (plan.form() == Form.IN_TURN ? 1 : plan.parts().size()); i++) {
+      parts.add(run(context, plan.parts().get(i), name + i));
+    }
+    Customs customs = context.service(Customs.class);
+    String leg = context.key() + "/" + name;
+    return switch (plan.form()) {
+      case WORK_LEG ->
+          self.note("take " + name)
+              .thenCompose(_ -> context.blocking(() -> customs.clear(leg)))
+              .thenCompose(_ -> self.note("give " + name));
+      case QUERY_LEG ->
+          self.note("take " + name)
+              .thenCompose(_ -> CourierRef.of(context, "far").notes())
+              .thenCompose(_ -> self.note("give " + name));
+      case TRADE_LEG ->
+          self.note("take " + name)
+              .thenCompose(
+                  _ ->
+                      context.together(
+                          CourierRef.to(context.key()).note("give " + name),
+                          CourierRef.to("far").agree()));
+      case DECLINED -> self.decline();
+      case DECLINED_IN_WORK ->
+          context.blocking(CompletableFuture.<Void>failedFuture(new Rejected("declined"))::join);
+      case OBSERVE ->
+          parts
+              .getFirst()
+              .whenComplete(
+                  (_, _) -> {
+                    var _ = self.note("count " + name);
+                  });
+      case RETHROW -> parts.getFirst().exceptionallyCompose(CompletableFuture::failedFuture);
+      case WRAP ->
+          parts
+              .getFirst()
+              .exceptionally(
+                  failure -> {
+                    throw new CompletionException(new IllegalStateException(failure));
+                  });
+      case ALL_BY_JDK -> allOf(parts.toArray(CompletableFuture<?>[]::new));
+      case ALL -> {
+        CompletableFuture<Void> earlierCall = context.newFuture();
+        earlierCall.complete(null);
+        yield earlierCall.thenCompose(_ -> allOf(parts.toArray(CompletableFuture<?>[]::new)));
+      }
+      case IGNORE -> parts.getFirst().handle((_, _) -> null);
+      case REJECT ->
+          parts
+              .getFirst()
+              .exceptionally(
+                  _ -> {
+                    throw new Rejected("caught");
+                  });
+      case REFUND -> parts.getFirst().exceptionallyCompose(_ -> self.note("refund " + name));
+      case REFUND_AND_RETHROW ->
+          parts
+              .getFirst()
+              .exceptionallyCompose(
+                  failure -> self.note("refund " + name).thenCompose(_ -> failedFuture(failure)));
+      case IN_TURN ->
+          parts.getFirst().thenCompose(_ -> run(context, plan.parts().get(1), name + 1));
+      case COMBINE -> parts.getFirst().thenCombine(parts.get(1), (_, _) -> null);
+    };
+  }
+}
