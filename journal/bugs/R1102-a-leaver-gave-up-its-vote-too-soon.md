@@ -11,4 +11,6 @@
 **Fix** If there are standbys, and only two other regions have machines of their own, the leaver keeps its member until it has left.
 Without standbys nothing is promoted, and a cluster that is going down to two regions has their limits from the start of the leave.
 
-**Test** `DirectoryPlannerTest#ofThreeRegionsWithStandbysALeaverVotesUntilItHasLeft`.
+That alone did not do. As soon as the second region was being fenced, the leaver's member was dropped before the dead one, and the majority was gone again. A lost region's member now goes first.
+
+**Test** `DirectoryPlannerTest#ofThreeRegionsWithStandbysALeaverVotesUntilItHasLeft` and `#aLostRegionsMemberGoesBeforeALeavers`.

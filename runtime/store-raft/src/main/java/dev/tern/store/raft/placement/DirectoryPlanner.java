@@ -74,6 +74,10 @@ public final class DirectoryPlanner {
     return region.standby().siteTerm() > 0 ? Standing.LOST : region.standing();
   }
 
+  private Standing standingOf(Address member) {
+    return standings.getOrDefault(member.region(), Standing.ACTIVE);
+  }
+
   /** Of three regions, a leaver votes until it has left, or neither other could be promoted. */
   private static boolean needsLeaver(Topology topology) {
     List<Topology.Region> staying =
@@ -83,8 +87,10 @@ public final class DirectoryPlanner {
   }
 
   private Optional<List<Address>> replace(List<Address> members, Topology topology) {
-    for (Address member : members) {
-      Standing standing = standings.getOrDefault(member.region(), Standing.ACTIVE);
+    // A lost member goes first, since those that run may be needed to outvote it.
+    for (Address member :
+        members.stream().sorted(Comparator.comparing(it -> !standingOf(it).lost())).toList()) {
+      Standing standing = standingOf(member);
       boolean departing =
           standing.gone() || (standing == Standing.LEAVING && !needsLeaver(topology));
       if (departing

@@ -10,6 +10,7 @@ import dev.tern.core.port.Address;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.store.raft.wire.StoreMessage.Offer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -52,6 +53,18 @@ class DirectoryPlannerTest {
 
     regions.set(0, regions.getFirst().with(Standing.LEFT, 2));
     assertThat(settle()).hasSize(3).containsOnly("b", "c");
+  }
+
+  @Test
+  void aLostRegionsMemberGoesBeforeALeavers() {
+    Stream.of("a", "b", "c").forEach(this::join);
+    members = members.stream().sorted(Comparator.comparing(Address::region)).toList();
+    regions.set(0, regions.get(0).with(Standing.LEAVING, 3));
+    regions.set(1, regions.get(1).with(Standing.FENCING, 0));
+
+    assertThat(planner.plan(members, new Topology(1, regions, SchemaHistory.NONE), nowMs))
+        .extracting(Address::region)
+        .containsOnly("a", "c");
   }
 
   @Test
