@@ -8,8 +8,8 @@
 
 **Cause** The check of U6 objected only if the key's stored shape held a record or class. The shape shows no adapter, and does not tell an array from a list.
 
-**Fix** The check asks the key's codec. Only strings, numbers, times and enums, or an `Optional` of one, may still be listed twice. An adapter that makes a library's set or map of a stored collection is checked as well: if that is smaller, and would be stored smaller, the state is unreadable.
+**Fix** The check asks the key's codec. Only strings, numbers, times and enums, or an `Optional` of one, may still be listed twice. [An adapter that stores collections](E1106-an-adapter-still-merged-keys.md) is checked as well.
 
 To object only where the keys' bytes differ would have missed two equal arrays that become one list. It costs this: an argument that lists one list or adapted value twice in a set is invalid, as with a record.
 
-**Test** The last four cases of `ValuesKeptTest.itIsRefused`, which failed without the fix.
+**Test** The last five cases of `ValuesKeptTest.itIsRefused`, which failed without the fix.

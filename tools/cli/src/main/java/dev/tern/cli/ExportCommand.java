@@ -124,7 +124,7 @@ final class ExportCommand implements Callable<Integer> {
           manifest.omitted(), manifest.inTransit());
     }
     ScanRange range = new ScanRange(type.id(), prefix.getBytes(UTF_8), !noState, new byte[0]);
-    StateJson json = jsonOf(type, manifest);
+    StateJson json = jsonOf(type, catalog, manifest);
     String scope = "%08x.".formatted(List.of(manifest.digests(), type.id(), prefix).hashCode());
     for (int shard = firstShard(scope); shard < Limits.SHARDS; ) {
       for (ActorId held : reader.undecided(shard, range)) {
@@ -138,12 +138,13 @@ final class ExportCommand implements Callable<Integer> {
     }
   }
 
-  private StateJson jsonOf(ActorType<?> type, BackupManifest manifest) {
+  private StateJson jsonOf(ActorType<?> type, Catalog catalog, BackupManifest manifest) {
     try {
-      return StateJson.ofBackup(type, manifest.topology().schemas(), !noState);
+      return StateJson.ofBackup(type, catalog.schema(), manifest.topology().schemas(), !noState);
     } catch (IllegalArgumentException e) {
       throw new LocalClusterException(
-          e.getMessage() + " With --app, name the jar that ran when the backup was taken.", e);
+          e.getMessage() + " With --app, name the newest jar that was deployed before the backup.",
+          e);
     }
   }
 

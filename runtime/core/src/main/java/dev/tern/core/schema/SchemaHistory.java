@@ -169,16 +169,18 @@ public record SchemaHistory(
   }
 
   /**
-   * This history, fit for reading its states with a type that may never have been deployed.
+   * This history, fit for reading its states with a type of a build that may never have been
+   * deployed.
    *
    * @throws IllegalArgumentException if that type would lose or change any of their values
    */
-  public SchemaHistory readBy(ActorType<?> type) {
-    Schema build = Schema.of(List.of(type));
+  public SchemaHistory readBy(ActorType<?> type, Schema build) {
+    boolean wasDeployed = includes(build);
     String problems =
         Stream.concat(
                 SchemaComparison.ofStates(type.storedName(), latest, build).conflicts().stream(),
                 addedFields.unrecordedIn(latest, build))
+            .filter(it -> !(wasDeployed && it.carried()) || leavesBehind(it, build))
             .map(it -> it.problem() + ".")
             .collect(Collectors.joining(" "));
     if (!problems.isEmpty()) {

@@ -9,6 +9,7 @@ import dev.tern.api.Refused;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.codec.AddedValues;
 import dev.tern.api.spi.codec.KnownValues;
@@ -56,14 +57,15 @@ public final class StateJson {
   }
 
   /** Throws {@link IllegalArgumentException} if the type would lose what the backup holds. */
-  public static StateJson ofBackup(ActorType<?> type, SchemaHistory recorded, boolean states) {
-    return new StateJson(type, states ? recorded.readBy(type) : recorded, states, false);
+  public static StateJson ofBackup(
+      ActorType<?> type, Schema build, SchemaHistory recorded, boolean states) {
+    return new StateJson(type, states ? recorded.readBy(type, build) : recorded, states, false);
   }
 
   /**
    * An actor that this build cannot read has an {@code error} in place of its state.
    *
-   * @throws Refused if one was saved by a build that this node has yet to hear of
+   * @throws Refused if one was saved by a later build, and this node cannot show it
    */
   public byte[] lines(List<ActorRow> rows) {
     try {
@@ -106,16 +108,26 @@ public final class StateJson {
 
   /** What a later build has saved is shown by the cluster's record of it, and is not loaded. */
   private void writeState(ActorRow row, JsonGenerator json) throws IOException {
-    if (!isLive || KnownValues.cover(type.state(), row.state())) {
+    boolean isKnown = KnownValues.cover(type.state(), row.state());
+    if (!isKnown && KnownValues.cover(laterShape(), row.state())) {
+      try {
+        new ToJson(new Input(row.state()), json).copy(laterShape(), 0);
+      } catch (Malformed e) {
+        // The record does not say that a new map's keys may be null.
+        throw isLive ? refusalOf(row) : e;
+      }
+    } else if (isKnown || !isLive) {
       new ToJson(asLoaded(row.state()), json).copy(type.state(), 0);
-    } else if (KnownValues.cover(laterShape(), row.state())) {
-      new ToJson(new Input(row.state()), json).copy(laterShape(), 0);
     } else {
-      throw new Refused(
-          Answer.Cause.STORE_UNAVAILABLE,
-          "%s '%s' holds a value of a build that this node has not heard of; try again, or deploy that build"
-              .formatted(type.name(), row.actor().key()));
+      throw refusalOf(row);
     }
+  }
+
+  private Refused refusalOf(ActorRow row) {
+    return new Refused(
+        Answer.Cause.STORE_UNAVAILABLE,
+        "%s '%s' holds a value of a later build that this node cannot show; try again, or deploy that build"
+            .formatted(type.name(), row.actor().key()));
   }
 
   private Shape.Struct laterShape() {

@@ -33,6 +33,7 @@ class StateJsonTest {
           """
           @RenamedFrom("a") int b; | @RenamedFrom("a") int b; int[] gems = {5}, same = gems; | {"b":0,"gems":[5],"same":[5]}
           record R(int x, List<R> under) {} R r; | record R(int x, List<R> under, int y) {} R r = new R(1, List.of(new R(2, null, 3)), 4); | {"r":{"x":1,"y":4,"under":[{"x":2,"y":3,"under":null}]}}
+          float f; | double f = 0.1f; | {"f":0.10000000149011612}
           List<Integer> n; | List<Long> n = List.of(1L << 40); | {"n":[1099511627776]}
           enum E { @RenamedFrom("A") B } List<E> e; | enum E { @RenamedFrom("A") B, C } List<E> e = List.of(E.values()); | {"e":["B","C"]}
           sealed interface I { record A() implements I {} } I i; | sealed interface I { record A() implements I {} record B(int n) implements I {} } I i = new I.B(1); | {"i":{"$type":"B","n":1}}
@@ -52,13 +53,38 @@ class StateJsonTest {
   }
 
   @Test
+  void whatOnlyTheLaterBuildCanShowIsLeftToIt() throws IOException {
+    ActorType<?> old = hero("");
+    ActorType<?> next =
+        hero(
+            "Map<@org.jspecify.annotations.Nullable String, Long> m = Collections.singletonMap(null, 1L);");
+    StateJson json = new StateJson(old, then(then(SchemaHistory.NONE, old), next), true);
+
+    assertThatThrownBy(() -> line(json, next)).isInstanceOf(Refused.class);
+  }
+
+  @Test
   void aBackupIsShownWithWhatALaterJarMigrates() throws IOException {
     ActorType<?> old = hero("int level = 4;");
     ActorType<?> next =
         hero("long xp; @MigratedFrom(\"level\") static long xp(int level) { return level; }");
 
-    assertThat(line(StateJson.ofBackup(next, then(SchemaHistory.NONE, old), true), old))
+    assertThat(
+            line(
+                StateJson.ofBackup(
+                    next, Schema.of(List.of(next)), then(SchemaHistory.NONE, old), true),
+                old))
         .contains("{\"xp\":4}");
+  }
+
+  @Test
+  void andWholeByABuildThatTheClusterWentBackTo() throws IOException {
+    ActorType<?> old = hero("int gold;");
+    ActorType<?> next = hero("int gold, gems = 3;");
+    SchemaHistory both = then(then(SchemaHistory.NONE, old), next);
+
+    assertThat(line(StateJson.ofBackup(old, Schema.of(List.of(old)), both, true), next))
+        .contains("{\"gems\":3,\"gold\":0}");
   }
 
   private static <A> String line(StateJson json, ActorType<A> saving) {

@@ -188,11 +188,11 @@ final class AddedFieldsTest {
     String first = "int y = 4;";
     String later = "int gems = 5; long z; @MigratedFrom(\"y\") static long z(int y) { return y; }";
 
-    SchemaHistory history = after(first).readBy(hero(later));
+    SchemaHistory history = after(first).readBy(hero(later), schema(later));
 
     assertThat(history.addedFields().valuesFor(hero(later))).isNotNull();
     assertThat(shown(hero(later), newState(first), history)).isEqualTo("{gems=5, z=4}");
-    assertThatThrownBy(() -> after(first).readBy(hero("")))
+    assertThatThrownBy(() -> after(first).readBy(hero(""), schema("")))
         .hasMessageContaining("lacks the field Hero.y");
   }
 

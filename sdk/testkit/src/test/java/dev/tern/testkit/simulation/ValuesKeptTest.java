@@ -43,6 +43,7 @@ final class ValuesKeptTest {
           # A result is stored as an update's would be.
           int a = 7; | record R(int n) { R { n *= 100; } public int n() { return n / 100; } } R b; @MigratedFrom("a") static R b(int a) { return new R(a); } | b.n() | 7
           long a = 7; | final Set<Long> b = new LinkedHashSet<>(); @MigratedFrom("a") static Set<Long> b(long a) { return new TreeSet<>(Set.of(a, 1L)); } | b | [1, 7]
+          long a = 7; | enum E { Z, A } final Map<E, Long> b = new EnumMap<>(E.class); final Set<E> c = EnumSet.noneOf(E.class); @MigratedFrom("a") static Map<E, Long> b(long a) { return Map.of(E.Z, a, E.A, 1L); } @MigratedFrom("a") static Set<E> c(long a) { return Set.of(E.values()); } | b + " " + c | {Z=7, A=1} [Z, A]
           byte a = 1; char b = 66; float c = 2; | String d; @MigratedFrom({"a", "b", "c"}) static String d(byte a, char b, float c) { return "" + a + b + c; } | d | 1B2.0
           # Added fields come from one new object.
           int n; | int n; P a = new P(); final List<P> b = new ArrayList<>(List.of(a)); | a == b.get(0) | true
@@ -74,6 +75,7 @@ final class ValuesKeptTest {
           int a; | P b = new P(), c = b; @MigratedFrom("a") static P b(int a) { return new P(); } | Hero.c cannot be recorded: it shares an object with b
           Set<String> a = Set.of("x", "X"); | @Adapters(Hero.A.class) :: record N(String s) {} static class A implements ValueAdapter<N, String> { public String toStored(N n) { return n.s(); } public N fromStored(String s) { return new N(s.toLowerCase()); } } Set<N> a; | 2 different values of String are read as 1
           Map<String[], Long> a = Map.of(new String[0], 1L, new String[0], 2L); | Map<List<String>, Long> a; | are read as 1
+          Map<Long, List<Long>> a = Map.of(1L, List.of(2L, 2L)); | @Adapters(Hero.A.class) :: static class M { final Set<Long> all = new HashSet<>(); } static class A implements Adapter<M, Map<Long, List<Long>>> { public Map<Long, List<Long>> toStored(M m) { return Map.of(1L, List.copyOf(m.all)); } public M fromStored(Map<Long, List<Long>> s) { M m = new M(); m.all.addAll(s.get(1L)); return m; } } M a; | are read as 2
           Set<byte[]> a = Set.of(new byte[] {1}, new byte[] {1, 0}); | Set<BitSet> a; | are read as 1
           List<Long> a = List.of(1L, 1L); | @Adapters(Hero.A.class) :: static class A implements Adapter<HashSet<Long>, List<Long>> { public List<Long> toStored(HashSet<Long> s) { return List.copyOf(s); } public HashSet<Long> fromStored(List<Long> l) { return new HashSet<>(l); } } HashSet<Long> a; | are read as 1
           """)

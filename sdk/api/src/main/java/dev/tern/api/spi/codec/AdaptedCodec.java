@@ -49,12 +49,12 @@ public record AdaptedCodec<T, S>(
 
   @Override
   public @Nullable T read(Input in, int depth) {
-    return isMutable ? CompoundCodec.super.read(in, depth) : restore(stored.read(in, depth));
+    return isMutable ? CompoundCodec.super.read(in, depth) : restore(stored.read(in, depth), in);
   }
 
   @Override
   public @Nullable T readInto(@Nullable T unused, Input in, int depth) {
-    return restore(((CompoundCodec<S>) stored).readInto(null, in, depth));
+    return restore(((CompoundCodec<S>) stored).readInto(null, in, depth), in);
   }
 
   @Override
@@ -76,26 +76,40 @@ public record AdaptedCodec<T, S>(
     return adapter instanceof ValueAdapter;
   }
 
-  private @Nullable T restore(@Nullable S form) {
+  /** A class may keep a set inside, whose keys another build no longer tells apart. */
+  private @Nullable T restore(@Nullable S form, Input in) {
     if (form == null) {
       return null;
     }
-    int written = sizeOf(form);
     T value;
-    int read = written;
+    int written;
+    int read;
     try {
+      written = elementsIn(form);
       value = Objects.requireNonNull(adapter.fromStored(form));
-      if ((value instanceof Set || value instanceof Map) && sizeOf(value) < written) {
-        // The adapter need not store one element for each.
-        read = sizeOf(adapter.toStored(value));
-      }
+      // A state was checked as it was saved. An argument may be for the class to tidy up.
+      boolean mustKeepAll =
+          in.addedValues() != null || value instanceof Set || value instanceof Map;
+      read = mustKeepAll && written > 1 ? elementsIn(adapter.toStored(value)) : written;
     } catch (RuntimeException objection) {
       throw Structs.declined(adapted.getSimpleName(), objection);
     }
     if (read < written) {
-      throw Keys.merged(written, read, "the keys of a " + adapted.getSimpleName());
+      throw Keys.merged(written, read, "the elements of a " + adapted.getSimpleName());
     }
     return value;
+  }
+
+  /** Counts those of all the collections in a stored form, at any depth. */
+  private int elementsIn(S form) {
+    if (!(stored instanceof CompoundCodec) || stored.shape() instanceof Shape.ArrayOf) {
+      return 0;
+    }
+    SharedWriting met = new SharedWriting();
+    Output out = new Output();
+    out.setSharing(met);
+    stored.write(form, out, 0);
+    return met.notes().stream().mapToInt(it -> sizeOf(it.object())).sum();
   }
 
   private static int sizeOf(Object value) {

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * without them. It is filled once, and then only read, by any thread.
  */
 public final class AddedValues {
+  static final AddedValues NONE = new AddedValues();
+
   /** A field for which this build has no value to give. */
   private record Required(Field field, String refusal) {
     /** It may itself have been migrated since. */

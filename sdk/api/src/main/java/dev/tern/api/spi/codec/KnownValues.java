@@ -2,7 +2,6 @@ package dev.tern.api.spi.codec;
 
 import dev.tern.api.Dropped;
 import dev.tern.api.spi.Input;
-import dev.tern.api.spi.Malformed;
 import java.util.List;
 
 /** Tells whether a state holds anything of a later build. It runs none of the actor's code. */
@@ -15,7 +14,7 @@ public final class KnownValues {
 
   /**
    * False if the state has a field, constant or variant that the shape neither has nor has dropped,
-   * a number that is too wide for it, or the mark of a migration that it lacks.
+   * a wider number, or the mark of a migration that it lacks.
    */
   public static boolean cover(Shape.Struct shape, byte[] state) {
     return state.length == 0
@@ -72,18 +71,25 @@ public final class KnownValues {
         if (Migrations.isMark(tag)) {
           return field.isMigrated();
         }
-        Input value;
-        try {
-          value = field.open(tag, in);
-        } catch (Malformed _) {
-          return false;
-        }
-        return cover(field.shape(), value, depth);
+        Input signature = new Input(in.array(), in.position(), in.remaining());
+        return widens(Signatures.read(tag & 0xFF, signature, 0), field.shape())
+            && cover(field.shape(), field.open(tag, in), depth);
       }
     }
     Field.skip(tag, in);
     return tag == Links.FIELD.tag()
         || ((takesDropped || Migrations.isMark(tag))
             && dropped.stream().anyMatch(it -> Field.idOf(it) == Field.idIn(tag)));
+  }
+
+  private static boolean widens(Shape stored, Shape declared) {
+    if (stored instanceof Shape.Primitive from && declared instanceof Shape.Primitive to) {
+      return Widening.widens(from, to);
+    }
+    boolean fits = stored.sameKind(declared);
+    for (int i = 0; fits && i < stored.arguments().size(); i++) {
+      fits = widens(stored.arguments().get(i), declared.arguments().get(i));
+    }
+    return fits;
   }
 }

@@ -128,6 +128,10 @@ public final class SharedReading {
    * @param target null unless the codec cannot make the actor
    */
   public static <A> @Nullable A readState(CompoundCodec<A> codec, @Nullable A target, Input in) {
+    if (in.addedValues() == null) {
+      // They also tell a state from an argument.
+      in.setAddedValues(AddedValues.NONE);
+    }
     return Links.of(in) instanceof Links links
         ? new SharedReading(links).readAll(codec, target, in)
         : codec.readInto(target, in, 0);

@@ -9,8 +9,11 @@ import dev.tern.api.spi.codec.SharedReading.Linked;
 import dev.tern.api.spi.codec.SharedWriting.Note;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -143,7 +146,14 @@ public final class StructMigration {
     /** The same for a final field, which holds {@code own}. */
     @SuppressWarnings("unchecked") // It is read back with the same codec.
     public <T> void finishInto(T own, Field target, RefillingCodec<T> codec, @Nullable T result) {
-      codec.replaceContents(own, (T) keep(Slot.of(target, codec, true), result));
+      T contents = result;
+      if ((own instanceof EnumMap || own instanceof EnumSet)
+          && !own.getClass().isInstance(result)) {
+        // Such a field may be declared as a plain map or set, and yet has its constants' order.
+        contents = Objects.requireNonNull(codec.absent());
+        codec.replaceContents(contents, result);
+      }
+      codec.replaceContents(own, (T) keep(Slot.of(target, codec, true), contents));
     }
 
     private @Nullable Object keep(Slot target, @Nullable Object result) {
