@@ -26,4 +26,5 @@ With the copy's part too, and a state of 4 MB, that backlog drains in 42 s, and 
 **Cost** Two small messages for each large push, in wire format 7. A link that answers within 500 ms holds nothing back.
 Over 7 Mbit/s, of which the steady changes take 30%, the pushes stay large after the backlog has gone, and verdicts take up to 6 s for as long as that load lasts.
 
-**Test** `ThinLinkTest`.
+**Test** `ThinLinkTest`, whose case of 7 Mbit/s fails without the fix. On real processes, the run that first showed the bug now gives every update its verdict.
+That was on four busy cores, too few for the bench to judge times: a fifth of the cut's updates were resolved later than its 60 s.
