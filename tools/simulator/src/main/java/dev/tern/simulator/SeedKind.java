@@ -2,6 +2,7 @@ package dev.tern.simulator;
 
 import dev.tern.simulator.recovery.RecoverySimulation;
 import dev.tern.simulator.rollback.RollbackSimulation;
+import dev.tern.simulator.standby.MixedSimulation;
 import dev.tern.simulator.standby.StandbySimulation;
 import dev.tern.simulator.store.StoreSimulation;
 import dev.tern.testkit.simulation.ReceiptSimulation;
@@ -31,7 +32,12 @@ public enum SeedKind {
   /** A region's store goes back in time, under running nodes or restarted ones. */
   ROLLBACKS(1, RollbackSimulation::run),
   /** A region that has a standby is destroyed or cut off, and promoted. */
-  STANDBYS(2, StandbySimulation::run);
+  STANDBYS(2, StandbySimulation::run),
+  /**
+   * Promotions, leaves, backups and restores amid trades. Its seeds are slow, so it has only those
+   * asked for.
+   */
+  MIXED(0, MixedSimulation::run);
 
   /** A prime, so that a kind may still choose by whether its seed is even, or a multiple of 3. */
   private static final int CYCLE = 23;

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** A backup's files, which no seed should have to wait for a disk to write. */
-final class MemoryBackupFiles implements BackupFiles {
+public final class MemoryBackupFiles implements BackupFiles {
   private final Map<String, byte[]> files = new HashMap<>();
 
   @Override
