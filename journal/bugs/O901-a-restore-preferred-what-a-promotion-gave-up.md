@@ -5,7 +5,7 @@
 **Found by** a test of the operator's tools from outside.
 
 **Showed** A region was cut off, went on confirming, and was promoted. Its old disks were saved. A restore from those and from a later whole backup had ten updates that the promotion
-gave up, and lacked three that were confirmed as `@Survives` afterwards. It exited with 0. After the loss of any other region, it also ran parts of the trades that were given up.
+gave up, and lacked three that were confirmed as `@Survives` afterwards. It exited with 0. By reading, after the loss of any other region it could also run parts of the trades that were given up.
 
 **Cause** States were ranked by generation and version. A promotion raises neither, and the new site uses the old one's last versions again.
 

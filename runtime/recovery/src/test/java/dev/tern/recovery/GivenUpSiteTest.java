@@ -67,6 +67,8 @@ final class GivenUpSiteTest {
     drill.world.runForMs(5000);
     BackupFolder since = drill.backUp(parent.resolve("since"), far);
     market.lose(far);
+    assertThatThrownBy(() -> drill.restore("west", before, oldSite, since))
+        .hasMessageContaining("may hold updates that the promotion of south gave up");
 
     drill.acceptsLoss = true;
     drill.restore("west", before, oldSite, since);

@@ -65,7 +65,7 @@ public final class RestoreCommand implements Runnable {
   @Option(
       names = "--accept-data-loss",
       description =
-          "Give up the fields that were dropped since a backup, tentative updates that cannot be ordered, and in a new cluster the letters that passed between separate backups.")
+          "Give up the fields that were dropped since a backup, tentative updates that cannot be ordered, and in a new cluster the letters that passed between separate backups. Also use the disks of a site that a promotion gave up.")
   boolean acceptsLoss;
 
   @Spec CommandSpec command;
