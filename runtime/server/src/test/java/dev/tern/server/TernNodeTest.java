@@ -153,6 +153,12 @@ class TernNodeTest {
     assertThat(append(2, minted, "a")).isEqualTo(1);
 
     JsonNode tentative = call(0, "MultiLog/k/append?wait=tentative", "[\"m\"]", "m");
+    // A late call can find its verdict there already, and then has no receipt to try.
+    for (int i = 0; i < 5 && !tentative.has("receipt"); i++) {
+      assertThat(tentative.path("status").asText()).as("%s", tentative).isEqualTo("confirmed");
+      assertThat(tentative.path("result").asInt()).isEqualTo(1);
+      tentative = call(0, "MultiLog/k" + i + "/append?wait=tentative", "[\"m\"]", "m");
+    }
     String receipt = "/v1/receipts/" + tentative.get("receipt").asText();
     Reply verdict = until(reply -> reply.code() != 202, () -> Loopback.get(http(1), receipt));
     assertThat(verdict.outcome()).isEqualTo("200 confirmed");
