@@ -1,8 +1,10 @@
 // Lints every JavaScript and TypeScript file that is not in old-files.txt, and type-checks those that are not tests.
+// Lints every Python file too.
 import { execFileSync, spawnSync } from 'node:child_process';
 import { existsSync, readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { fileURLToPath } from 'node:url';
+import ruff from '@astral-sh/ruff-wasm-nodejs';
 import ts from 'typescript';
 import { ROOT } from '../runner/classes.mjs';
 
@@ -12,13 +14,26 @@ const CLIENT = /^clients\/typescript\/.*\.ts$/;
 
 const linesOf = (/** @type {string} */ text) => text.split('\n').filter(Boolean);
 const old = new Set(linesOf(readFileSync(join(HERE, 'old-files.txt'), 'utf8')));
-const all = linesOf(execFileSync('git', ['ls-files', '--cached', '--others', '--exclude-standard'], { cwd: ROOT, encoding: 'utf8' }))
-  .filter((file) => /\.([mc]?[jt]s|[jt]sx)$/.test(file) && existsSync(join(ROOT, file)));
+const tracked = linesOf(execFileSync('git', ['ls-files', '--cached', '--others', '--exclude-standard'], { cwd: ROOT, encoding: 'utf8' }))
+  .filter((file) => existsSync(join(ROOT, file)));
+const all = tracked.filter((file) => /\.([mc]?[jt]s|[jt]sx)$/.test(file));
 const checked = all.filter((file) => !old.has(file));
 
 function lint() {
   const args = ['lint', '--error-on-warnings', '--diagnostic-level=warn', '--colors=off', `--config-path=${HERE}`, ...checked];
   return spawnSync(join(HERE, 'node_modules/.bin/biome'), args, { cwd: ROOT, stdio: 'inherit' }).status === 0;
+}
+
+/** The scripts of bugs import all of their harness (F403, F405). */
+function lintPython() {
+  const workspace = new ruff.Workspace({ lint: { select: ['F', 'PLE'], ignore: ['F403', 'F405'] } }, ruff.PositionEncoding.Utf16);
+  const problems = tracked.filter((file) => file.endsWith('.py')).flatMap((file) => {
+    /** @type {import('@astral-sh/ruff-wasm-nodejs').Diagnostic[]} */
+    const found = workspace.check(readFileSync(join(ROOT, file), 'utf8'));
+    return found.map((it) => `${file}:${it.start_location.row}: ${it.code} ${it.message}`);
+  });
+  for (const problem of problems) console.log(problem);
+  return problems.length === 0;
 }
 
 /** An old file that a new one imports gives its inferred types, and is not itself judged. */
@@ -47,4 +62,4 @@ function oldFilesExist() {
   return gone.length === 0;
 }
 
-process.exitCode = [lint(), checkTypes(), oldFilesExist()].every(Boolean) ? 0 : 1;
+process.exitCode = [lint(), lintPython(), checkTypes(), oldFilesExist()].every(Boolean) ? 0 : 1;
