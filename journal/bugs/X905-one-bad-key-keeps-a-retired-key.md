@@ -1,6 +1,6 @@
 # X905. One unreadable entry of a JWKS kept a retired key trusted
 
-**Fixed.**
+**Partly fixed.**
 
 **Found by** A test of bad input and limits from outside.
 
@@ -10,5 +10,7 @@
 
 **Fix** `LoginKeySet` reads each entry by itself, for both, and passes over those that it cannot use, with a warning. A published set with no usable key retires them all.
 A file with only such entries is still taken for a mistake: it stops a start, and a running node keeps what it had.
+
+**Left** By reading, an RSA key of under 2,048 bits in a file of keys still fails that whole reload, so a key that the same change retired stays trusted. That has no test yet.
 
 **Test** `LoginKeysTest#aJwksUriIsFollowedThroughAnOutageAndARotation` and `#aKeyThatCannotBeReadIsPassedOver`.

@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.tern.core.Formats;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
+import dev.tern.server.config.SecurityConfig;
+import dev.tern.server.security.SubjectPrefixFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -57,7 +59,11 @@ final class DataFolder implements AutoCloseable {
       try {
         folder.lock();
         folder.mark(String.join("@", config.cluster(), config.region(), config.name()));
-        if (folder.knownFormat() != Formats.DISK.newest() && writing) {
+        int format = folder.knownFormat();
+        if (format != Formats.DISK.newest() && writing) {
+          if (config.security() instanceof SecurityConfig security) {
+            SubjectPrefixFile.checkUpgrade(format, security.issuers());
+          }
           // Durable before anything is written in it, so that no older release misreads the folder.
           folder.markDurably(FORMAT + Formats.DISK.newest());
         }

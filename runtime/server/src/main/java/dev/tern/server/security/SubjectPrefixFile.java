@@ -21,8 +21,25 @@ import org.slf4j.LoggerFactory;
 public final class SubjectPrefixFile {
   private static final Logger LOG = LoggerFactory.getLogger(SubjectPrefixFile.class);
   private static final String NAME = "subject-prefixes.properties";
+  private static final int FIRST_DISK_FORMAT = 7;
 
   private SubjectPrefixFile() {}
+
+  /**
+   * Checks a folder from when no subject had a prefix. A new folder's format is 0.
+   *
+   * @throws BadConfig if a default would give its players one
+   */
+  public static void checkUpgrade(int diskFormat, List<IssuerConfig> issuers) {
+    if (diskFormat > 0
+        && diskFormat < FIRST_DISK_FORMAT
+        && issuers.stream()
+            .anyMatch(
+                it -> it.subjectPrefix() == null && !it.subjectPrefixAmong(issuers).isEmpty())) {
+      throw new BadConfig(
+          "security.issuers: players would get other subjects in this release, and lose their actors. Give each entry a subject_prefix, on every node: \"\" if its players keep their actors, and one of its own if a sub of its can mean another issuer's player");
+    }
+  }
 
   /**
    * Notes the prefixes that a node starts with. A full or damaged disk does not keep it from that.

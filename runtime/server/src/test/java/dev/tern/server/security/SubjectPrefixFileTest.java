@@ -48,6 +48,17 @@ final class SubjectPrefixFileTest {
     start(issuer("https://two", ""));
   }
 
+  @Test
+  void anUpgradeRenamesNobodyUnasked() {
+    assertThatThrownBy(() -> SubjectPrefixFile.checkUpgrade(6, List.of(ONE, TWO)))
+        .isInstanceOf(BadConfig.class)
+        .hasMessageContaining("subject_prefix");
+
+    SubjectPrefixFile.checkUpgrade(0, List.of(ONE, TWO));
+    SubjectPrefixFile.checkUpgrade(6, List.of(ONE));
+    SubjectPrefixFile.checkUpgrade(6, List.of(issuer("a", ""), issuer("b", "b|")));
+  }
+
   private void assertRefused(String advice, IssuerConfig... issuers) {
     assertThatThrownBy(() -> start(issuers))
         .isInstanceOf(BadConfig.class)
