@@ -96,17 +96,18 @@ internal static class ConnectionTests
         Same((next.All("op"), next.All("after")), (new[] { "watch", "unwatch" }, new[] { "m2", null }));
     }
 
-    public static async Task AWatchEndsAtAValueThatItsNodeCouldNotReadOrItsListenerThrowsAt()
+    public static async Task AWatchSkipsAValueThatItsNodeCouldNotReadAndEndsIfItsListenerThrows()
     {
         using var script = new Script();
-        using Watch unread = script.Single.Watching().Entries(_ => Holds(false, "pushed"));
-        script.Asked().Answer(""" "mark":"m","status":"in_doubt","reason":"cannot read it" """);
-        using Watch throwing = script.Single.Watching().Entries(_ => Holds(false, "a bug"));
-        script.Asked().Answer(Value(1));
+        using Watch throwing = script.Single.Watching().Entries(it => Holds(false, $"a bug at {it.Version}"));
+        var socket = script.Asked();
+        socket.Answer(""" "mark":"m","status":"in_doubt","reason":"cannot read it" """);
+        script.RunFor(1);
+        Holds(!throwing.Ended.IsCompleted, "it goes on");
+        socket.Answer(Value(1));
         script.RunFor(1);
 
-        await Fails<InDoubtException>(unread.Ended);
-        await Fails<InvalidOperationException>(throwing.Ended, "a bug");
+        await Fails<InvalidOperationException>(throwing.Ended, "a bug at 1");
     }
 
     public static void AValueThatTakesLongerToArriveThanSilenceIsBorneDoesArrive()

@@ -268,16 +268,18 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
     await Promise.all([assert.rejects(first, InDoubt), assert.rejects(second, InDoubt)]);
   });
 
-  test("a watch is given no value that its node could not read", async (t) => {
+  test("a watch is given no value that its node could not read, and goes on", async (t) => {
     const script = new Script(t);
     const seen: unknown[] = [];
     const log = script.client.actor(SingleLog, "k");
-    const ended = log.watching().entries((it) => seen.push(it)).ended.catch((it) => it);
+    log.watching().entries((it) => seen.push(it.version));
 
-    (await script.asked()).answer('"mark":"m","status":"in_doubt","reason":"cannot read it"');
+    const socket = await script.asked();
+    socket.answer('"mark":"m","status":"in_doubt","reason":"cannot read it"');
 
     assert.deepEqual(seen, []);
-    assert.ok((await ended) instanceof InDoubt);
+    socket.answer('"mark":"n","status":"confirmed","result":[],"version":2');
+    assert.deepEqual(seen, [2]);
   });
 
   test("a new socket is told the version that the last one showed", async (t) => {

@@ -14,6 +14,10 @@ import java.util.Set;
  * stored: the next host finds it out again.
  */
 final class FailureFindings {
+  /** The calls may be a count, which can wait, or a refund, which must not wait for ever. */
+  private static final long CALLS_HELD_FOR_MS = 7000;
+
+  private long callsHeldSinceMs = Long.MAX_VALUE;
   private final Map<Integer, Integer> turns = new HashMap<>(0);
   private final Set<Integer> caught = new HashSet<>(0);
   private final SequencedSet<Integer> withheld = new LinkedHashSet<>(0);
@@ -24,6 +28,7 @@ final class FailureFindings {
   private int caughtWhenPutOff;
 
   void clear() {
+    callsHeldSinceMs = Long.MAX_VALUE;
     turns.clear();
     caught.clear();
     caughtWhenPutOff = 0;
@@ -72,6 +77,12 @@ final class FailureFindings {
 
   boolean isToRenew(int call) {
     return toRenew.contains(call);
+  }
+
+  /** Whether the calls that the code makes after an uncaught failure may wait for another try. */
+  boolean mayHoldCalls(long nowMs) {
+    callsHeldSinceMs = Math.min(callsHeldSinceMs, nowMs);
+    return nowMs - callsHeldSinceMs < CALLS_HELD_FOR_MS;
   }
 
   void sawCaught(int call) {

@@ -3,7 +3,6 @@ package dev.tern.core.task;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
@@ -23,7 +22,7 @@ final class TaskFutures {
   record Handling(Throwable failure, Future<?> outcome) {}
 
   private final List<Future<?>> pending = new ArrayList<>();
-  private final Map<Throwable, Integer> firstSeenInRound = new IdentityHashMap<>(2);
+  private final IdentityHashMap<Throwable, Integer> firstSeenInRound = new IdentityHashMap<>(2);
   private int sweepAt = LEAST_SWEEP;
   private int round;
   private @Nullable List<Handling> handlings;

@@ -80,7 +80,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   /** What the code's future came to. */
   private @Nullable Answer result;
 
-  /** What it failed with. */
+  /** What it failed with, unless that is known to be final. */
   private @Nullable Throwable ending;
 
   TaskRun(
@@ -402,12 +402,20 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
     return running != null && running.isDone();
   }
 
-  /** What the code has asked since such a failure, as in a {@code whenComplete}, never leaves. */
+  /**
+   * What the code has asked since such a failure, as in a {@code whenComplete}, leaves only if it
+   * lasts.
+   */
   private boolean endsForUncaughtFailure() {
     if (ending == null || isWhollyLost(ending)) {
       return false;
     }
     for (ToldFailure failure : told.uncaughtBehind(ending, !exposures.isEmpty())) {
+      if (!nextStep.calls().isEmpty()
+          && (exposures.isEmpty() || !log.findings().mayHoldCalls(shard.site().loop().millis()))) {
+        ending = null;
+        return false;
+      }
       if (failure.isLogged() && !log.findings().withhold(failure.call)) {
         continue;
       }

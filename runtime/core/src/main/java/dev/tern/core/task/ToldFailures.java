@@ -2,7 +2,6 @@ package dev.tern.core.task;
 
 import dev.tern.api.Rejected;
 import dev.tern.api.spi.Answer;
-import dev.tern.api.spi.RunStopped;
 import dev.tern.api.spi.Target;
 import dev.tern.core.task.TaskCall.Kind;
 import dev.tern.core.task.TaskFutures.Handling;
@@ -153,9 +152,9 @@ final class ToldFailures {
         .filter(it -> !it.logged || !it.ledToCalls)
         .filter(
             it ->
-                ending instanceof RunStopped
-                    ? !it.logged
-                    : it.isBehind(ending) || (hiddenToo && !it.seenCaught && isOlder(ending, it)))
+                (!it.logged && !(ending instanceof Rejected))
+                    || it.isBehind(ending)
+                    || (hiddenToo && !it.seenCaught && isOlder(ending, it)))
         .toList();
   }
 
