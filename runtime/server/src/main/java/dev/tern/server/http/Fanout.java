@@ -1,6 +1,7 @@
 package dev.tern.server.http;
 
 import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Answer;
 import dev.tern.core.call.CallMessage.Change;
 import dev.tern.core.port.Loop;
 import java.nio.charset.StandardCharsets;
@@ -35,7 +36,9 @@ final class Fanout {
     if (change != lastEncoded) {
       Response answer = AnswerJson.of(method, change.answer());
       lastEncoded = change;
-      lastJson = answer.code() == 200 ? withMark(answer.body(), change) : answer.body();
+      // A value that this node cannot read is told as in doubt, and its watch goes on.
+      boolean unread = answer.code() == 504 && !(change.answer() instanceof Answer.InDoubt);
+      lastJson = answer.code() == 200 || unread ? withMark(answer.body(), change) : answer.body();
     }
     return lastJson;
   }
