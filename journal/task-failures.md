@@ -9,7 +9,7 @@ Such failures are told once nothing else is under way. `ToldFailures` then reads
 
 | what the run sees | what it does |
 | --- | --- |
-| The task's future fails with the failure, or with anything but a `Rejected`. | It ends with no outcome. If the code has asked for updates since, runs do so for only 7 s, and then send them and reject the task. |
+| The task's future fails with the failure, or with anything but a `Rejected`. | It ends with no outcome. If the code has asked for updates since, runs do so for five minutes, and then send them and reject the task. |
 | The future fails with an exception that is older than the failure, and no handler was seen. A join shows only one branch's. | The same. |
 | That happens only after another branch's step has logged the failure. | The next run leaves it out. If the code still makes the logged calls, none rested on it, so the log retracts it and the call is made again. |
 | One failure is seen to be caught, after others that are not. | The next run tells that one first, so that the others need not be logged. |
@@ -26,9 +26,10 @@ Such failures are told once nothing else is under way. `ToldFailures` then reads
 | Count a handler only for the very exception that it is given | Built first. A handler of several branches is given one, so the others looked uncaught, and drawn tasks never ended. |
 | Find the least set of failures that leads to an update, by running again | A hundred failures under one handler take a hundred runs. |
 | Never send what the code asks after an uncaught failure | Built. A refund from `whenComplete` was never sent ([E1102](bugs/E1102-a-refund-was-never-sent.md)). |
+| Send it after 7 s | Built. In an outage of a minute, drawn tasks then left other branches half done, in five seeds of six. |
 | Hold back what `whenComplete` asks until the task ends | It reorders a task's updates, and old logs would not replay. |
 
 ## What it costs
 
 A task with one failure, or several that are each caught, goes on in the same run; several used to take three runs. Several under one handler take one run more, about a second.
-A refund that is made from `whenComplete` now waits 7 to 15 s while the work is tried again. [E912](bugs/E912-a-handler-that-tern-cannot-see.md) is left.
+A refund that is made from `whenComplete` now waits five minutes or more while the work is tried again. [E912](bugs/E912-a-handler-that-tern-cannot-see.md) is left.

@@ -1,6 +1,6 @@
 # A901. A shared actor's daily reminder fired twice for one day
 
-**Fixed.**
+**Partly fixed.** A reminder that was replaced can still fire again (X1203). The fix brought X1202, and stays, since that takes a cut and this took only plain use.
 
 **Found by** A test from outside of what surrounds Tern: clocks, zones and JVMs.
 

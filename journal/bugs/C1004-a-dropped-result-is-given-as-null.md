@@ -1,6 +1,6 @@
 # C1004. A result that was no longer kept was given as null
 
-**Fixed.**
+**Partly fixed.** By reading, TypeScript's `tentative()` still gives null for a dropped result. That has no test.
 
 **Found by** A test of the clients from outside.
 

@@ -1,6 +1,6 @@
 # E1102. A refund that a task did not wait for was never sent
 
-**Fixed.**
+**Partly fixed.** The refund comes after five minutes or more, where `77c1a9ed` sent it at once. A task that awaits its refund, as in `exceptionallyCompose`, has no such wait.
 
 **Found by** a test from outside of the first fix of [E908](E908-an-observer-was-taken-for-a-handler.md). No release had it.
 
@@ -9,6 +9,6 @@ One that reworded a passing failure, with no cause, was rejected half done (E110
 
 **Cause** That fix dropped every call that followed an uncaught failure, and knew a failure only by its chain of causes.
 
-**Fix** Such calls are held back for 7 s, and then sent. Only a `Rejected` is a handler's last word.
+**Fix** Such calls are held back for five minutes, and then sent. Only a `Rejected` is a handler's last word.
 
 **Test** `TaskShapesTest#anObserversUpdateIsSentIfTheFailureNeverPasses`.

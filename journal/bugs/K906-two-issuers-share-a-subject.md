@@ -25,6 +25,6 @@ players or hand their subjects to another issuer. A node with a new folder has n
 
 **Cost** A cluster that has two issuers must give the one that keeps its players' actors `subject_prefix = ""`. `tern token` still names any subject, a player's too.
 
-A second reader saw that this would rename every player of a released cluster with two issuers. A node on a disk of an earlier format now refuses to start until each has a prefix, and leaves that disk as it is.
+A test of this fix from outside (X1201) showed that it renamed every player of a released cluster with two issuers. A node on a disk of an earlier format now refuses to start until each has a prefix, and leaves that disk as it is.
 
 **Test** `LoginKeysTest#oneSubOfTwoIssuersIsTwoPlayers` and the three cases after it, and `SubjectPrefixFileTest`.

@@ -13,3 +13,5 @@ never votes in the term that it resumes in. The test always damaged the first me
 Writing a ballot at every start was weighed and left: it would add a write to a start on a full disk, and nothing needs it.
 
 **Test** That case.
+
+**Checked by another** By reading. It is as strict.

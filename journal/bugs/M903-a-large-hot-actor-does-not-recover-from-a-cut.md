@@ -1,6 +1,6 @@
 # M903. After a cut, a large hot actor did not catch up over links that carry its steady load
 
-**Fixed.**
+**Partly fixed.** The backlog drains. Over 7 Mbit/s, verdicts still take up to 6 s afterwards, and the one run on real processes was too short of CPU to judge times.
 
 **Found by** A test of multi-instance actors from outside.
 

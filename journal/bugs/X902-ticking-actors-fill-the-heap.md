@@ -1,6 +1,6 @@
 # X902. Ticking actors ended every node of a region, and again after a restart
 
-**Fixed.**
+**Partly fixed.** The budget counts four times an actor's stored size. Actors of many small collections take more: in three runs they left 457 to 507 MB of a 537 MB heap in use, though no node ended. That has no test.
 
 **Found by** A test of bad input and limits from outside.
 

@@ -15,7 +15,7 @@ import java.util.Set;
  */
 final class FailureFindings {
   /** The calls may be a count, which can wait, or a refund, which must not wait for ever. */
-  private static final long CALLS_HELD_FOR_MS = 7000;
+  private static final long CALLS_HELD_FOR_MS = 5 * 60_000;
 
   private long callsHeldSinceMs = Long.MAX_VALUE;
   private final Map<Integer, Integer> turns = new HashMap<>(0);

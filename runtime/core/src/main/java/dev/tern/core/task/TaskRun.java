@@ -487,7 +487,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
     List<TaskCall> failed =
         open.values().stream()
             .filter(it -> it.state == State.FAILED)
-            .sorted(Comparator.comparing(it -> findings.turnOf(it.number)))
+            .sorted(Comparator.comparingInt(it -> findings.turnOf(it.number)))
             .toList();
     if (failed.isEmpty()) {
       closer.cannotGoOn(HostStats.Event.TASK_STRANDED, STRANDED);

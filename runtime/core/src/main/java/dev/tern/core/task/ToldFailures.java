@@ -152,7 +152,9 @@ final class ToldFailures {
         .filter(it -> !it.logged || !it.ledToCalls)
         .filter(
             it ->
-                (!it.logged && !(ending instanceof Rejected))
+                (!it.logged
+                        && !isOlder(ending, it)
+                        && causesOf(ending).noneMatch(Rejected.class::isInstance))
                     || it.isBehind(ending)
                     || (hiddenToo && !it.seenCaught && isOlder(ending, it)))
         .toList();

@@ -51,7 +51,7 @@ final class TaskShapesTest {
   private static final List<Form> LEAVES =
       List.of(WORK_LEG, WORK_LEG, WORK_LEG, TRADE_LEG, QUERY_LEG, DECLINED, DECLINED_IN_WORK);
 
-  private record Leg(String name, boolean caught, boolean observed) {}
+  private record Leg(String name, boolean caught) {}
 
   private record Trial(String key, Plan plan, List<Leg> failing) {
     Request request() {
@@ -65,24 +65,20 @@ final class TaskShapesTest {
   private final Set<String> failingForEver = new HashSet<>();
   private long outageMs = 60_000;
 
-  /** An observer's calls may be a refund, so they end the task once an outage has lasted. */
-  private boolean checksObserved;
-
   @Test
   void anObserverDoesNotCatchAFailure() {
     failEverywhere(Plan.of(OBSERVE, WORK));
     failEverywhere(Plan.of(OBSERVE, Plan.of(ALL_BY_JDK, WORK, Plan.of(OBSERVE, WORK))));
-    checksObserved = true;
-    outageMs = 0;
+    failEverywhere(Plan.of(OBSERVE, Plan.of(QUERY_LEG)));
 
     assertThat(problems(false)).isEmpty();
   }
 
   @Test
   @ExpectedToFail("E908")
-  void norOneThatLastsAMinute() {
+  void norOneThatLastsHalfAnHour() {
     failEverywhere(Plan.of(OBSERVE, WORK));
-    checksObserved = true;
+    outageMs = 30 * 60_000;
 
     assertThat(problems(false)).isEmpty();
   }
@@ -92,7 +88,7 @@ final class TaskShapesTest {
     failEverywhere(Plan.of(OBSERVE, WORK));
     failingForEver.add("t0/p0");
 
-    assertThat(problems(false)).isEmpty();
+    assertThat(problems(false)).singleElement().asString().startsWith("p0 is half done");
     assertThat(scenario.confirmed(scenario.inWest, CourierRef.Requests.notes("t0")))
         .isEqualTo(List.of("open", "take p0", "count p"));
   }
@@ -162,23 +158,18 @@ final class TaskShapesTest {
 
   /** Adds a trial for the failure of each leg, and one for that of all. */
   private void failEverywhere(Plan plan) {
-    List<Leg> legs = legsOf(plan, "p", false, false);
+    List<Leg> legs = legsOf(plan, "p", false);
     legs.forEach(it -> trials.add(new Trial("t" + trials.size(), plan, List.of(it))));
     trials.add(new Trial("t" + trials.size(), plan, legs));
   }
 
-  private static List<Leg> legsOf(Plan plan, String name, boolean caught, boolean observed) {
+  private static List<Leg> legsOf(Plan plan, String name, boolean caught) {
     List<Leg> legs = new ArrayList<>();
     if (plan.form() == WORK_LEG || plan.form() == QUERY_LEG || plan.form() == TRADE_LEG) {
-      legs.add(new Leg(name, caught, observed));
+      legs.add(new Leg(name, caught));
     }
     for (int i = 0; i < plan.parts().size(); i++) {
-      legs.addAll(
-          legsOf(
-              plan.parts().get(i),
-              name + i,
-              caught || CATCHING.contains(plan.form()),
-              observed || plan.form() == OBSERVE));
+      legs.addAll(legsOf(plan.parts().get(i), name + i, caught || CATCHING.contains(plan.form())));
     }
     return legs;
   }
@@ -230,9 +221,8 @@ final class TaskShapesTest {
     if (Set.copyOf(notes).size() < notes.size()) {
       problems.add("an update came twice: " + notes);
     }
-    for (Leg leg : legsOf(trial.plan(), "p", false, false)) {
+    for (Leg leg : legsOf(trial.plan(), "p", false)) {
       if (!leg.caught()
-          && (checksObserved || !leg.observed())
           && notes.contains("take " + leg.name()) != notes.contains("give " + leg.name())) {
         problems.add(leg.name() + " is half done");
       }
