@@ -233,7 +233,7 @@ Two ways in which a slow HTTP client could exhaust a node's heap are in [securit
 
 ## Known, and not fixed
 
-The open bugs are in [their list](bugs/README.md), and [the known issues](../docs/known-issues.md) say what to do about each. These have no id of their own there.
+The open bugs are in [their list](bugs/README.md), and [the known issues](../README.md#known-issues) have a line for each. These have no id of their own there.
 They cost time, or need an operator's word to lose anything.
 
 - Actor code that stays in native code other than a socket's [cannot be stopped](runaway-code.md). It costs a node, and may cost two.

@@ -1,31 +1,67 @@
 # The bugs, worst first
 
-These are the bugs that were known in `675720e5`, and those that were found while they were being mended. [Earlier ones](../bugs.md) are in one table.
+These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that were found while they were being mended. [Earlier ones](../bugs.md) are in one table.
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) say what to do about those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 426 bugs, 386 are fixed, 28 are partly fixed and 4 are open. What is left of the other 8 lies outside [the fault model](../../docs/promises.md#the-fault-model), and is a limit.
+Of 598 bugs, 374 are fixed, 122 are partly fixed and 102 are open.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
 The figures and causes on the page of an untried bug are from `675720e5`, unless it was found later. Its fix is only a lead.
 
+## What is next
+
+The README lists every open bug. In this order:
+
+1. **Tasks that end half done or are stranded:** E908, E912, E1102, E1107, E1109. Then what is left of other recent fixes: X1202, X1203, X902, X905, C1004.
+2. **Wrong answers that have a script:** M901, V901, V903, U903, U904, O910, C905, D903, and those of presence (C902, C903, C907, E906, X908). Then the console (W901).
+3. **Safe defaults, none of which is begun:** standbys on (KN1), a standby that stays promotable (KN2), fencing before a restore into a new cluster (KN7), asking before a cut-off region is promoted (KN3), WD4, WD7, WD8 and WD10 to WD12. `tern follow --cursor-file` can skip a batch if its reader dies (WD5).
+4. **Fixes that need a format or a protocol:** KN24, K18, P-670, and KN20's sockets. Disk 7, backup 6 and wire 7 are not released, and may still change.
+5. **Hangs:** S901 to S903, D902, D905, D910, R912, U909, C1006, V1003.
+
+### Not tried
+
+These are suspicions from reading, or places where nobody has looked.
+
+- A task that ends on `tentatively()` may be confirmed while that update is later lost. One whose call is refused for good may never be listed as stuck.
+- A trade's part that a restore runs again sets its reminders anew, so one may fire twice.
+- A live `backup --region` of a cut-off region, which is then lost and restored without it, may bring its history back in a later restore.
+- An event number that a program has saved is not checked after a restore or a promotion.
+- `tern standby off` deletes the only standby of a destroyed region without asking.
+- The feed never gives an `error` row again. A watch or a follower through an old node may miss a new field.
+- No verdict may come at all while syncs take 1.5 s. Contested moves may starve an actor's calls.
+- A store-only holder has no host to report a promoted guest's stuck run.
+- Damaged backups and `--verify`; `--stopped --guest`; leases under restarts; a second promotion of one region; a holder on PostgreSQL; `erase` under power cuts.
+- Load on a secured cluster; power cuts of regions of three nodes under each client; dozing hosts.
+- No kind of seed mixes standbys with backups, restores and leaves.
+
+### Not run
+
+- `./tern promises`, the whole audit and `./tern mutate`, on any code since `77c1a9ed`. No planted bug covers `ToldFailures`.
+- The controls of the fixed bugs' scripts, after their fixes. Most scripts in `tests/bugs` last ran on `77c1a9ed`.
+- These fixes were read by someone else, and not attacked on real processes: R901, R904, R906, R908, R911, O906, O1002, D906, D907, D909, D911, C901, V1002, O912, O914, X901, X903, X905, X906, M902, M903, A902, C1005, K901, K904 and KN20.
+- Nobody but their authors has tried these: R903, R909, R910, R1101 to R1105, O902, O904, O905, O907, O909, O913, O1004, O1006, D908, U902, U910, A904 to A906, C906, E1105, E1106, E1108, the last change for E908 and E1102, and the change to `TernNodeTest`.
+- The script of E911 cannot tell, since its calls now wait for the upgrade. Those of R901, R908 and R911 need `--accept-data-loss`.
+- Of about 2,200 fresh seeds, one failed: `--kind standbys --seed 430001201`. It looks like T702, and was not traced.
+- Most bugs that are known only from reading have no test that is expected to fail.
+
 ## 1. Lost data and wrong answers from one mistake or one fault
 
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
-| [U1](U1-rejected-update-kept-its-change.md) | An update that rejected by `orElseThrow` kept its change. Its fix brought [D20](D20-one-string-slowed-a-whole-view.md) and [D22](D22-rejections-of-a-large-actor-are-late.md). | fixed | |
+| [U1](U1-rejected-update-kept-its-change.md) | An update that rejected by `orElseThrow` kept its change. Its fix brought [D20](D20-one-string-slowed-a-whole-view.md) and [D22](D22-rejections-of-a-large-actor-are-late.md). | **partly fixed** | |
 | [D4](D4-letters-of-one-run-and-state-of-another.md) | After an undo, an update's letters were of its first run and its state of its second. | fixed | |
 | [S1](S1-seed-of-another-region.md) | One address of another region in `store.seeds` made a region delete all its replicas. | fixed | |
 | [S2](S2-inherited-move.md) | One emptied disk lost a confirmed entry, if a new leader had inherited a move. | fixed | |
-| [D2](D2-actors-drew-the-same-numbers.md) | Updates of different actors drew the very same random numbers. | fixed | |
+| [D2](D2-actors-drew-the-same-numbers.md) | Updates of different actors drew the very same random numbers. | **partly fixed** | |
 | [D1](D1-old-node-writes-into-a-new-schema.md) | A node wrote into the PostgreSQL schema that had replaced its own. | fixed | |
 | [O2](O2-a-leave-strands-tasks.md) | A leave or a move left tasks half done for good. | fixed | |
 | [O120](O120-a-survivors-actor-was-created-afresh.md) | After a leaver's heir was lost and restored, actors of a surviving region were created afresh, and their state deleted. | fixed | |
 | [U2](U2-restore-from-a-backup-without-the-region.md) | A restore from a backup that lacked the lost region gave all its actors up. | fixed | |
 | [O1](O1-letters-of-a-fresh-name-were-dropped.md) | After a restore into a new cluster, the letters of a name that the backup lacked were dropped. | fixed | |
-| [U4](U4-old-disk-and-old-jar.md) | A node that came back with an old disk and an old jar, or a region that was cut off through two releases, confirmed updates that were then dropped. | fixed | |
-| [U60](U60-an-old-build-in-an-up-to-date-region.md) | An old build served in a cut-off region that was recorded as up to date, and its updates were dropped. | fixed | |
+| [U4](U4-old-disk-and-old-jar.md) | A node that came back with an old disk and an old jar, or a region that was cut off through two releases, confirmed updates that were then dropped. | **partly fixed** | |
+| [U60](U60-an-old-build-in-an-up-to-date-region.md) | An old build served in a cut-off region that was recorded as up to date, and its updates were dropped. | **partly fixed** | |
 | [U6](U6-a-new-build-merged-a-set.md) | A change that the schema check admitted merged the elements of a set. | fixed | |
 | [U9](U9-half-an-emoji-was-stored-as-a-question-mark.md) | A string that ended in half an emoji was stored with a `?` in its place. | fixed | |
 | [W7](W7-half-an-emoji-in-a-key.md) | Half an emoji in a key named another actor or another call. | fixed | |
@@ -35,18 +71,18 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [U3](U3-old-handover-stood-in-for-an-actor.md) | A backup that was called whole held an old handover in place of an actor. | fixed | |
 | [U120](U120-a-backup-lacked-actors-bound-for-a-leaver.md) | A backup that was called whole lacked actors whose handover was addressed to a region that had left. | fixed | |
 | [U121](U121-a-restore-from-before-a-drop-gave-zeros.md) | A restore from a backup that was older than a moved and dropped field gave zeros, and said nothing. | fixed | |
-| [U163](U163-an-old-backup-passed-for-whole.md) | A backup of format 2 was restored without a word, though it can lose or double letters. | fixed | |
+| [U163](U163-an-old-backup-passed-for-whole.md) | A backup of format 2 was restored without a word, though it can lose or double letters. | **partly fixed** | |
 | [U161](U161-a-restore-from-before-a-dropped-constant.md) | A restore from before a constant was dropped stranded the actors that held it. | fixed | |
 | [U160](U160-a-namesakes-backup-stood-for-a-lost-region.md) | A restore gave up a region's actors, if its name had joined again and been backed up before they were put back. | fixed | |
-| [O160](O160-a-restore-chose-a-history-that-was-given-up.md) | After an accepted loss, a restore preferred an older backup, and dropped what had been confirmed since. | fixed | |
+| [O160](O160-a-restore-chose-a-history-that-was-given-up.md) | After an accepted loss, a restore preferred an older backup, and dropped what had been confirmed since. | **partly fixed** | |
 | [S14](S14-failed-fsync.md) | Entries whose fsync had failed counted as durable a second later. | fixed | |
 | [D3](D3-connections-followed-a-lowered-synchronous-commit.md) | Open connections followed PostgreSQL when its `synchronous_commit` was lowered. | fixed | |
 | [S12](S12-founder-on-a-vanished-folder.md) | A founder whose folder vanished under it took the empty folder for its first disk. | fixed | |
 | [S13](S13-error-in-an-entry.md) | An `Error` in the middle of an entry let half a batch be stored for good. | fixed | |
 | [S10](S10-accepted-loss-before-salvage.md) | `accept-loss` gave up entries that the survivor could have salvaged. | fixed | |
 | [M2](M2-view-leaves-out-updates.md) | While a spilled journal drained, the view left out updates from the middle of its queue. | fixed | |
-| [M8](M8-one-key-through-two-regions.md) | One idempotency key was applied twice if it was sent through two regions. | fixed | |
-| [W2](W2-one-key-split-between-doors.md) | One idempotency key was two, over HTTP and over a socket. | fixed | |
+| [M8](M8-one-key-through-two-regions.md) | One idempotency key was applied twice if it was sent through two regions. | **partly fixed** | |
+| [W2](W2-one-key-split-between-doors.md) | One idempotency key was two, over HTTP and over a socket. | **partly fixed** | |
 | [W100](W100-a-json-caller-erased-an-optional-component.md) | An old JSON caller erased a record's new optional component, and was confirmed. | fixed | |
 | [W101](W101-a-nullable-list-was-erased.md) | An old caller's letter or task erased a new component that was a `@Nullable` collection. | fixed | |
 | [W103](W103-a-letter-erased-a-false.md) | An old caller's letter erased a new component that held `false`, `0` or something empty. | fixed | |
@@ -58,16 +94,16 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E6](E6-a-long-cut-pays-twice.md) | A task that was retried all through a long cut paid twice, or could not be finished. | fixed | |
 | [E7](E7-a-ban-rejects-a-half-done-task.md) | A ban, or a host that lacked a new type, had a half-done task rejected for good. | fixed | |
 | [E110](E110-a-retry-heard-another-failure.md) | A task's retry was told another exception than its blocking work had thrown, and was confirmed with a wrong result. | fixed | |
-| [E130](E130-a-constant-exception-was-copied.md) | After E110's fix, a task did not know a constant exception of its blocking work, and was confirmed with a wrong result. | fixed | |
+| [E130](E130-a-constant-exception-was-copied.md) | After E110's fix, a task did not know a constant exception of its blocking work, and was confirmed with a wrong result. | **partly fixed** | |
 | [E161](E161-a-refilled-constant-was-copied.md) | A constant exception with a new stack trace was copied, and its task was confirmed with a wrong result. | fixed | |
-| [E160](E160-a-task-refunded-an-applied-update.md) | A task took a confirmation without a result for a failure, and refunded an applied update. | fixed | |
+| [E160](E160-a-task-refunded-an-applied-update.md) | A task took a confirmation without a result for a failure, and refunded an applied update. | **partly fixed** | |
 | [E111](E111-a-later-task-cut-off-a-slow-one.md) | A slow task with no key was cut off half-way by its caller's next. | fixed | |
 | [E112](E112-a-half-done-task-was-invalid.md) | A half-done task was answered *invalid* if an update had taken its key. | fixed | |
 | [E150](E150-a-task-with-a-large-result-was-invalid.md) | A task whose result was too large was answered *invalid*, though its updates stood. | fixed | |
-| [E120](E120-a-task-that-read-much-stayed-half-done.md) | A task that read over 8 MiB between two updates could not be finished by a retry. | fixed | |
+| [E120](E120-a-task-that-read-much-stayed-half-done.md) | A task that read over 8 MiB between two updates could not be finished by a retry. | **partly fixed** | |
 | [E8](E8-a-cancelled-reminder-fires.md) | A cancelled reminder fired. | fixed | |
 | [E9](E9-a-deletion-is-forgotten.md) | A deletion that fell due during a ban was forgotten. | fixed | |
-| [X10](X10-a-player-uses-up-a-tasks-key.md) | A player could use up a task's idempotency key, and skip its charge. | fixed | |
+| [X10](X10-a-player-uses-up-a-tasks-key.md) | A player could use up a task's idempotency key, and skip its charge. | **partly fixed** | |
 | [X60](X60-a-player-skips-a-tasks-charge.md) | A player could have a task run without one of its updates, and so skip its charge. | fixed | |
 | [U5](U5-typescript-client-changed-region.md) | The TypeScript client changed region by itself, and an update was applied twice. | fixed | |
 | [U151](U151-a-client-changed-its-subject.md) | A client that was given a token of another subject called an applied update lost, or had one applied twice. | fixed | |
@@ -75,33 +111,33 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [W11](W11-patient-client-applied-twice.md) | A patient client retried an update after its outcome was forgotten. | fixed | |
 | [U12](U12-arguments-sent-as-they-were-later.md) | The TypeScript client sent its arguments as they were later. | fixed | |
 | [U152](U152-tern-call-changed-text.md) | `tern call` changed keys and arguments that were not ASCII, or began with `@`. | fixed | |
-| [U13](U13-refused-of-an-applied-update.md) | A client said `Refused` of an update that was applied. | fixed | |
+| [U13](U13-refused-of-an-applied-update.md) | A client said `Refused` of an update that was applied. | **partly fixed** | |
 | [U150](U150-invalid-of-an-applied-update.md) | Both clients said `Invalid` of an applied update if its repeat met an expired token. | fixed | |
 | [U14](U14-query-became-an-update.md) | Once a query had become an update, old Java clients were confirmed an old answer. | fixed | |
-| [W8](W8-voucher-paid-twice.md) | The sample paid a voucher twice, and lost a closed account's share. | fixed | |
-| [D200](D200-a-library-map-was-saved-empty.md) | A library's map was confirmed, and came back empty. | fixed | |
+| [W8](W8-voucher-paid-twice.md) | The sample paid a voucher twice, and lost a closed account's share. | **partly fixed** | |
+| [D200](D200-a-library-map-was-saved-empty.md) | A library's map was confirmed, and came back empty. | **partly fixed** | |
 | [D201](D201-an-object-held-twice-came-back-as-two.md) | An object that was held twice came back as two. | fixed | |
-| [D202](D202-a-collection-differed-until-it-was-loaded.md) | A collection behaved in one way until it was loaded, and in another afterwards. | fixed | |
-| [E180](E180-a-task-refunded-what-it-could-not-read.md) | A task took a result that it could not decode for a failure, and refunded an applied update. | fixed | |
-| [D700](D700-an-unmigrated-actor-lost-its-value.md) | An actor that had missed a migration lost its value. | fixed | |
+| [D202](D202-a-collection-differed-until-it-was-loaded.md) | A collection behaved in one way until it was loaded, and in another afterwards. | **partly fixed** | |
+| [E180](E180-a-task-refunded-what-it-could-not-read.md) | A task took a result that it could not decode for a failure, and refunded an applied update. | **partly fixed** | |
+| [D700](D700-an-unmigrated-actor-lost-its-value.md) | An actor that had missed a migration lost its value. | **partly fixed** | |
 
 ## 2. One player, or an ordinary partition, takes a region down
 
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
-| [X1](X1-long-key-stops-commits.md) | One Track with a key of 70 KB stopped a host's commits until it was restarted. | fixed | |
+| [X1](X1-long-key-stops-commits.md) | One Track with a key of 70 KB stopped a host's commits until it was restarted. | **partly fixed** | |
 | [G2](G2-moves-overflow-the-stack.md) | A player's 2,000 moves killed the loop of every node, and the processes lived on. | fixed | |
 | [X13](X13-tracks-pin-copies.md) | Tracks kept copies awake outside every budget, until the node ended. | fixed | |
 | [X8](X8-tracks-flood-verdicts.md) | 7 KB of Tracks ended a node. | fixed | |
 | [X3](X3-past-the-rate-limit.md) | A player got past `subject_calls` in three ways. | fixed | |
 | [X20](X20-endless-requests.md) | A stranger could have a node read any number of bytes, uncharged. | fixed | |
 | [X7](X7-ended-watches-fill-the-heap.md) | A watch that had ended kept its arguments, uncounted. | fixed | |
-| [L1](L1-long-journal-never-loads.md) | After a failover, a copy with a second of work in its journal never loaded, and took its region down. | fixed | |
+| [L1](L1-long-journal-never-loads.md) | After a failover, a copy with a second of work in its journal never loaded, and took its region down. | **partly fixed** | |
 | [L11](L11-one-batch-stops-the-sequencer.md) | One costly batch made each host of the sequencer lose its shards, for ever. | fixed | |
 | [L2](L2-rebase-holds-the-loop.md) | The rebase of a rejected backlog held the loop for seconds. | fixed | |
 | [E1](E1-a-backlog-of-letters-stalls-the-region.md) | A backlog of sound letters stalled every node of a region. | fixed | |
 | [E4](E4-a-spin-in-a-stint-was-never-stopped.md) | An update that spun in a stint was never stopped, and its actor confirmed nothing more. | fixed | |
-| [M3](M3-trim-too-large.md) | After a long partition, one save deleted too many batches, and the shard failed in every epoch. | fixed | |
+| [M3](M3-trim-too-large.md) | After a long partition, one save deleted too many batches, and the shard failed in every epoch. | **partly fixed** | |
 | [L3](L3-view-fills-the-heap.md) | A cut-off copy filled the heap, and then that of each node which inherited it. Its fix brought [M34](M34-unsavable-update-keeps-others-out.md). | fixed | |
 | [M4](M4-many-copies-fill-the-heap.md) | A cut-off region kept every updated copy in memory, until its nodes died. | fixed | |
 | [M30](M30-accepted-without-a-subscription.md) | In a crowded host, a cold copy accepted an update after it had given up its subscription, and never took the verdict. | fixed | |
@@ -113,22 +149,22 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
-| [S7](S7-old-disk-beside-a-bad-one.md) | An old disk beside an empty, damaged or old one lost in silence what the laggard lacked. | limit | |
-| [G160](G160-the-directory-went-back-in-silence.md) | With several regions, an old disk beside a bad one took the directory back in silence, and actors lived twice. | fixed | |
+| [S7](S7-old-disk-beside-a-bad-one.md) | An old disk beside an empty, damaged or old one lost in silence what the laggard lacked. | **open** | |
+| [G160](G160-the-directory-went-back-in-silence.md) | With several regions, an old disk beside a bad one took the directory back in silence, and actors lived twice. | **partly fixed** | |
 | [S6](S6-gone-beside-an-old-disk.md) | Declaring a node gone could put a single-instance actor in two regions. | fixed | |
-| [S5](S5-old-disks-and-a-move.md) | Disks from before a move went on without the node that the group moved to, and deleted its replica. | limit | |
+| [S5](S5-old-disks-and-a-move.md) | Disks from before a move went on without the node that the group moved to, and deleted its replica. | **open** | |
 | [S20](S20-sighting-beyond-every-log.md) | A group went on without an entry that one of its members knew to be committed. | fixed | |
 | [S120](S120-a-forgotten-name-was-granted-again.md) | After an accepted loss, a region that joined created a second instance of actors that had lost nothing. | fixed | |
 | [S121](S121-letters-after-an-accepted-loss-were-dropped.md) | After an accepted loss, the letters of new confirmed updates were dropped in silence. | fixed | |
 | [S122](S122-a-task-ran-again-after-an-accepted-loss.md) | After an accepted loss, the repeat of a task updated an intact actor twice. | fixed | |
 | [S150](S150-an-awaited-task-ran-again-after-a-loss.md) | After an accepted loss, a task that another awaited ran again, and paid twice. | fixed | |
-| [S181](S181-a-letter-gets-a-second-turn-after-a-loss.md) | After an accepted loss, a reminder or letter got a second turn at an actor that lost nothing. | fixed | |
+| [S181](S181-a-letter-gets-a-second-turn-after-a-loss.md) | After an accepted loss, a reminder or letter got a second turn at an actor that lost nothing. | **partly fixed** | |
 | [S123](S123-a-loss-was-accepted-beside-a-leaver.md) | A loss was accepted while the only other region was leaving, and actors forked. | fixed | |
-| [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart on old disks too. | limit | |
+| [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart on old disks too. | **open** | |
 | [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. | fixed | |
 | [S130](S130-a-lone-node-spoke-for-the-database.md) | One node of three counted as most, and a late standby went unnoticed. | fixed | |
-| [S131](S131-witnesses-that-share-no-node.md) | With more than three nodes, or new ones, a late standby went unnoticed while all that saved a mark were away. | fixed | |
-| [S164](S164-witnesses-that-were-struck-off-return.md) | Witnesses that `tern vouch` had struck off can return beside an older standby, and confirm old state. | limit | |
+| [S131](S131-witnesses-that-share-no-node.md) | With more than three nodes, or new ones, a late standby went unnoticed while all that saved a mark were away. | **partly fixed** | |
+| [S164](S164-witnesses-that-were-struck-off-return.md) | Witnesses that `tern vouch` had struck off can return beside an older standby, and confirm old state. | **open** | |
 | [S132](S132-a-host-that-slept-read-an-old-database.md) | A host that had been paused confirmed old reads from a late standby. | fixed | |
 | [S160](S160-an-emptied-witness-counted.md) | A witness with an empty disk counted towards most, and a late standby went unnoticed. | fixed | |
 | [S161](S161-a-read-did-not-ask-the-witnesses.md) | A host that was away for a second, or slept with two others, confirmed old reads from a late standby. | fixed | |
@@ -144,12 +180,12 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S81](S81-a-sleeper-called-the-wrong-roll.md) | A host that woke to a new assignment called the roll of the wrong nodes. | fixed | |
 | [S4](S4-two-nodes-at-one-address.md) | A node that was replaced at its address while it still ran made two majorities. | fixed | |
 | [S50](S50-a-late-acknowledgement-under-a-new-number.md) | A replaced node's late acknowledgement was counted under its new number. | fixed | |
-| [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that was put back after an unnoticed loss was overwritten, or served another history. | fixed | |
+| [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that was put back after an unnoticed loss was overwritten, or served another history. | **partly fixed** | |
 | [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md) | A disk of another history won the election, and two sound replicas were kept aside. | fixed | |
 | [S9](S9-the-third-disk-is-useless.md) | With several regions, two lost disks made the sound third one useless. | fixed | |
-| [O40](O40-a-stopped-backup-dropped-the-newer-disk.md) | A backup of stopped disks dropped the newer disk for old ones of a later term, and ended early if every log was damaged at one entry. After a crash it still ends early if no table has that entry. | limit | |
-| [U7](U7-letter-between-two-reads-of-a-backup.md) | A letter that was delivered between two reads of a backup was lost by a restore. | fixed | |
-| [D21](D21-old-build-with-the-same-schema.md) | An old build served on if the release that moved its value changed no schema. | fixed | |
+| [O40](O40-a-stopped-backup-dropped-the-newer-disk.md) | A backup of stopped disks dropped the newer disk for old ones of a later term, and ended early if every log was damaged at one entry. After a crash it still ends early if no table has that entry. | **open** | |
+| [U7](U7-letter-between-two-reads-of-a-backup.md) | A letter that was delivered between two reads of a backup was lost by a restore. | **partly fixed** | |
+| [D21](D21-old-build-with-the-same-schema.md) | An old build served on if the release that moved its value changed no schema. | **partly fixed** | |
 | [U42](U42-old-code-built-again-passed-for-new.md) | Old code that was built again served in place of the release that had moved its value. | fixed | |
 | [M9](M9-outcomes-expire-in-a-partition.md) | Outcomes expired during a partition, so a key was applied twice, or an update got no verdict. | fixed | |
 | [L20](L20-an-applied-key-was-called-lost.md) | A key that another region had applied was called lost after an outage. | fixed | |
@@ -161,7 +197,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [O6](O6-two-heirs-created-one-actor.md) | After two losses in a row, an old hint made both heirs create the same actor. | fixed | |
 | [O7](O7-word-of-a-lost-leaver.md) | The word of a leaver that had since been lost made a second actor. | fixed | |
 | [O5](O5-a-leavers-old-outcome-replaces-a-newer-one.md) | A leaving region's old outcome replaced a newer one at its heir. | fixed | |
-| [M10](M10-two-hosts-serve-one-copy.md) | Two hosts of one region served the same copy. | fixed | |
+| [M10](M10-two-hosts-serve-one-copy.md) | Two hosts of one region served the same copy. | **partly fixed** | |
 | [M50](M50-a-successor-misjudges-the-last-lease.md) | A new coordinator gave away shards whose last owner still had its lease. | fixed | |
 | [M52](M52-a-node-returns-to-a-replaced-coordinator.md) | A replaced coordinator got its lease back from a node that missed the new assignment. | fixed | |
 | [M53](M53-a-restarted-node-backs-a-replaced-coordinator.md) | A restarted node gave a replaced coordinator its lease back. | fixed | |
@@ -170,52 +206,52 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M51](M51-a-late-state-is-called-current.md) | A stand-in called a state current that had been seconds on its way. | fixed | |
 | [L64](L64-a-held-answer-vouches-for-an-outage.md) | After a failover at the start of a cut, a copy that had missed updates called itself current. | fixed | |
 | [W21](W21-older-view-after-a-latest-query-threw.md) | After a `latest` query threw, its caller was shown an older view. | fixed | |
-| [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. | fixed | |
+| [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. | **partly fixed** | |
 | [M70](M70-a-stand-in-shows-an-overtaken-update.md) | A stand-in showed an update behind a later one of its client. Its fix brought [M74](M74-a-stand-in-refuses-a-recent-client.md). | fixed | |
-| [M82](M82-a-view-goes-back-on-a-slow-store.md) | After a failover onto a slow store, a view went back though its sequencer was well. | fixed | |
-| [M83](M83-a-stand-ins-view-goes-back.md) | A state that only a stand-in had shown was taken back by a failover. | fixed | |
+| [M82](M82-a-view-goes-back-on-a-slow-store.md) | After a failover onto a slow store, a view went back though its sequencer was well. | **partly fixed** | |
+| [M83](M83-a-stand-ins-view-goes-back.md) | A state that only a stand-in had shown was taken back by a failover. | **partly fixed** | |
 | [M84](M84-last-updates-move-a-bequeathed-verdict.md) | A leaving region's last updates could have its heir call a decided update lost. | fixed | |
-| [W60](W60-a-tasks-version-is-not-remembered.md) | After a task of a shared actor, its caller was shown an older view. | fixed | |
-| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | limit | |
-| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks ran on, stopped the true one, and could grant a name twice. It still can to its own region, until that hears from another. | limit | |
-| [G110](G110-names-of-a-second-directory-were-granted-again.md) | After a second directory had given way, its actors lived twice. Their region now stops and claims their names, but until then another can create them anew. | limit | |
+| [W60](W60-a-tasks-version-is-not-remembered.md) | After a task of a shared actor, its caller was shown an older view. | **partly fixed** | |
+| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | **open** | |
+| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks ran on, stopped the true one, and could grant a name twice. It still can to its own region, until that hears from another. | **open** | |
+| [G110](G110-names-of-a-second-directory-were-granted-again.md) | After a second directory had given way, its actors lived twice. Their region now stops and claims their names, but until then another can create them anew. | **open** | |
 | [G150](G150-a-second-directory-was-never-told.md) | A second directory that shared no member with the true one never gave way. | fixed | |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
-| [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | fixed | |
+| [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | **partly fixed** | |
 | [U40](U40-a-collection-that-changes-when-read.md) | A proved query changed a collection that changes when it is read. | fixed | |
 | [U122](U122-a-stored-predicate-passed-the-proof.md) | A proved query changed the state through a stored `Predicate` or `Consumer`. | fixed | |
 | [U162](U162-a-proved-query-called-an-imported-method.md) | A proved query changed the state through a static import. | fixed | |
 | [D6](D6-loading-changed-a-record.md) | A record whose constructor changed its components was changed again by every load. | fixed | |
 | [W10](W10-a-watch-shows-a-lost-value.md) | After an accepted loss, a watch went on showing the lost value. | fixed | |
-| [E14](E14-a-stop-breaks-a-class.md) | A stop in a static initializer had sound calls rejected until a restart. | fixed | |
-| [K11](K11-old-caller-erased-a-component.md) | An old caller that passed a record back erased its new component. | fixed | |
-| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes was applied again. | fixed | |
+| [E14](E14-a-stop-breaks-a-class.md) | A stop in a static initializer had sound calls rejected until a restart. | **partly fixed** | |
+| [K11](K11-old-caller-erased-a-component.md) | An old caller that passed a record back erased its new component. | **partly fixed** | |
+| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes was applied again. | **partly fixed** | |
 | [W20](W20-timely-repeat-sent-too-late.md) | A key that was repeated in time was sent too late, and applied twice. | fixed | |
 | [E31](E31-an-outage-makes-an-update-look-young.md) | After its region was long down, a task repeated an update that its receiver had forgotten. | fixed | |
 | [E30](E30-an-unheard-update-strands-its-task.md) | A task whose update may have been applied unheard could not be finished after 16 minutes. | fixed | |
 | [U70](U70-a-late-attempt-follows-a-release.md) | An attempt that came just after a task had let go of its key was applied again. | fixed | |
 | [U72](U72-a-closed-copy-took-a-tasks-update.md) | A task's update that a leaving region took in its last seconds could be applied twice. | fixed | |
-| [K10](K10-a-lost-region-goes-on-confirming.md) | A region that was declared lost, but was only cut off, went on confirming. | fixed | |
+| [K10](K10-a-lost-region-goes-on-confirming.md) | A region that was declared lost, but was only cut off, went on confirming. | **partly fixed** | |
 | [G9](G9-an-unmodifiable-map-lost-its-order.md) | An unmodifiable view of an ordered map arrived in another order. | fixed | |
-| [W9](W9-values-changed-on-the-way.md) | Some values changed between the TypeScript client and an actor. | fixed | |
+| [W9](W9-values-changed-on-the-way.md) | Some values changed between the TypeScript client and an actor. | **partly fixed** | |
 | [W4](W4-socket-ignored-min-version.md) | A WebSocket took `minVersion`, and ignored it. | fixed | |
 | [W25](W25-overlapping-repeat-refused.md) | A repeat that overlapped its first call was `Refused`, though that call was in doubt. | fixed | |
 | [W22](W22-watch-given-a-value-that-was-not-read.md) | A TypeScript watch was given `undefined` for a value that its node could not read. | fixed | |
 | [W23](W23-null-key-shown-as-a-word.md) | A null key of a map was shown as the key `"null"`. | fixed | |
-| [D7](D7-a-class-that-became-a-record-lost-a-value.md) | Turning a class into a record zeroed a field that was added to it earlier. | fixed | |
-| [D110](D110-a-record-became-a-class.md) | A build that made a record a class, or a list a deque, changed or stranded stored values. | fixed | |
+| [D7](D7-a-class-that-became-a-record-lost-a-value.md) | Turning a class into a record zeroed a field that was added to it earlier. | **partly fixed** | |
+| [D110](D110-a-record-became-a-class.md) | A build that made a record a class, or a list a deque, changed or stranded stored values. | **partly fixed** | |
 | [D111](D111-an-accessor-changed-what-was-saved.md) | A record whose accessor clamps a component was saved with another value. | fixed | |
 | [D163](D163-a-final-field-of-a-library-stopped-sorting.md) | A sorted map in a final field that was inherited, or a library's, stopped sorting. | fixed | |
 | [D112](D112-a-sorted-map-stopped-sorting.md) | A sorted map or set that was declared as a plain one stopped sorting once it was loaded. | fixed | |
-| [D113](D113-a-new-initial-value-changed-stored-actors.md) | A new initial value of an added field changed the actors that were stored without it. | fixed | |
+| [D113](D113-a-new-initial-value-changed-stored-actors.md) | A new initial value of an added field changed the actors that were stored without it. | **partly fixed** | |
 | [D162](D162-nullable-changed-an-added-component.md) | A build that only added or removed `@Nullable` changed the actors that were stored without that component. | fixed | |
 | [D120](D120-an-initial-value-hid-the-build-before-a-drop.md) | A changed initial value hid which build came before a drop, and a confirmed update was lost. | fixed | |
 | [D122](D122-a-build-that-moves-a-value-has-an-earlier-schema.md) | If the build that moves a value has an earlier schema, the wrong build outlasts the drop. | fixed | |
 | [D161](D161-old-code-was-admitted-after-an-upgrade-of-tern.md) | After an upgrade of Tern, code from before a drop was admitted again, and what it confirmed was lost. | fixed | |
-| [D160](D160-a-drop-after-going-back-spared-the-wrong-build.md) | After going back, a drop spared the wrong build, and what that confirmed was lost. | fixed | |
+| [D160](D160-a-drop-after-going-back-spared-the-wrong-build.md) | After going back, a drop spared the wrong build, and what that confirmed was lost. | **partly fixed** | |
 | [D8](D8-a-new-field-took-a-dropped-ones-value.md) | A new field whose id equalled that of a dropped field took over its value. | fixed | |
 | [D222](D222-new-tasks-were-not-recorded-after-an-upgrade.md) | After an upgrade of Tern, a new task was not recorded, so its parameter could grow. | fixed | |
-| [K221](K221-an-outvoted-clock-came-back.md) | An outvoted clock was believed once a node had been down for ten minutes. | fixed | |
+| [K221](K221-an-outvoted-clock-came-back.md) | An outvoted clock was believed once a node had been down for ten minutes. | **partly fixed** | |
 | [K222](K222-an-undated-request-outlived-a-pause.md) | A request with no date was applied after it had lain in a paused node. | fixed | |
 | [K224](K224-a-late-restore-dropped-keyed-updates.md) | A late restore dropped the keyed updates of a lost region's journal. | fixed | |
 | [U220](U220-a-restore-skipped-batches-that-found-no-room.md) | A restore skipped the batches that found no room. | fixed | |
@@ -228,7 +264,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E220](E220-a-long-cut-strands-a-task-with-no-key.md) | A cut of over 16 minutes left a task with no key half done for good. | fixed | |
 | [D430](D430-a-backups-reader-missed-a-trades-part.md) | A backup's reader missed one part of a confirmed trade. | fixed | |
 | [M400](M400-a-recovered-update-lacked-its-hold.md) | A task's update was applied twice, after a neighbour had passed it on without its hold. | fixed | |
-| [D640](D640-a-restore-tore-trades.md) | The restore of one region left its trades with others half applied. | fixed | `RestoredTradesTest` |
+| [D640](D640-a-restore-tore-trades.md) | The restore of one region left its trades with others half applied. | **partly fixed** | `RestoredTradesTest` |
 | [K560](K560-a-numbered-key-changes-its-place.md) | A numbered key that was lost and repeated was applied after later updates. | fixed | |
 | [M540](M540-verdicts-pass-each-other.md) | A client heard later verdicts before earlier ones. | fixed | |
 | [U690](U690-a-rejection-reordered-an-adapted-cache.md) | A rejected update reordered a cache that an adapter stores. | fixed | |
@@ -247,39 +283,39 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S163](S163-a-failed-scan-wedged-a-host.md) | With PostgreSQL, one failed scan as a shard opened stopped its host for good. | fixed | |
 | [E170](E170-a-huge-result-of-blocking-work.md) | A huge result of blocking work crashed its shard at every retry, and its task stayed half done. | fixed | |
 | [K41](K41-a-player-searches-for-good-draws.md) | A player could search for call ids that made `Context.random()` draw well. | fixed | |
-| [X9](X9-null-passed-the-interceptor.md) | A null name passed the sample's interceptor, and spoiled a guild. | fixed | |
+| [X9](X9-null-passed-the-interceptor.md) | A null name passed the sample's interceptor, and spoiled a guild. | **partly fixed** | |
 | [X2](X2-a-made-up-field-held-up-a-region.md) | One argument with a made-up field held up a region's updates of an actor for ten minutes. | fixed | |
 | [X11](X11-receipt-blocks-a-leave.md) | One made-up receipt kept a region from finishing its leave. | fixed | |
-| [X4](X4-large-updates-end-nodes.md) | Large updates stalled a region and ended its nodes. | fixed | |
+| [X4](X4-large-updates-end-nodes.md) | Large updates stalled a region and ended its nodes. | **partly fixed** | |
 | [L41](L41-default-loops-do-not-fit-the-heap.md) | A node refused the number of loops that Tern had chosen for it. | fixed | |
 | [K70](K70-a-new-node-opens-its-replicas-off-its-loop.md) | A new node opened its replicas off its loop, and never became ready. | fixed | |
 | [X6](X6-large-watches-fill-the-heap.md) | A burst of watches with large results ended a node. | fixed | |
 | [L30](L30-large-watched-values-keep-small-ones-out.md) | One client's large watched values ended everybody else's watches. | fixed | |
-| [M5](M5-players-use-up-accounts.md) | Two players could lock every new Java client out of a shared actor. | fixed | |
+| [M5](M5-players-use-up-accounts.md) | Two players could lock every new Java client out of a shared actor. | **partly fixed** | |
 | [X14](X14-tracks-save-whole-headers.md) | Each Track saved a copy's whole header at once. | fixed | |
-| [G6](G6-unraised-floor.md) | A client that never raised its floor grew its actor's header without end. | fixed | |
+| [G6](G6-unraised-floor.md) | A client that never raised its floor grew its actor's header without end. | **partly fixed** | |
 | [L31](L31-a-tentative-update-stops-its-clients-tasks.md) | In a partition, a tentative update stopped its client's tasks. | fixed | |
 | [X22](X22-tasks-carry-an-unraised-floor.md) | A player could still grow a header, through the tasks of a shared actor. | fixed | |
 | [E70](E70-a-query-has-postmarks-kept.md) | A query could have records kept. | fixed | |
 | [X21](X21-the-sweep-wakes-dormant-copies.md) | The sweep of archives woke dormant copies, whatever memory they needed. | fixed | |
 | [E3](E3-slow-calls-stall-the-region.md) | One client stalled a region with calls that keep the run limit. | fixed | |
 | [L10](L10-slow-updates-are-never-shed.md) | Updates of 250 ms were never shed, and nobody was served. | fixed | |
-| [E12](E12-a-ban-throws-away-accepted-work.md) | A ban threw away work that was already accepted. | fixed | |
-| [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md) | A ban for filling the heap set its player's sound letters aside. | fixed | |
+| [E12](E12-a-ban-throws-away-accepted-work.md) | A ban threw away work that was already accepted. | **partly fixed** | |
+| [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md) | A ban for filling the heap set its player's sound letters aside. | **partly fixed** | |
 | [E36](E36-a-banned-player-keeps-causing-stops.md) | A banned player could go on causing stops through new letters. He still can from a cut-off region. | **partly fixed** | `AftermathTest` |
-| [E35](E35-many-poisoned-backlogs-fill-a-loop.md) | The poisoned backlogs of many actors filled their sequencers' loop. | fixed | |
+| [E35](E35-many-poisoned-backlogs-fill-a-loop.md) | The poisoned backlogs of many actors filled their sequencers' loop. | **partly fixed** | |
 | [E34](E34-a-leak-costs-a-second-node.md) | One player's leaking reminders cost two nodes. | fixed | |
 | [E90](E90-a-burst-of-leaking-letters-ends-every-node.md) | One player's burst of leaking letters ended every node, and more after their restart. | **partly fixed** | What is left is [E91](E91-leaks-on-several-nodes-at-once.md). |
 | [E91](E91-leaks-on-several-nodes-at-once.md) | Leaking letters that run on several nodes at once end more than one. | **open, tried** | `BannedLettersTest` |
 | [E37](E37-a-stop-strands-a-task.md) | One stop left a task part done for good. | fixed | |
 | [E11](E11-a-cut-limit-bans-honest-players.md) | Two calls of one player got a method banned for all. A service's slow call can still be rejected in a burst of stops. | **partly fixed** | `QuarantineTest` |
-| [E13](E13-one-player-bans-a-method-for-all.md) | One player had a method banned for good through others' calls. | fixed | |
+| [E13](E13-one-player-bans-a-method-for-all.md) | One player had a method banned for good through others' calls. | **partly fixed** | |
 | [E18](E18-dead-letters-close-a-hub.md) | Letters to nowhere closed a hub to everybody. | fixed | |
-| [E22](E22-stops-that-earn-no-ban.md) | Stops in watches and interceptors earned no ban. | fixed | |
+| [E22](E22-stops-that-earn-no-ban.md) | Stops in watches and interceptors earned no ban. | **partly fixed** | |
 | [E5](E5-blocking-work-that-spins.md) | Blocking work that spun stopped all other blocking work on its node, and every busy sequencer. Five runs for each core that spin inside the JDK still hold it up. | **partly fixed** | `BlockingRunTest` |
-| [E92](E92-force-breaks-a-shared-list.md) | Blocking work that was stopped left what it shared half changed. | fixed | |
+| [E92](E92-force-breaks-a-shared-list.md) | Blocking work that was stopped left what it shared half changed. | **partly fixed** | |
 | [E52](E52-work-that-gives-way-starves-new-work.md) | On busy cores, blocking work that gave way still starved new work. | fixed | |
-| [E10](E10-a-logged-memory-error-ends-nodes.md) | An `OutOfMemoryError` that the game logged ended node after node. | fixed | |
+| [E10](E10-a-logged-memory-error-ends-nodes.md) | An `OutOfMemoryError` that the game logged ended node after node. | **partly fixed** | |
 | [T1](T1-a-blocked-letter-ends-every-node.md) | One letter that waited for a monitor ended every node, and again after a restart. On a machine that stalls it may still reach a second. | **partly fixed** | `StuckLetterTest` |
 | [E53](E53-pardons-and-bans-cross.md) | A paused host made a pardoned ban last for ever. | fixed | |
 | [E54](E54-a-lost-pardon-leaves-a-ban.md) | A pardon that was lost left sound code banned. | fixed | |
@@ -287,17 +323,17 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [E50](E50-a-check-in-a-handler-overflows-for-ever.md) | Endless recursion in a synchronized method never ended. | fixed | |
 | [E17](E17-a-slow-load-stalls-a-region.md) | A slow load held a loop until it lost its shards. A large state that is slow to read still can. | **partly fixed** | `GuardedTypeTest` |
 | [E16](E16-a-task-on-another-thread.md) | A task that went on from another thread crashed shards. | fixed | |
-| [E15](E15-a-stop-skips-finally.md) | A stop skipped a `finally` block that calls the game's own code. | fixed | |
+| [E15](E15-a-stop-skips-finally.md) | A stop skipped a `finally` block that calls the game's own code. | **partly fixed** | |
 | [E21](E21-runs-that-the-watchdog-misses.md) | The watchdog did not see two kinds of run. | fixed | |
-| [E51](E51-a-wait-for-an-initializer-was-stopped.md) | A sound run was stopped while another thread initialized a class. | fixed | |
+| [E51](E51-a-wait-for-an-initializer-was-stopped.md) | A sound run was stopped while another thread initialized a class. | **partly fixed** | |
 | [L6](L6-a-stopped-store-fills-the-heaps.md) | A stopped store filled the heaps of every region. | fixed | |
 | [L40](L40-waiting-queues-stop-all-shared-actors.md) | Queues that waited for an upgrade stopped every shared actor of their host. They can still hold up large updates. | **partly fixed** | `HostMemoryTest` |
 | [L7](L7-idle-large-actors-fill-the-heap.md) | Idle actors of just over 4 MiB took twice the memory that was counted. | fixed | |
 | [L8](L8-waking-large-actors-fills-the-heap.md) | Waking many large actors at once ended a node. | fixed | |
 | [G7](G7-timed-out-calls-stay-in-memory.md) | Forwarded calls that had timed out stayed in memory while the store was away. | fixed | |
 | [L23](L23-keys-pile-up-while-a-region-is-away.md) | Sequencers' keys pile up without bound while a region is away. They also did while one kept restarting. | **partly fixed** | `KeyHorizonTest` |
-| [G40](G40-an-awaited-outcome-stays-for-good.md) | An outcome that its task never releases stayed for good. One of a task that began under disk format 4 still does. | **partly fixed** | `ForgottenDaysTest` |
-| [L24](L24-an-update-of-seconds-is-never-decided.md) | An update that took seconds was never decided. | fixed | |
+| [G40](G40-an-awaited-outcome-stays-for-good.md) | An outcome that its task never releases stayed for good. One of a task that began under disk format 4 still does. | **partly fixed** | |
+| [L24](L24-an-update-of-seconds-is-never-decided.md) | An update that took seconds was never decided. | **partly fixed** | |
 | [G4](G4-a-node-without-its-store-keeps-shards.md) | A node that started without its store kept its shards. | fixed | |
 | [L42](L42-a-node-without-its-store-is-given-shards-again.md) | A node that had started without its store was given shards again and again. | fixed | |
 | [S11](S11-reads-of-a-hung-replica.md) | Reads kept going to a replica whose disk hung, while two sound ones were idle. | fixed | |
@@ -309,17 +345,17 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S70](S70-a-client-outlives-an-old-store.md) | A Java client never found some shards again after its region's store had been put back. | fixed | |
 | [S66](S66-one-loss-was-counted-twice.md) | One accepted loss was counted twice. | fixed | |
 | [S85](S85-a-node-that-rejoined-was-taken-for-an-old-disk.md) | A node that had rejoined a group was taken for an old disk, and the group waited. | fixed | |
-| [S65](S65-an-unlisted-node-held-up-a-repair.md) | A node that nobody listed kept a dead member from being replaced. | fixed | |
+| [S65](S65-an-unlisted-node-held-up-a-repair.md) | A node that nobody listed kept a dead member from being replaced. | **partly fixed** | |
 | [S80](S80-a-directory-that-came-home-was-never-trusted.md) | A region whose replica of the directory had moved away was refused new plain names for good. | fixed | |
 | [O20](O20-a-slow-backup-never-ended.md) | A backup to a slow disk never ended. | fixed | |
 | [U11](U11-java-client-never-answered.md) | The Java client never answered after a null key, or an observer that threw. | fixed | |
 | [W12](W12-large-value-kept-client-offline.md) | One large watched value kept the TypeScript client offline for good. | fixed | |
 | [W13](W13-one-listeners-error.md) | A Java listener that threw an `Error` silenced the client's other watches. | fixed | |
 | [W24](W24-many-escapes-overflowed-the-stack.md) | A result with millions of escapes overflowed the TypeScript client's stack. | fixed | |
-| [O8](O8-unsaved-verdicts-crashed-a-shard.md) | A restore left a sequencer's unsaved verdicts in the outbox, and a later leave crashed the shard for ever. | fixed | |
+| [O8](O8-unsaved-verdicts-crashed-a-shard.md) | A restore left a sequencer's unsaved verdicts in the outbox, and a later leave crashed the shard for ever. | **partly fixed** | |
 | [D9](D9-large-loads-stop-postgres-reads.md) | On PostgreSQL, a burst of large loads stopped a loop's loads for minutes. | fixed | |
 | [U15](U15-region-founded-again-on-its-old-schema.md) | A region that joined again took over its old PostgreSQL schema. | fixed | |
-| [X15](X15-connections-fail-replicas.md) | With few file descriptors, a stranger's connections made replicas fail. | fixed | |
+| [X15](X15-connections-fail-replicas.md) | With few file descriptors, a stranger's connections made replicas fail. | **partly fixed** | |
 | [X12](X12-observer-reads-an-admins-path.md) | An observer could list the senders of dead letters. | fixed | |
 | [X61](X61-a-retired-key-stayed-trusted.md) | A retired token key stayed trusted, if the new file could not be read at first. | fixed | |
 | [X62](X62-replacing-the-authority-cut-nodes-off.md) | Replacing the authority as the documents say cut off clients, commands and nodes. | fixed | |
@@ -327,14 +363,14 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [G62](G62-a-lost-topology-stops-all-deployments.md) | After an accepted loss that took a topology, no new build could ever start. | fixed | |
 | [W61](W61-a-secured-gateway-sent-tasks-abroad.md) | In a secured cluster, a shared actor's task with no key ran in its sequencer's region. | fixed | |
 | [E24](E24-a-static-leak-names-nobody.md) | A leak into a static field ended a node, and no log named it. The log now does, and the node still ends. | **partly fixed** | `FullHeapTest` |
-| [K47](K47-an-unknown-type-blocks-a-leave.md) | A region could not finish leaving while it stored a type that a build lacked. | fixed | |
+| [K47](K47-an-unknown-type-blocks-a-leave.md) | A region could not finish leaving while it stored a type that a build lacked. | **partly fixed** | |
 | [O41](O41-a-dead-letter-of-an-unknown-type.md) | A dead letter of a type that the build lacked crashed its shard. | fixed | |
-| [X200](X200-a-login-key-made-operators.md) | A login service's key could make an operator. | fixed | |
+| [X200](X200-a-login-key-made-operators.md) | A login service's key could make an operator. | **partly fixed** | |
 | [X222](X222-the-example-fence-looked-once.md) | The example fence could exit with 0 while a node ran. | fixed | |
-| [X223](X223-a-rotation-listed-a-login-key.md) | A rotation could list a login service's key as an operator's. | fixed | |
+| [X223](X223-a-rotation-listed-a-login-key.md) | A rotation could list a login service's key as an operator's. | **partly fixed** | |
 | [E222](E222-unfinished-tasks-had-no-bound.md) | A host's unfinished tasks had no bound. | fixed | |
 | [E221](E221-a-tasks-work-ended-node-after-node.md) | One task's blocking work ended one node after another. | **partly fixed** | |
-| [E300](E300-spinning-work-stalled-its-own-watch.md) | Blocking work that spun could stall the thread that makes it give way. | fixed | |
+| [E300](E300-spinning-work-stalled-its-own-watch.md) | Blocking work that spun could stall the thread that makes it give way. | **partly fixed** | |
 | [S660](S660-a-relay-request-hung-a-starting-node.md) | A node that was asked to relay while it started never finished starting. | fixed | `OpeningPortsTest` |
 | [S692](S692-an-erasure-stalled-after-an-election.md) | An erasure stalled if a new leader cut a replica's log back. | fixed | |
 | [S701](S701-a-power-cut-brought-an-erased-log-back.md) | A power cut could bring an erased log file back. | fixed | |
@@ -346,7 +382,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | --- | --- | --- | --- |
 | [M11](M11-no-store-no-cold-copies.md) | A region whose own store was away refused every copy that was not in memory. It still refuses new actors if it cannot tell that they are new. | **partly fixed** | `StandInTest` |
 | [M120](M120-large-repeats-got-no-verdict.md) | Repeats of keys with large results got no verdict in another region. | fixed | |
-| [M121](M121-a-receipt-after-two-leaves.md) | A receipt was invalid once its region had left and joined twice. | fixed | |
+| [M121](M121-a-receipt-after-two-leaves.md) | A receipt was invalid once its region had left and joined twice. | **partly fixed** | |
 | [M170](M170-a-receipt-at-the-heirs-namesake.md) | A receipt was invalid at its heir, once that had left and joined again. | fixed | |
 | [S180](S180-a-gone-member-counts-as-a-loss.md) | A member that was declared gone tied new names to one region, and left tasks in doubt. | fixed | |
 | [M73](M73-a-copy-falls-dormant-without-its-store.md) | A copy fell dormant while its store was known to be away, and was then refused. | fixed | |
@@ -357,7 +393,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [S190](S190-two-nodes-restart-in-turn.md) | While another region was out of reach, a region of two nodes confirmed nothing once they had restarted in turn. | fixed | |
 | [S73](S73-a-short-outage-counted-as-a-restart.md) | Two seconds without its own network stopped a region for as long as another was down. | fixed | |
 | [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refused every multi-instance update. In its last seconds they now wait for their verdicts, and a few are refused. | **partly fixed** | `ExceptionsAtCopiesTest` |
-| [M13](M13-a-rejoined-region-refuses-updates.md) | A region that had joined again refused updates while its heir was out of reach. | fixed | |
+| [M13](M13-a-rejoined-region-refuses-updates.md) | A region that had joined again refused updates while its heir was out of reach. | **partly fixed** | |
 | [M34](M34-unsavable-update-keeps-others-out.md) | In a cut-off region, one update that cannot be saved comes to keep all others out. Half an emoji no longer does. | **partly fixed** | `UnfitViewTest` |
 | [P-12](P-12-large-copies-keep-a-small-one-out.md) | In a cut-off region, a few large copies had a small one's updates refused. | fixed | |
 | [P-14](P-14-a-read-is-refused-as-a-store-stalls.md) | As a region's store stalled, a tentative read of a seldom used actor was refused. | fixed | |
@@ -375,16 +411,16 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [U43](U43-a-newer-caller-was-taken-for-an-older.md) | A caller that had dropped a component was rejected as too old. | fixed | |
 | [P-11](P-11-a-move-runs-out-of-time-behind-tasks.md) | A task that asked for a move ran out of time if its actor was running other tasks. Another region's move can still cut it short. | **partly fixed** | `ContestedMoveTest` |
 | [P-13](P-13-a-task-is-in-doubt-as-a-node-stops.md) | In a rolling upgrade, a task that asked for no move was in doubt as a node stopped. One that needs most of its time still can be. | **partly fixed** | `StoppingHostTest` |
-| [L5](L5-a-backlog-filled-the-commit-queue.md) | A draining backlog filled its loop's commit queue, so the home region's other actors failed. | fixed | |
+| [L5](L5-a-backlog-filled-the-commit-queue.md) | A draining backlog filled its loop's commit queue, so the home region's other actors failed. | **partly fixed** | |
 | [L22](L22-a-slow-stint-starved-the-others.md) | One slow actor starved the other stints of its loop. | fixed | |
-| [D20](D20-one-string-slowed-a-whole-view.md) | One unsavable update made each later rejection at a copy repeat all before it. | fixed | |
+| [D20](D20-one-string-slowed-a-whole-view.md) | One unsavable update made each later rejection at a copy repeat all before it. | **partly fixed** | |
 | [M15](M15-a-dead-host-loses-answered-updates.md) | A host's death lost answered updates, though its store was well. | fixed | |
 | [L60](L60-a-slow-store-was-taken-for-overload.md) | A sequencer's slow store was taken for overload, and updates were refused. | fixed | |
 | [L61](L61-a-tentative-answer-waits-for-a-slow-disk.md) | A tentative answer waited up to a second for a slow disk. It still does where no neighbour can hold it. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [L62](L62-each-copy-waits-after-a-move.md) | After a shard had moved, the first call to each copy waited for another region. At some copies it still does. | **partly fixed** | `StoreAwayTest` |
-| [L63](L63-the-hot-lobby-refuses-millions.md) | The hot lobby refused millions of updates that it used to take. | fixed | |
+| [L63](L63-the-hot-lobby-refuses-millions.md) | The hot lobby refused millions of updates that it used to take. | **partly fixed** | |
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view showed an update as tentative whose caller had been told its verdict. | fixed | |
-| [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | fixed | |
+| [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | **partly fixed** | |
 | [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. That is still so if no other host remembers it. | **partly fixed** | `UnjournaledKeyTest` |
 | [M18](M18-backlog-of-letters-was-rejected.md) | Sound updates were rejected because their letters had to wait. | fixed | |
 | [M36](M36-one-failing-letter-had-a-backlog-rejected.md) | One failing letter had a partition's backlog rejected. | fixed | |
@@ -395,35 +431,35 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [M71](M71-a-stopped-decoding-bans-a-query.md) | A stopped decoding was held against a query, and its ban ended a watch. | fixed | |
 | [M7](M7-a-watch-falls-silent-after-a-leave.md) | A watch in a region that had left fell silent. | fixed | |
 | [E131](E131-a-slow-task-cut-off-its-caller.md) | A task with no key stopped half-way if a task that it called took over 1.5 s. | fixed | |
-| [E151](E151-a-failed-http-call-stranded-its-task.md) | A task that caught a failure of an asynchronous client stayed half done. | fixed | |
+| [E151](E151-a-failed-http-call-stranded-its-task.md) | A task that caught a failure of an asynchronous client stayed half done. | **partly fixed** | |
 | [E152](E152-two-caught-failures-stop-a-task.md) | A task that caught two failures side by side stayed in doubt. | fixed | |
-| [E153](E153-a-made-up-key-stops-a-task.md) | A task that updated a key of a region which never joined stayed in doubt. | fixed | |
+| [E153](E153-a-made-up-key-stops-a-task.md) | A task that updated a key of a region which never joined stayed in doubt. | **partly fixed** | |
 | [E154](E154-a-deleted-actors-task-runs.md) | A task of a deleted actor still ran. | fixed | |
 | [E19](E19-waiting-letters-close-their-sender.md) | Letters that must wait close their sender to all other receivers. They still do if they are for many receivers, or multiply. | **partly fixed** | `CloggedSenderTest` |
 | [E20](E20-letters-starve-behind-a-cut.md) | A letter to a neighbour did not leave while thousands waited for a cut-off region. | fixed | |
 | [E25](E25-a-fast-clock-fires-reminders.md) | A clock that was ahead for a minute fired reminders days early, and those set meanwhile late. | fixed | |
-| [E60](E60-a-clock-that-stays-wrong.md) | A clock that stayed wrong moved reminders. | fixed | |
+| [E60](E60-a-clock-that-stays-wrong.md) | A clock that stayed wrong moved reminders. | **partly fixed** | |
 | [K170](K170-a-clock-that-keeps-leaping-stops-tentative-updates.md) | A wall clock that leapt ahead several times within two seconds had tentative updates refused. | fixed | |
-| [K49](K49-ready-with-hung-disks.md) | `/readyz` passed a node whose store's disks all hung. | fixed | |
+| [K49](K49-ready-with-hung-disks.md) | `/readyz` passed a node whose store's disks all hung. | **partly fixed** | |
 | [M21](M21-staged-pieces-stay-on-disk.md) | The pieces of a staged state stayed on disk after a crash. | fixed | |
 | [U16](U16-the-test-kit-misses-randomness.md) | The test kit missed randomness in hooks and letters. | fixed | |
-| [U17](U17-libraries-load-differently.md) | Libraries loaded in one way locally, and in another in production. | fixed | |
+| [U17](U17-libraries-load-differently.md) | Libraries loaded in one way locally, and in another in production. | **partly fixed** | |
 | [U123](U123-the-check-missed-a-caught-class.md) | `tern check` missed a missing class that only a `catch`, an `instanceof` or a class literal names. | fixed | |
 | [U124](U124-a-stopped-backup-raised-the-format.md) | `tern backup --stopped` marked an older release's folder with the new format, so that release no longer started. | fixed | |
 | [U71](U71-a-library-got-the-nodes-resources.md) | An application's own library was given the node's resources. | fixed | |
 | [S15](S15-marks-and-a-signal.md) | A failed write of the sync mark went unreported, and a flight recording flooded the log. | fixed | |
 | [U18](U18-untrue-statements.md) | Statements in the documents were not true. | fixed | |
-| [D121](D121-records-that-loading-makes-again-were-rejected.md) | Actors that hold a record which loading makes again took no more updates. | fixed | |
-| [D204](D204-check-said-that-a-drop-keeps-all.md) | `tern check` said that a build which drops a field keeps all that is stored. | fixed | |
+| [D121](D121-records-that-loading-makes-again-were-rejected.md) | Actors that hold a record which loading makes again took no more updates. | **partly fixed** | |
+| [D204](D204-check-said-that-a-drop-keeps-all.md) | `tern check` said that a build which drops a field keeps all that is stored. | **partly fixed** | |
 | [X201](X201-all-was-well-without-a-replica.md) | "All is well" was said of a group that lacked a replica. | fixed | |
 | [X202](X202-a-projects-libraries-were-left-out.md) | `tern up --app PROJECT` left out the project's libraries. | fixed | |
 | [X203](X203-a-counted-catch-got-away.md) | The sample game said that a catch got away, and then counted it. | fixed | |
 | [D203](D203-a-later-update-hides-what-cannot-be-saved.md) | An update that leaves what cannot be saved is confirmed if a later one of its batch removes that. | **open, not tried** | `BatchingPropertyTest` |
-| [D220](D220-a-library-record-cost-a-load-for-each-update.md) | A record that copies its list cost its actor a save and a load for every update. | fixed | |
+| [D220](D220-a-library-record-cost-a-load-for-each-update.md) | A record that copies its list cost its actor a save and a load for every update. | **partly fixed** | |
 | [D221](D221-a-class-as-key-cost-a-load-for-each-update.md) | A map whose keys are of a class cost its actor a save and a load for every update. | fixed | |
 | [K220](K220-slow-links-set-the-clock-back.md) | Slow links set a region's clock back. | fixed | |
 | [K223](K223-a-refused-date-lost-its-place.md) | An update that was refused for its date was applied after a later one. | fixed | |
-| [X220](X220-an-overtaken-lose-powered-off-the-namesake.md) | A `tern lose` that another had overtaken powered off the region's namesake. | fixed | |
+| [X220](X220-an-overtaken-lose-powered-off-the-namesake.md) | A `tern lose` that another had overtaken powered off the region's namesake. | **partly fixed** | |
 | [X221](X221-a-local-cluster-mistook-what-was-lost.md) | A local cluster took a namesake for the lost region, and upgraded the lost one. | fixed | |
 | [X224](X224-lose-did-not-wait-for-a-survivor.md) | `tern lose` did not wait for a survivor that was restarting. | fixed | |
 | [U225](U225-a-new-clusters-own-disks-were-refused.md) | A new cluster's own disks were refused. | fixed | |
@@ -456,7 +492,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [T7](T7-a-full-disk-was-only-slow-at-first.md) | The test of full disks sometimes gave them slow ones first. | fixed | |
 | [T11](T11-a-test-damaged-a-snapshot-that-was-being-written.md) | `DiskFaultsIT` looked for a file to damage while a snapshot was still being written. | fixed | |
 | [E26](E26-the-audits-bad-code-miscounts.md) | The audit's `bad-code` miscounted, and never ran half of its poisons. The scenario then showed [E34](E34-a-leak-costs-a-second-node.md). It has since passed once. | fixed | |
-| [T5](T5-the-audit-passes-broken-promises.md) | The audit passed runs that break promises 2 and 3, and forgot crashes at a restart. | fixed | |
+| [T5](T5-the-audit-passes-broken-promises.md) | The audit passed runs that break promises 2 and 3, and forgot crashes at a restart. | **partly fixed** | |
 | [T6](T6-the-seeds-skip-promise-5.md) | The seeds never judged promise 5 while a region's own store was away. | fixed | |
 | [T4](T4-planted-bugs-that-nothing-catches.md) | Planted bugs were caught by nothing. Those have tests now, but `./tern mutate` has not been seen to pass. | **partly fixed** | `./tern mutate` |
 | [M72](M72-the-seeds-took-a-dormant-copy-for-one-in-memory.md) | The seeds took a dormant copy for one that is surely in memory. | fixed | |
@@ -465,6 +501,183 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 | [T200](T200-a-stalled-link-was-judged-healthy.md) | The seeds judged a link healthy that was ten seconds late. | fixed | |
 | [T300](T300-two-seeds-asked-too-much.md) | Two seeds failed for what their own scripts had done. | fixed | |
 | [T702](T702-two-feeds-end-at-different-versions.md) | In some standby seeds, two change feeds end at different versions. | **open** | |
+
+## 7. Found in `77c1a9ed`, or since
+
+| id | what happens | state |
+| --- | --- | --- |
+| [A902](A902-an-unknown-zone-stops-a-shards-reminders.md) | One reminder in a zone that the JVM lacks stopped the reminders of its whole shard. | fixed |
+| [A904](A904-one-emoji-stops-the-warehouse-for-good.md) | Half of an emoji stopped the documented warehouse for good. | fixed |
+| [A905](A905-the-warehouse-merges-two-keys.md) | The documented warehouse gave two actors one row. | fixed |
+| [A906](A906-restore-actor-showed-no-difference.md) | `restore-actor` showed no difference for a state with a long key. | fixed |
+| [C901](C901-two-types-of-one-name-were-merged.md) | `tern types` merged two types of one name. | fixed |
+| [C906](C906-a-shipped-game-read-zero-for-a-renamed-field.md) | A shipped C# game read 0 for a renamed field. | fixed |
+| [C1001](C1001-the-feed-dropped-a-new-field-for-good.md) | The feed dropped a new field for good. | fixed |
+| [C1002](C1002-the-warehouse-keeps-actors-that-are-gone.md) | The documented warehouse, begun anew, kept actors that were gone. | fixed |
+| [C1003](C1003-a-follower-skipped-events-after-a-promotion.md) | A follower skipped events after a promotion. | fixed |
+| [C1005](C1005-a-confirmed-receipt-is-invalid.md) | The verdict of a confirmed update was "invalid" when the token could not be had. | fixed |
+| [C1050](C1050-two-spellings-of-a-key-were-merged.md) | Two spellings of a map's key were merged. | fixed |
+| [D906](D906-a-retry-threw-away-a-trades-part.md) | A retry threw away a trade's missing part. | fixed |
+| [D907](D907-states-were-shown-before-they-would-survive.md) | `tern get` and the feed showed a marked update that a promotion then lost. | fixed |
+| [D908](D908-an-export-went-on-across-a-restore.md) | An export went on across a restore. | fixed |
+| [D909](D909-a-leave-dropped-records-of-trades.md) | A leave dropped the records of trades that had come ahead of an actor. | fixed |
+| [D911](D911-a-voter-dropped-its-part-after-a-restore.md) | After a restore, a surviving voter dropped its part of a confirmed trade. | fixed |
+| [E904](E904-a-task-that-caught-a-failure-never-ended.md) | A task that caught a failure and threw `Rejected` never ended. | fixed |
+| [E907](E907-added-fields-that-shared-an-object-got-two.md) | Added fields that shared an object got two. | fixed |
+| [E910](E910-a-lost-trade-was-told-as-declined.md) | The caller of a task that only trades was never told `Lost`. | fixed |
+| [E911](E911-a-wider-argument-was-invalid.md) | While a widening was rolled out, tasks ended half done and letters died. | fixed |
+| [E1101](E1101-a-jar-of-the-last-release-loaded-no-actor.md) | A jar of the last release was admitted, and loaded no actor. | fixed |
+| [E1105](E1105-a-migration-into-a-final-enummap-was-refused.md) | A migration into a final `EnumMap` was refused. | fixed |
+| [E1106](E1106-an-adapter-still-merged-keys.md) | An adapter still merged keys, if its class was no set or map. | fixed |
+| [E1108](E1108-a-backup-was-not-exported-after-going-back.md) | After going back a build, a backup was not exported with the running jar. | fixed |
+| [K901](K901-a-sleeping-game-pays-twice.md) | A game that slept in mid-call, and repeated the call as the manual says, paid twice. | fixed |
+| [K904](K904-a-confirmed-update-is-later-called-lost.md) | The receipt of a confirmed update later said that it was lost. | fixed |
+| [K906](K906-two-issuers-share-a-subject.md) | Users of two login services with one `sub` were one player. | fixed |
+| [KN36](KN36-a-test-damaged-a-file-that-was-not-there.md) | `DamagedDiskTest` now and then damaged a file that was not there. | fixed |
+| [M902](M902-a-run-of-updates-crashes-its-shard.md) | A run of sound updates crashed its shard. | fixed |
+| [O901](O901-a-restore-preferred-what-a-promotion-gave-up.md) | A restore preferred the history that a promotion gave up. | fixed |
+| [O902](O902-backups-after-an-erasure-kept-the-actor.md) | Incremental backups from after an erasure kept the actor. | fixed |
+| [O903](O903-two-whole-backups-gave-a-letter-two-turns.md) | A restore from two whole backups gave letters a second turn. | fixed |
+| [O904](O904-a-numbered-repeat-was-confirmed-after-a-restore.md) | The repeat of a numbered key was confirmed after a restore had undone it. | fixed |
+| [O905](O905-the-last-region-could-not-be-backed-up.md) | With standbys on, the last region standing could not be backed up. | fixed |
+| [O906](O906-a-restored-marked-actor-did-not-wait.md) | `restore-actor` of a marked class was confirmed before it would survive. | fixed |
+| [O907](O907-an-erasure-kept-short-results.md) | An erasure kept results of up to 8 bytes. | fixed |
+| [O908](O908-a-migration-parted-an-object-that-was-held-twice.md) | A migration parted an object that was held twice. | fixed |
+| [O909](O909-a-follower-missed-events-after-restore-actor.md) | After `restore-actor`, a follower missed new events in silence. | fixed |
+| [O911](O911-an-export-of-a-backup-left-out-a-migrated-value.md) | An export of a backup left out a migrated value. | fixed |
+| [O912](O912-a-restore-on-a-migrating-build-stopped-the-next.md) | A restore on a migrating build stopped the next build. | fixed |
+| [O913](O913-a-wrong-clock-had-newer-backups-deleted.md) | Once a clock had been ahead, `--keep` deleted newer backups and kept older ones. | fixed |
+| [O914](O914-a-migration-skipped-a-field-with-no-recorded-value.md) | A migration skipped a field with no recorded value. | fixed |
+| [O1001](O1001-an-erasure-missed-a-promoted-region-that-left.md) | An erasure passed over the store of a promoted region that had left. | fixed |
+| [O1002](O1002-a-standby-that-went-back-stayed-ready.md) | A standby that returned on an old disk stayed ready, and never caught up. | fixed |
+| [O1004](O1004-an-expiry-paid-twice-after-a-restore.md) | After a restore, an overdue deletion sent its last letters a second time. | fixed |
+| [O1006](O1006-a-backup-vouched-for-an-old-disk.md) | A backup vouched for an old disk. | fixed |
+| [R901](R901-lose-left-a-promoted-region-running.md) | `tern lose` of a promoted region powered off its old machines. | fixed |
+| [R902](R902-a-leave-destroyed-the-only-standby.md) | A leave gave up the disks that held the only copy of a destroyed region. | fixed |
+| [R903](R903-a-promotion-with-one-holder-node-down.md) | With one of the holder's three nodes down, a promotion served nothing. | fixed |
+| [R904](R904-lose-powered-off-a-region-that-answered.md) | `tern lose` powered off a healthy region that every region still reached. | fixed |
+| [R906](R906-a-marked-task-at-a-copy-did-not-wait.md) | A task of a marked multi-instance class was confirmed before it would survive. | fixed |
+| [R908](R908-a-promotion-powered-off-a-namesake.md) | Promoting a guest powered off the new region that bore its lost holder's name. | fixed |
+| [R909](R909-repeating-a-lease-took-it-away.md) | Repeating `tern standby lease` took the lease of a region that was away. | fixed |
+| [R910](R910-a-promotion-onto-store-only-nodes.md) | A promotion onto store-only nodes gave up the old site, and then could not start. | fixed |
+| [R911](R911-a-lost-guest-forked-its-actors.md) | A promoted region that was lost and restored forked its actors. | fixed |
+| [R1101](R1101-a-leave-freed-the-last-standby-of-a-lost-region.md) | A leave gave up the last standby of a region that was lost while its next was filled. | fixed |
+| [R1102](R1102-a-leaver-gave-up-its-vote-too-soon.md) | While one of three regions left, another could be neither promoted nor lost. | fixed |
+| [R1104](R1104-an-erasure-missed-a-leaver-that-held-a-guest.md) | An erasure passed over a region that had left, and whose machines ran on. | fixed |
+| [R1105](R1105-a-move-made-the-older-backup-the-later.md) | A move made the older of two backups rank as the later. | fixed |
+| [U901](U901-adapted-keys-were-merged.md) | Adapted keys were merged. | fixed |
+| [U902](U902-a-resting-copy-missed-a-drop.md) | A resting copy missed a drop, and showed a state that never was. | fixed |
+| [U905](U905-two-migrations-of-one-field-shared-its-value.md) | Two migrations of one field shared its value. | fixed |
+| [U906](U906-a-migrations-result-was-changed-as-it-was-stored.md) | A migration's result was changed as it was stored. | fixed |
+| [U907](U907-a-collection-that-was-held-twice-came-back-as-two.md) | A collection that was held twice came back as two. | fixed |
+| [U910](U910-a-widening-ended-watches.md) | A widening's rollout ended the watches of the TypeScript and C# clients. | fixed |
+| [V1001](V1001-a-lost-update-ended-its-task.md) | An update that was lost ended its task half done. | fixed |
+| [V1002](V1002-a-mark-on-a-base-class-marked-nothing.md) | `@Survives` on a base class marked nothing. | fixed |
+| [X901](X901-short-numbers-fill-the-heap.md) | One request of any player ended a node. | fixed |
+| [X903](X903-an-expired-token-stays-present.md) | A player stayed present after his token had expired. | fixed |
+| [X906](X906-numeric-subjects-are-merged.md) | Tokens whose `sub` were different large numbers were one player. | fixed |
+| [A901](A901-a-daily-reminder-fires-twice.md) | A shared actor's daily reminder fired twice for one day. | **partly fixed** |
+| [A903](A903-a-line-of-the-jvm-stops-a-node-and-spoils-an-export.md) | A line that the JVM prints stops `tern node`, and spoils `export`, `get` and `follow`. | **open** |
+| [C902](C902-cut-off-player-stays-present.md) | A player whose link goes silent stays present, behind a proxy for good. | **open** |
+| [C903](C903-failover-makes-players-leave.md) | A silent node makes its watching players leave, and join again 35 s later. | **open** |
+| [C904](C904-java-follower-ends-in-a-partition.md) | A Java follower of events ends for good in a partition of about 15 s. | **open** |
+| [C905](C905-numbered-key-confirms-another-method.md) | A numbered key that is used for another method is answered `confirmed`, and nothing runs. | **open** |
+| [C907](C907-left-does-not-run-after-a-failover.md) | After a failover, `left` does not run, if presence is the application's only effect. | **open** |
+| [C1004](C1004-a-dropped-result-is-given-as-null.md) | A result that was no longer kept was given as null. | **partly fixed** |
+| [C1006](C1006-moves-hold-up-unfinished-tasks.md) | Moves of an actor hold up its unfinished tasks for minutes, and nothing lists them. | **open** |
+| [D901](D901-the-feed-never-catches-up-under-steady-play.md) | Under steady play the feed never says `caughtUp`, so `follow --until-caught-up` never exits. | **open** |
+| [D902](D902-a-growing-actor-is-never-given.md) | The feed never gives a large actor that keeps growing, nor any later change of its shard. | **open** |
+| [D903](D903-caught-up-with-half-a-trade.md) | The feed says `caughtUp` with half of a confirmed trade. | **open** |
+| [D905](D905-one-batch-of-moved-actors-ends-the-node.md) | One batch of the feed fetches every actor that grew and then moved: the feed stops for good, or ends the node at each try. | **open** |
+| [D910](D910-a-batch-of-over-64-mb-of-json-stops-the-feed.md) | A batch whose JSON passes 64 MiB stops the feed for good. | **open** |
+| [E902](E902-a-change-of-types-stranded-a-task.md) | A change of types that needs nothing stranded the tasks under way. | **partly fixed** |
+| [E905](E905-a-small-part-of-a-large-actor-is-rejected.md) | A large auction house cannot trade: a change of 100 bytes counts as over 1 MiB. | **open** |
+| [E906](E906-a-trades-lock-makes-watchers-leave.md) | When a trade's lock ends, watchers who never left get `left` and `joined`. | **open** |
+| [E908](E908-an-observer-was-taken-for-a-handler.md) | A failure that a task did not catch ended it half done. | **partly fixed** |
+| [E912](E912-a-handler-that-tern-cannot-see.md) | Beside a branch that has failed, a handler on one of the JDK's futures is misread. | **open** |
+| [E1102](E1102-a-refund-was-never-sent.md) | A refund that a task did not wait for was never sent. | **partly fixed** |
+| [E1107](E1107-reordered-constants-strand-a-task.md) | Reordered constants still strand a task that makes a call for each. | **open** |
+| [E1109](E1109-a-widening-strands-a-task-of-the-last-release.md) | A widening strands the tasks that the last release left unfinished. | **open** |
+| [K902](K902-a-java-player-is-throttled-by-his-own-receipts.md) | In a cut-off region, a player's Java client uses up his rate with its own questions, and all his calls fail. | **open** |
+| [K903](K903-a-reconnection-stalls-a-game-with-many-receipts.md) | One reconnection in a cut stalls a C# game that has many tentative updates. | **open** |
+| [K905](K905-a-java-player-is-throttled-by-idle-watches.md) | With 400 idle watches, a player's Java client can make no call. | **open** |
+| [K1001](K1001-names-that-issuers-still-share.md) | Some names are still shared between issuers. | **open** |
+| [KN1](KN1-standbys-are-off-by-default-so-a-destroyed.md) | Standbys are off by default, so a destroyed region goes back to its last backup. | **open** |
+| [KN2](KN2-a-region-whose-standby-is-being-filled-or.md) | A region whose standby is being filled or replaced cannot be promoted, even for `@Survives` updates. | **open** |
+| [KN3](KN3-a-promotion-loses-the-ordinary-updates-that-were.md) | A promotion loses the ordinary updates that were not yet shipped. | **open** |
+| [KN4](KN4-a-region-that-loses-two-of-a-groups.md) | A region that loses two of a group's three disks must be declared lost and restored. | **open** |
+| [KN5](KN5-a-restore-finishes-no-task-that-had-begun.md) | A restore finishes no task that had begun. | **open** |
+| [KN6](KN6-a-node-that-was-declared-gone-but-still.md) | A node that was declared gone but still runs can serve as a second group. | **open** |
+| [KN7](KN7-a-restore-into-a-new-cluster-fences-nothing.md) | A restore into a new cluster fences nothing. | **open** |
+| [KN8](KN8-an-update-that-is-not-deterministic-can-pass.md) | An update that is not deterministic can pass both the compiler and the test kit. | **open** |
+| [KN9](KN9-a-replaced-site-shows-old-views-until-it.md) | A replaced site shows old views until it hears of its promotion. | **open** |
+| [KN10](KN10-unreleased-group-moves-forked-a-shard.md) | Moving shards between store groups forked a shard. | **open** |
+| [KN11](KN11-in-an-unsecured-cluster-anyone-who-reaches-terns.md) | In an unsecured cluster anyone who reaches Tern's port can pose as a node. | **open** |
+| [KN12](KN12-a-stolen-node-key-reads-and-changes-everything.md) | A stolen node key reads and changes everything and cannot be revoked singly, open connections are not checked again, a stolen token works until it expires or its key is retired. | **open** |
+| [KN13](KN13-a-flood-makes-bystanders-up-to-4-s.md) | A flood makes bystanders up to 4 s late before rate limits act. | **open** |
+| [KN14](KN14-a-player-within-his-rate-can-fill-disks.md) | A player within his rate can fill disks and watch budgets. | **open** |
+| [KN15](KN15-with-a-zone-down-a-second-machine-that.md) | With a zone down, a second machine that loses its power or its disk, or a restart of both survivors, stops the region, tentative calls too, until the zone is back or `tern gone` is given. | **open** |
+| [KN16](KN16-allof-hangs-the-java-client.md) | A wait through `allOf` on its own thread hangs the Java client. | **partly fixed** |
+| [KN17](KN17-under-a-hot-actors-socket-players-a-starved.md) | Under a hot actor's socket players, a starved node's heap rose from 226 to 648 MB and its holder was not found. | **open** |
+| [KN18](KN18-a-letter-whose-receiver-stays-out-of-reach.md) | A letter whose receiver stays out of reach is retried for ever and keeps its sender awake. | **open** |
+| [KN19](KN19-the-target-load-has-never-met-its-deadlines.md) | The target load has never met its deadlines: neither workload has passed at full size, the peak at a tenth passed two runs of three. | **open** |
+| [KN20](KN20-a-call-fails-in-a-rolling-upgrade.md) | A call fails in a rolling upgrade. | **partly fixed** |
+| [KN21](KN21-with-750000-updates-a-second-22-million-queued.md) | With 750,000 updates a second, 22 million queued and syncs of 100 ms, a hot actor's drain stands still for 3 to 6 s. | **open** |
+| [KN22](KN22-tentative-updates-are-refused-when-a-region-outruns.md) | Tentative updates are refused when a region outruns the sequencer, or its waiting copies fill their memory, or a view passes 8 MiB, even one that would shrink it. | **open** |
+| [KN23](KN23-a-region-that-restarts-while-another-is-out.md) | A region that restarts while another is out of reach. | **open** |
+| [KN24](KN24-a-tentative-update-is-rejected-as-lost-after.md) | A tentative update is rejected as lost after a power cut, or a restart of its store. | **open** |
+| [KN25](KN25-in-a-cut-off-region-a-sound-update.md) | In a cut-off region a sound update is refused with "a run of this actor's code was just stopped". | **open** |
+| [KN26](KN26-for-some-7-s-after-a-cut-with.md) | For some 7 s after a cut with large states heals, about 1.3% of bystanders' calls are not served. | **open** |
+| [KN27](KN27-after-a-partition-the-first-verdict-waits-06.md) | After a partition the first verdict waits 0.6 to 1.2 s for each million queued updates. | **open** |
+| [KN28](KN28-calls-end-in-doubt-after-most-of-a.md) | Calls end in doubt after most of a region's clocks have gone back. | **open** |
+| [KN29](KN29-after-a-failover-with-17-million-actors-on.md) | After a failover with 1.7 million actors on a node, calls were late for two minutes and some waited 10 s. | **open** |
+| [KN30](KN30-the-audits-secure-failed-over-1-of-one.md) | The audit's `secure` failed over 1% of one region's calls with no fault, mostly in the first 10 s, on two builds in a row. | **open** |
+| [KN31](KN31-trades-are-rejected-and-letters-wait-while-a.md) | Trades are rejected, and letters wait, while a backup runs. | **open** |
+| [KN32](KN32-a-promotion-can-be-slow.md) | A promotion may take over 60 s, and a starved region may choose a far standby. | **partly fixed** |
+| [KN33](KN33-no-detour-round-a-slow-link.md) | Traffic does not go round a link that is only slow or lossy. | **partly fixed** |
+| [KN34](KN34-stated-aims-are-missed-2-times-the-last.md) | Stated aims are missed: 2 times the last release's calls a CPU-second. | **open** |
+| [KN37](KN37-the-check-of-the-promises-is-not-clean.md) | The check of the promises breaks a few lines in most runs. | **open** |
+| [KN39](KN39-tern-up-postgres-is-sometimes-not-ready-on.md) | `tern up --postgres` is sometimes not ready on a busy machine. | **open** |
+| [KN40](KN40-seen-once-and-never-explained-a-nodes-port.md) | Seen once and never explained: a node's port stayed closed for 90 s in `HeapIT`. | **open** |
+| [KN42](KN42-the-check-of-the-promises-leaves-37-lines.md) | The check of the promises leaves 37 lines unexercised, excuses more under R5.d than it did. | **open** |
+| [KN43](KN43-no-seed-reaches-ticks-events-presence-or-a.md) | No seed reaches ticks, events, presence or a real standby's filling. | **open** |
+| [M901](M901-a-tentative-view-goes-back-beside-a-prompt-sequencer.md) | A failover takes confirmed updates out of the default view, though the sequencer is prompt. | **open** |
+| [M903](M903-a-large-hot-actor-does-not-recover-from-a-cut.md) | After a cut, a large hot actor did not catch up over links that carry its steady load. | **partly fixed** |
+| [O910](O910-restore-actor-leaves-a-player-present-for-good.md) | After `restore-actor`, a player who has gone stays present, and one who watches is absent. | **open** |
+| [R912](R912-marked-shared-updates-never-get-a-verdict.md) | After `tern standby off`, a pending update of a marked multi-instance class is applied but never gets its verdict. | **open** |
+| [R1001](R1001-a-promoted-region-cannot-be-lost-alone.md) | A promoted region cannot be declared lost while its holder runs. | **open** |
+| [S901](S901-a-disk-that-was-full-waits-for-an-absent-member.md) | With one node down, a disk that is full for a few seconds stops the region until that node is back. | **open** |
+| [S902](S902-a-clean-stop-on-a-full-disk-drops-the-record.md) | With one node down, a node that is stopped cleanly on a full disk drops its record, and the region stays out after its start. | **open** |
+| [S903](S903-a-member-that-missed-two-restarts-waits.md) | A member that was paused through two restarts of another cannot make a majority with it. | **open** |
+| [T1001](T1001-two-tests-failed-once-on-saturated-cores.md) | Two tests failed once on saturated cores. | **partly fixed** |
+| [U903](U903-a-dropped-update-has-no-verdict.md) | Once a build drops an update, its tentative calls have no verdict. | **open** |
+| [U904](U904-a-new-type-is-invalid-at-an-old-node.md) | While a build that adds a type is rolled out, watches end, and confirmed updates are told `invalid`. | **open** |
+| [U908](U908-check-admits-a-build-that-nodes-refuse.md) | `tern check` passes a build that every node refuses, and `tern upgrade` stops a node for it. | **open** |
+| [U909](U909-going-back-leaves-players-locked-by-a-trade.md) | Going back to the last build leaves players locked by a trade, until a new build is deployed. | **open** |
+| [V901](V901-held-push-waits-for-a-stalled-store.md) | An update confirmed just before its sequencer's store stalls does not reach an idle copy, which says that it is current. | **open** |
+| [V902](V902-accepted-update-gets-no-receipt.md) | After a pause of 0.3 s, a cut-off region accepts updates but answers them in doubt, with no receipt. | **open** |
+| [V903](V903-stale-ms-too-small-after-a-shutdown.md) | After SIGTERM of a sequencer's only node, other regions' `staleMs` is too small. | **open** |
+| [V1003](V1003-two-small-files-missing-on-one-disk-stop-a-region.md) | Two small files missing on one disk stop a region. | **open** |
+| [W901](W901-the-console-shows-what-is-not-so.md) | The console and the sample game show some things that are not so. | **open** |
+| [WC1](WC1-checks-that-were-loosened.md) | Several checks were loosened. | **open** |
+| [WD4](WD4-postgresql-confirms-on-one-disk.md) | PostgreSQL with no synchronous standby confirms on one disk. | **open** |
+| [WD5](WD5-follow-can-skip-a-batch.md) | `tern follow --cursor-file` can skip a batch for good. | **open** |
+| [WD7](WD7-rules-do-not-judge-a-trades-other-actors.md) | Access rules do not judge a trade's other actors. | **open** |
+| [WD8](WD8-presence-takes-any-name.md) | Presence takes any name. | **open** |
+| [WD10](WD10-a-skipped-migration-drops-a-value.md) | A cluster that skips a migrating build loses the old value. | **open** |
+| [WD11](WD11-a-restore-brings-erased-actors-back.md) | A restore brings erased actors back. | **open** |
+| [WD12](WD12-harms-that-only-a-note-guards-against.md) | Some harms are guarded against only by a note in the manual. | **open** |
+| [WP8](WP8-a-watcher-notices-a-dead-node-late.md) | A client that only watches notices a dead node after 45 s. | **open** |
+| [X902](X902-ticking-actors-fill-the-heap.md) | Ticking actors ended every node of a region, and again after a restart. | **partly fixed** |
+| [X904](X904-one-player-shuts-others-out-of-presence.md) | One player keeps all others of his region out of an actor's presence and events. | **open** |
+| [X905](X905-one-bad-key-keeps-a-retired-key.md) | One unreadable entry of a JWKS kept a retired key trusted. | **partly fixed** |
+| [X907](X907-a-run-counts-as-one-call.md) | A run of up to 256 updates counts as one call against a player's rate. | **open** |
+| [X908](X908-equal-arguments-are-present-twice.md) | Equal arguments that are spelled in two ways are present twice, so `left` runs while the player still watches. | **open** |
+| [X909](X909-players-abroad-use-up-the-homes-presence.md) | Players of other regions use up the 256 watches of the actor's own region. | **open** |
+| [X910](X910-presence-escapes-the-quarantine.md) | A player's presence watches escape the quarantine: he causes stops without end, and the ban keeps the honest players out. | **open** |
+| [X1001](X1001-trouble-that-is-still-unbounded.md) | Some of an actor's trouble is still unbounded. | **open** |
+| [X1202](X1202-a-later-login-makes-a-daily-reminder-skip.md) | A later login makes a daily reminder skip its day. | **open** |
+| [X1203](X1203-a-replaced-daily-reminder-fires-twice.md) | A daily reminder that was replaced, and not cancelled, still fires twice. | **open** |
 
 ## Other names of the same bugs
 

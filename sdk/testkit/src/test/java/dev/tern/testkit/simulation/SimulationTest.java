@@ -18,7 +18,7 @@ final class SimulationTest {
    * Alarms, which no sound run raises, and branches that the probes are too small or too quick to
    * reach. Only a restore outdates an outcome or loses a log, so {@code RecoverySimulationTest}
    * asks for those. Only a lost region or a wait of many minutes strands a task, as in {@code
-   * TaskReplayTest}. No probe ticks, so {@code TickBudgetTest} asks for that.
+   * TaskReplayTest}. No probe ticks, so their budget is in {@code TickBudgetTest}.
    */
   private static final List<String> UNREACHED =
       List.of(

@@ -1,0 +1,13 @@
+# KN27. After a partition the first verdict waits 0.6 to 1.2 s for each million queued updates
+
+**Open.**
+
+**Found by** A reading of the project's own records.
+
+**Showed** After a partition the first verdict waits 0.6 to 1.2 s for each million queued updates, and after a failover in a drain of socket players tentative calls are refused until the whole backlog has run (promises 4 and 5).
+
+**Takes** one fault; several. **Evidence** real.
+
+**Left to try** None known.
+
+**Test** None.

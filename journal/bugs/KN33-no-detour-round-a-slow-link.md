@@ -1,0 +1,11 @@
+# KN33. Traffic does not go round a link that is only slow or lossy
+
+**Partly fixed.**
+
+**Found by** A reading of Tern's defaults and documents.
+
+**Showed** It goes round one that is silent, and now also one that refuses connections. See [detours](../detours.md).
+
+**Left to try** Compare the direct round trip with that of a relay.
+
+**Test** `RefusingLinkTest` shows the part that is fixed. The rest has none.

@@ -1,0 +1,19 @@
+# S901. With one node down, a disk that is full for a few seconds stops the region until that node is back
+
+**Open.** No fix has been tried.
+
+**Found by** A test of the store from outside. The cause is from reading.
+
+**Class** crash or hang.
+
+**Promise** storage.md, "When the disk works again, a replica that is still a member catches up by itself"; runbooks.md (TernDiskFailing), "Grow the volume or mend the disk, and the node carries on by itself" (P.confirm.19).
+
+**Takes** two ordinary faults. virginia-3 is down. virginia-2's disk is full for about 5 s, and then has room. No process restarts.
+
+**Expected** the region confirms again once there is room.
+
+**Got** every update is refused for the 30 s tried, and `shards-0 is ASKING: waiting for` the dead node. `tern status` says "After a restart", and still "No space left on device". Starting the dead node ended it at once.
+
+**Cause** a failed write reopens the replica, which passes the guard again. `group/RunWitnesses.java` forbids a reopened replica to use its record, though the process knows how far it went.
+
+**Test** `./tern bugs S901` is expected to fail.
