@@ -4,7 +4,7 @@
 
 **Found by** A test of recent fixes from outside. The cause is from reading.
 
-**Class** L. The rest of E902 (tasks).
+**Class** lost data. The rest of E902.
 
 **Promise** actors.md: reordering constants needs "Nothing"; a task that has begun ends.
 

@@ -1,7 +1,7 @@
 # The bugs, worst first
 
 These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that were found while they were being mended. [Earlier ones](../bugs.md) are in one table.
-Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../docs/known-issues.md) say what to do about those that are open,
+Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
 Of 598 bugs, 374 are fixed, 122 are partly fixed and 102 are open.
@@ -42,7 +42,7 @@ These are suspicions from reading, or places where nobody has looked.
 - The controls of the fixed bugs' scripts, after their fixes. Most scripts in `tests/bugs` last ran on `77c1a9ed`.
 - These fixes were read by someone else, and not attacked on real processes: R901, R904, R906, R908, R911, O906, O1002, D906, D907, D909, D911, C901, V1002, O912, O914, X901, X903, X905, X906, M902, M903, A902, C1005, K901, K904 and KN20.
 - Nobody but their authors has tried these: R903, R909, R910, R1101 to R1105, O902, O904, O905, O907, O909, O913, O1004, O1006, D908, U902, U910, A904 to A906, C906, E1105, E1106, E1108, the last change for E908 and E1102, and the change to `TernNodeTest`.
-- The script of E911 cannot tell, since its calls now wait for the upgrade. Those of R901, R908 and R911 need `--accept-data-loss`.
+- The script of E911 cannot tell, since its calls now wait for the upgrade. A copy that counts a waiting call passes, and nobody else has checked that copy. Those of R901, R908 and R911 need `--accept-data-loss`.
 - Of about 2,200 fresh seeds, one failed: `--kind standbys --seed 430001201`. It looks like T702, and was not traced.
 - Most bugs that are known only from reading have no test that is expected to fail.
 
