@@ -80,7 +80,14 @@ class WrappedMemoryErrorTest {
         new GuardedTask(
             new ActorCode("a test", null, 60_000),
             1,
-            fake(TaskContext.class, method -> method.equals("blocking") ? work : "key"));
+            fake(
+                TaskContext.class,
+                method ->
+                    switch (method) {
+                      case "blocking" -> work;
+                      case "newFuture" -> new CompletableFuture<>();
+                      default -> "key";
+                    }));
     ActorType<?> type = typeThat(_ -> task.blocking(() -> "").thenApply(_ -> runOut()));
     CompletableFuture<byte[]> outcome = task.start(type, new Input(NOTHING));
 

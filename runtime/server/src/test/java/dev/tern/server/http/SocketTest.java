@@ -179,7 +179,7 @@ class SocketTest {
     }
     for (int confirmed = 0; confirmed < sent.size(); ) {
       JsonNode answer = client.next();
-      assertThat(answer.path("status").asText()).isIn("tentative", "confirmed");
+      assertThat(answer.path("status").asText()).as("%s", answer).isIn("tentative", "confirmed");
       confirmed += answer.path("status").asText().equals("confirmed") ? 1 : 0;
     }
 
