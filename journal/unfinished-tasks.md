@@ -1,5 +1,7 @@
 # Unfinished tasks: the shard sees them to their end
 
+Its rule of three runs has since been [replaced](task-failures.md).
+
 **The problem.** [A task's log](tasks.md) made a retry the same run, but only a caller retried. A task with no key had nobody to do so after 1.7 s. In one trial,
 34 of 120 such chains stopped part-way through a cut, a kill, a stop and a pause ([E131](bugs/E131-a-slow-task-cut-off-its-caller.md)). Each had taken gold.
 

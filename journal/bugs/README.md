@@ -18,13 +18,16 @@ The README lists every open bug. In this order:
 2. **Wrong answers that have a script:** M901, V901, V903, U903, U904, O910, C905, D903, and those of presence (C902, C903, C907, E906, X908). Then the console (W901).
 3. **Safe defaults, none of which is begun:** standbys on (KN1), a standby that stays promotable (KN2), fencing before a restore into a new cluster (KN7), asking before a cut-off region is promoted (KN3), WD4, WD7, WD8 and WD10 to WD12. `tern follow --cursor-file` can skip a batch if its reader dies (WD5).
 4. **Fixes that need a format or a protocol:** KN24, K18, P-670, and KN20's sockets. Disk 7, backup 6 and wire 7 are not released, and may still change.
-5. **Hangs:** S901 to S903, D902, D905, D910, R912, U909, C1006, V1003.
+5. **Tests that failed once:** `SocketTest` (L9) and `DirectoryIT` (T1001).
+6. **Hangs:** S901 to S903, D902, D905, D910, R912, U909, C1006, V1003.
 
 ### Not tried
 
 These are suspicions from reading, or places where nobody has looked.
 
 - A task that ends on `tentatively()` may be confirmed while that update is later lost. One whose call is refused for good may never be listed as stuck.
+- `tern check` admits a build that removes a task with unfinished runs. An old host that has not heard of a new build gives a final answer to a call without a dropped field.
+- An old Java client may read 0 for a field that was dropped from a result, as C# did (C906).
 - A trade's part that a restore runs again sets its reminders anew, so one may fire twice.
 - A live `backup --region` of a cut-off region, which is then lost and restored without it, may bring its history back in a later restore.
 - An event number that a program has saved is not checked after a restore or a promotion.
