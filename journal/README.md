@@ -104,6 +104,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [A second trial, from the documents alone](second-trial.md)
 - [Shards follow capacity](mixed-machines.md)
 - [Built, and not landed](unlanded.md)
+- [What the fixes since 77c1a9ed cost](cost-of-format-7.md)
 
 ## Writing and running actors
 

@@ -1,0 +1,22 @@
+# What the fixes since 77c1a9ed cost
+
+`ceecae1e` took turns with `77c1a9ed` on 32 AMD EPYC cores that ran nothing else. The peak ran at a hundredth of its size and an eighth of its times, with no AOT cache and standbys off.
+
+```sh
+awk '/^(duration_s|at_s|for_s|recover_s) = /{$3=int(($3+7)/8)} 1' workloads/peak.toml > peak.toml
+./tern bench peak.toml --scale 0.01 --untrained --force
+```
+
+| commit | CPU-seconds waited for the hypervisor | calls a CPU-second | windows missed, of 108 | median call, ms | longest wait in a fault, s |
+| --- | --- | --- | --- | --- | --- |
+| `77c1a9ed` | 23 | 750 | 3 | 8.0 | 1.20 |
+| `ceecae1e` | 50 | 657 | 3 | 6.9 | 1.27 |
+| `77c1a9ed` | 14 | 717 | 1 | 7.8 | 1.46 |
+| `ceecae1e` | 6 | 760 | 4 | 8.3 | 1.15 |
+| `77c1a9ed` | 13 | 741 | 2 | 8.0 | 1.25 |
+| `ceecae1e` | 3 | 749 | 6 | 8.1 | 1.25 |
+
+No run broke a rule of safety, and every run missed rule 7. The CPU is the same within the noise. The new commit missed more windows, and we did not look for why.
+
+Runs this small mostly measure fixed costs and the JIT, so they would hide a dearer call. An earlier set at a tenth of the size was given too little time, and no run of it ended.
+[The half-length peak](half-length-runs.md) has yet to be repeated. Each [bug's page](bugs/README.md) has the waits that its fix adds.
