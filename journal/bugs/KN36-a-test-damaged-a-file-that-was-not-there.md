@@ -15,3 +15,5 @@ Writing a ballot at every start was weighed and left: it would add a write to a 
 **Test** That case.
 
 **Checked by another** By reading. It is as strict.
+
+`SetAsideFilesTest` failed once as it copied a missing ballot, and now keeps one only where there is one. Nobody else has checked that change.

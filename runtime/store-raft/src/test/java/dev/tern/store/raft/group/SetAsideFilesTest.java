@@ -136,6 +136,11 @@ class SetAsideFilesTest {
       group.tuning = settings -> settings;
       for (int i = 0; i < older.size(); i++) {
         Folder folder = group.nodes.get(i).folder;
+        // A member that was admitted after each election has no ballot to keep.
+        if (Files.notExists(folder.path().resolve("ballot"))) {
+          folder.restore(older.get(i));
+          continue;
+        }
         Path ballot = Files.copy(folder.path().resolve("ballot"), root.resolve("ballot" + i));
         folder.restore(older.get(i));
         Files.move(ballot, folder.path().resolve("ballot"), StandardCopyOption.REPLACE_EXISTING);
