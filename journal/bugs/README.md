@@ -47,6 +47,9 @@ These are suspicions from reading, or places where nobody has looked.
 - Nobody but their authors has tried these: R903, R909, R910, R1101 to R1105, O902, O904, O905, O907, O909, O913, O1004, O1006, D908, U902, U910, A904 to A906, C906, E1105, E1106, E1108, the last change for E908 and E1102, and the change to `TernNodeTest`.
 - The script of E911 cannot tell, since its calls now wait for the upgrade. A copy that counts a waiting call passes, and nobody else has checked that copy. Those of R901, R908 and R911 need `--accept-data-loss`.
 - Of about 2,200 fresh seeds, one failed: `--kind standbys --seed 430001201`. It looks like T702, and was not traced.
+- Nobody else has checked the changes to `judge.mjs` and `lines.mjs` (line R116), to `SetAsideFilesTest`, or to the unreached list of `SimulationTest`.
+- The new tests of tasks, `SiteDutiesTest`, `SubjectPrefixFileTest`, `CallRehearsalTest` and some of the clients' were not seen to fail without their fixes. Not every page gives its fix's cost.
+- `OwnedActor` still has two jobs. `TaskRun` and `Copy` were not examined for a split.
 - Most bugs that are known only from reading have no test that is expected to fail.
 
 ## 1. Lost data and wrong answers from one mistake or one fault
