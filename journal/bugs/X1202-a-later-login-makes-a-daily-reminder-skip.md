@@ -1,19 +1,16 @@
-# X1202. A later login makes a daily reminder skip its day
+# X1202. A later login made a daily reminder skip its day
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of recent fixes from outside. The cause is from reading.
+**Found by** A test of recent fixes from outside. The fix of [A901](A901-a-daily-reminder-fires-twice.md) brought it, and no release has it.
 
-**Class** a wrong result, new with the fix of A901.
+**Showed** A login in a region that was cut off set a shared actor's daily payout before its time. A login at home set the same after that time. After the healing, the day was not paid.
 
-**Promise** effects.md, "Setting a calendar's reminder again, as at each login, neither repeats nor skips a time. That holds if the update is ordered long after a copy accepted it". A901's page names the reminder that is first set during a cut.
+**Cause** `CalendarTimes` took every time before the one that a reminder waited for to have fired, even if the reminder was only set after it.
 
-**Takes** a multi-instance actor whose daily reminder is not set, or was cancelled. A login in a cut-off region sets it before its time. A login at home sets the same after that time, before the healing.
+**Fix** A calendar's reminder is stored as `UNFIRED` until it first fires, and until then speaks for no time. One that an earlier release stored counts as having fired.
+We did not keep each name's last firing beside its reminder, since that would double the header.
 
-**Expected** the day is paid once, as it is without the second login.
+**Cost** Ten bytes for each such reminder, in disk format 7.
 
-**Cause** `CalendarTimes.java` (`hasPassed`, used at line 40) takes every time of the schedule before `earlier.dueMs()` for one that has fired, even if the earlier reminder was only set after it. It needs the last time that really fired.
-
-**The release** does not have it. It paid all three once.
-
-**Test** `./tern bugs X1202` is expected to fail.
+**Test** `LateCalendarTest#oneThatWasOnlySetAfterTheTimeDoesNotSkipIt`.

@@ -1,19 +1,15 @@
-# X1203. A daily reminder that was replaced, and not cancelled, still fires twice
+# X1203. A daily reminder that was replaced, and not cancelled, still fired twice
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of recent fixes from outside. The cause is from reading.
+**Found by** A test of recent fixes from outside.
 
-**Class** a reminder fires twice; what is left of A901. Minor.
+**Showed** A login in a region that was cut off set the daily payout again before its time. It fired at home, where an update then gave the name another hour, or a plain `remind`. After the healing, the day was paid again.
 
-**Promise** effects.md, as for X1202. It names cancelled reminders, and is silent on replaced ones.
+**Cause** Only `cancel` left a record of how far a reminder had come. There was one for each name, the next `repeat` dropped it, and only 64 were kept.
 
-**Takes** a login in a cut-off region sets the daily payout again before its time. It fires at home, and an update there then gives the name another hour, or a plain `remind`. The cut heals.
+**Fix** To replace a reminder now cancels it first. `CalendarTimes` keeps a record for each name and schedule that has fired, for a week. Single-instance actors keep them too, since the next host's clock may be a second behind.
 
-**Expected** that day's time fires once, as it does after `cancel`.
+**Cost** Up to 512 KiB in the header of an actor that ends thousands of such reminders in a week. Beyond that the oldest are forgotten.
 
-**Cause** `Reminders.java` (`set`) replaces without `noteCancelled`, and `CalendarTimes.java` looks only at the present schedule.
-
-**The release** has it too, and also after `cancel`.
-
-**Test** `./tern bugs X1203` is expected to fail.
+**Test** The four cases of `LateCalendarTest` from `oneThatGaveWayToAPlainReminderDoesNotFireAgain` on.

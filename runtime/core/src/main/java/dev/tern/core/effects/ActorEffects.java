@@ -1,6 +1,5 @@
 package dev.tern.core.effects;
 
-import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
@@ -115,8 +114,7 @@ public final class ActorEffects {
     this.letterbox = new IncomingLetters(shard, type);
     this.turns = new LetterRunner(shard, id, seat);
     this.room = new TimerRoom(shard.site().ticking(), activation);
-    this.agenda =
-        new Reminders(post, id, type.instances() == Instances.MULTI, room, this::remindersAreDue);
+    this.agenda = new Reminders(post, id, room, this::remindersAreDue);
     this.expiry = new ActorExpiry(shard, type, id, agenda);
     this.timers = new ActorTimers(shard, activation, this::want);
     this.own = new OwnLetters(shard, id, seat, this, agenda, expiry, mailbag, letterbox, dead);
@@ -218,7 +216,7 @@ public final class ActorEffects {
     if (!timers.isEmpty() && !room.claim()) {
       timers.takeAsReminders().forEach(agenda::set);
     }
-    agenda.keepAlarm();
+    agenda.endUpdates();
     dead.listHeld(agenda);
   }
 

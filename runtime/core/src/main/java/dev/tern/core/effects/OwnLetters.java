@@ -125,7 +125,7 @@ record OwnLetters(
     if (due.schedule() == null) {
       agenda.cancel(due.name());
     } else {
-      agenda.add(due.nextAfter(wallMs()));
+      agenda.add(due.nextAfter(wallMs()).in(Reminder.Phase.USUAL));
     }
   }
 

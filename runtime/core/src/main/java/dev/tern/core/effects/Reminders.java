@@ -37,7 +37,7 @@ final class Reminders {
 
   private final Shard shard;
   private final TimerRoom room;
-  private final CalendarTimes calendar;
+  private final CalendarTimes calendar = new CalendarTimes();
   private final ReminderIndex alarms;
   private final ActorId id;
   private final Map<String, Reminder> byName = new HashMap<>();
@@ -59,8 +59,7 @@ final class Reminders {
   private long earliestAddedMs = Long.MAX_VALUE;
 
   /** {@code onDue} is to the timer what its ringing is to an alarm. */
-  Reminders(EffectsContext post, ActorId id, boolean hasCopies, TimerRoom room, Runnable onDue) {
-    this.calendar = new CalendarTimes(hasCopies);
+  Reminders(EffectsContext post, ActorId id, TimerRoom room, Runnable onDue) {
     this.room = room;
     this.onDue = onDue;
     this.shard = post.shard();
@@ -78,18 +77,25 @@ final class Reminders {
 
   /** Adds what an update asked for. If the clock may be behind, the delay is also counted down. */
   void set(Reminder asked) {
+    cancel(asked.name());
     if (asked.schedule() == null && shard.site().regionClock().inDoubt()) {
       add(asked.withTermEnd(shard.clock().nowMs() + asked.termEndMs()));
       // Or the next host's clock would start from long before the term began.
       shard.meta().saveClockIfAheadS(1);
     } else {
       long nowMs = shard.site().regionClock().nowMs();
-      add(calendar.toSet(asked.withTermEnd(Reminder.NO_TERM), find(asked.name()), nowMs));
+      add(calendar.toSet(asked.withTermEnd(Reminder.NO_TERM), nowMs));
     }
     if (asked.isTick() && alarmMs != NO_ALARM) {
       // The alarm must give way to the timer, if there is room for that.
       earliestAddedMs = Long.MIN_VALUE;
     }
+  }
+
+  /** Call this once all that some updates asked for has been set or cancelled. */
+  void endUpdates() {
+    calendar.endUpdates(shard.site().regionClock().nowMs());
+    keepAlarm();
   }
 
   /** Puts back a reminder that was taken as due, and says so, if its term has yet to end. */
@@ -130,7 +136,7 @@ final class Reminders {
 
   void cancel(String name) {
     if (find(name) instanceof Reminder it) {
-      calendar.noteCancelled(it);
+      calendar.noteEnded(it, shard.site().regionClock().nowMs());
       remove(name);
     }
   }
@@ -226,9 +232,8 @@ final class Reminders {
       return;
     }
     for (Reminder it : List.copyOf(repeating.values())) {
-      Reminder next = it.nextAfter(nowMs);
-      if (next.dueMs() < it.dueMs() && next.nextAfter(next.dueMs()).dueMs() < it.dueMs()) {
-        add(next);
+      if (CalendarTimes.isMisdated(it, nowMs)) {
+        add(it.nextAfter(nowMs));
       }
     }
   }

@@ -155,8 +155,22 @@ public sealed interface Effect {
       long termEndMs,
       Send letter,
       @Nullable Recurrence schedule,
-      @Nullable String lackedZone)
+      @Nullable String lackedZone,
+      Phase phase)
       implements Effect {
+    /** What its time does not tell of a reminder. Ordinals are stored. */
+    public enum Phase {
+      USUAL,
+      /** One of the calendar, that has had none of its times. */
+      UNFIRED,
+      /** A lease of presence that has run out once, and ends when it does so again. */
+      EXTENDED,
+      /** A lease of presence that a restored state knows nothing of. */
+      UNJOINED;
+
+      private static final Phase[] ALL = values();
+    }
+
     /** Starts the names that the runtime keeps for itself. */
     public static final String RESERVED = "tern:";
 
@@ -168,12 +182,14 @@ public sealed interface Effect {
     /** So does this, which is beyond any time. */
     private static final long SCHEDULE_FOLLOWS = 1L << 62;
 
+    private static final long PHASE_FOLLOWS = SCHEDULE_FOLLOWS + 1;
+
     /** A shorter period than this makes a tick, which keeps its actor in memory. */
     private static final long SHORTEST_SLEEP_MS = 10_000;
 
     public Reminder(
         String name, long dueMs, long termEndMs, Send letter, @Nullable Recurrence schedule) {
-      this(name, dueMs, termEndMs, letter, schedule, null);
+      this(name, dueMs, termEndMs, letter, schedule, null, Phase.USUAL);
     }
 
     public Reminder(String name, long dueMs, long termEndMs, Send letter) {
@@ -186,12 +202,21 @@ public sealed interface Effect {
 
     public static Reminder read(Input in) {
       String name = in.readString();
-      long dueMs = in.readVarLong();
+      long first = in.readVarLong();
+      if (first != PHASE_FOLLOWS) {
+        return read(name, first, in);
+      }
+      Phase phase = in.readEnum(Phase.ALL);
+      return read(name, in.readVarLong(), in).in(phase);
+    }
+
+    private static Reminder read(String name, long dueMs, Input in) {
       if (dueMs == SCHEDULE_FOLLOWS) {
         long nextMs = in.readVarLong();
         Send letter = Send.read(in);
         RecurrenceCodec.Stored it = RecurrenceCodec.read(in, nextMs);
-        return new Reminder(name, nextMs, NO_TERM, letter, it.schedule(), it.lackedZone());
+        return new Reminder(
+            name, nextMs, NO_TERM, letter, it.schedule(), it.lackedZone(), Phase.USUAL);
       }
       return dueMs == TERM_FOLLOWS
           ? new Reminder(name, in.readVarLong(), in.readLong(), Send.read(in))
@@ -199,7 +224,15 @@ public sealed interface Effect {
     }
 
     public Reminder withTermEnd(long atMs) {
-      return new Reminder(name, dueMs, atMs, letter, schedule, lackedZone);
+      return new Reminder(name, dueMs, atMs, letter, schedule, lackedZone, phase);
+    }
+
+    public Reminder in(Phase next) {
+      return new Reminder(name, dueMs, termEndMs, letter, schedule, lackedZone, next);
+    }
+
+    public Reminder dueAt(long wallMs) {
+      return new Reminder(name, wallMs, termEndMs, letter, schedule, lackedZone, phase);
     }
 
     public boolean isTick() {
@@ -213,11 +246,14 @@ public sealed interface Effect {
           Objects.requireNonNull(schedule)
               .next(Instant.ofEpochMilli(dueMs), Instant.ofEpochMilli(wallMs));
       return new Reminder(
-          name, next.toEpochMilli(), NO_TERM, letter.causedBy(""), schedule, lackedZone);
+          name, next.toEpochMilli(), NO_TERM, letter.causedBy(""), schedule, lackedZone, phase);
     }
 
     public void write(Output out) {
       out.writeString(name);
+      if (phase != Phase.USUAL) {
+        out.writeVarLong(PHASE_FOLLOWS).writeByte(phase.ordinal());
+      }
       if (schedule != null) {
         letter.write(out.writeVarLong(SCHEDULE_FOLLOWS).writeVarLong(dueMs));
         RecurrenceCodec.write(schedule, lackedZone, out);
@@ -233,7 +269,8 @@ public sealed interface Effect {
 
     @Override
     public Reminder causedBy(String player) {
-      return new Reminder(name, dueMs, termEndMs, letter.causedBy(player), schedule, lackedZone);
+      return new Reminder(
+          name, dueMs, termEndMs, letter.causedBy(player), schedule, lackedZone, phase);
     }
 
     @Override

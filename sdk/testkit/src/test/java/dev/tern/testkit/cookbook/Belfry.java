@@ -53,6 +53,27 @@ class Belfry {
     context.cancel("daily");
   }
 
+  @Update
+  void silenceAndStrikeDailyAt(UpdateContext context, LocalTime time) {
+    silence(context);
+    strikeDailyAt(context, time);
+  }
+
+  @Update
+  void putOff(UpdateContext context) {
+    context.remind("daily", Duration.ofDays(3), BelfryRef.self().strikeAndCancel(""));
+  }
+
+  @Update
+  void strikeEachBellOnceAt(UpdateContext context, int bells, LocalTime time) {
+    for (int i = 0; i < bells; i++) {
+      context.repeat(
+          "bell" + i,
+          Recurrence.daily(time, ZoneOffset.UTC),
+          BelfryRef.self().strikeAndCancel("bell" + i));
+    }
+  }
+
   @Query
   Instant time(Context context) {
     return context.now();
