@@ -1,7 +1,8 @@
 -- Applies one batch from the standard input. Its cursor is saved in the same transaction.
 create temporary table batch (line jsonb);
 \copy batch from pstdin with (format csv, quote e'\x01', delimiter e'\x02')
-select line->>'cursor' as cursor, line->>'round' as round, line->>'caughtUp' as caught_up
+select line->>'cursor' as cursor, line->>'round' as round, line->>'caughtUp' as caught_up,
+  line->>'endsLap' as ends_lap
 from batch where line ? 'cursor' \gset
 
 -- A feed that begins without a cursor counts its rounds anew.
@@ -17,7 +18,7 @@ delete from actors
 where type = :'type' and key = any (array(select line->>'key' from batch where line ? 'deleted'));
 
 -- An actor that a whole round has not given is gone, as after a restore from before its birth.
-delete from actors where :caught_up and type = :'type' and round < :round;
+delete from actors where :ends_lap and type = :'type' and round < :round;
 
 insert into feeds values (:'type', :'cursor') on conflict (type) do update set cursor = excluded.cursor;
 select :caught_up;

@@ -1,6 +1,6 @@
 # D901. Under steady play the feed never says `caughtUp`, so `follow --until-caught-up` never exits
 
-**Open.** No fix has been tried.
+**Fixed.**
 
 **Found by** A test of the commands for data from outside. The cause is from reading.
 
@@ -12,4 +12,6 @@
 
 **Cause** each of a step's three askings takes a new end of the log (`host/ChangeLookup.java`), with room only for the entries that the last one saw (`:141`). `caughtUp` needs all 1,024 shards of all regions to have had no new change in between (`data/FeedStep.java`). The first asking has only 8 KB for all regions of a shard (`:111`).
 
-**Test** `./tern bugs D901` is expected to fail.
+**Fix** A step's later askings stop at the end that its first one saw, and it may ask six times. That is not enough where more keeps changing than one batch holds. So the cursor also keeps the ends that a lap first saw, and a batch says `endsLap` once all are reached. `tern follow` and the warehouse go by that. A cursor is up to 2 KB a region longer meanwhile.
+
+**Test** `ChangeFeedTest#itCatchesUpUnderSteadyPlay` and `#aLapGivesAllThatCameBeforeItThoughNoBatchCanHoldThat`, and `FollowIT#itExitsAfterAWholeLapThoughNoBatchCatchesUp`.

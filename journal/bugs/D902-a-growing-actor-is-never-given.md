@@ -1,6 +1,6 @@
 # D902. The feed never gives a large actor that keeps growing, nor any later change of its shard
 
-**Open.** No fix has been tried.
+**Fixed.**
 
 **Found by** A test of the commands for data from outside. The cause is from reading.
 
@@ -12,4 +12,6 @@
 
 **Cause** `host/ChangeLookup.java` asks for room for the actor's present size plus 2 KB, and `:128` puts it back if it has outgrown that. `data/FeedStep.java` asks three times, and the next step starts again from 8 KB.
 
-**Test** `./tern bugs D902` is expected to fail.
+**Fix** The next asking has room for half as much again. No actor can outgrow that for long, since its size has a limit. A batch of large actors holds a third fewer.
+
+**Test** `ChangeFeedTest#andOneThatKeepsGrowing`.

@@ -1,6 +1,6 @@
 # D903. The feed says `caughtUp` with half of a confirmed trade
 
-**Open.** No fix has been tried.
+**Fixed.**
 
 **Found by** A test of the commands for data from outside. The cause is from reading.
 
@@ -12,4 +12,6 @@
 
 **Cause** a change is listed only when the version rises (`ownership/OwnedActor.java`), and a hold is saved at the same version (`trade/TradeParticipant.java`).
 
-**Test** `./tern bugs D903` is expected to fail.
+**Fix** An actor is listed when it is saved with a hold, and when a consumer begins while it has one. The feed then waits for the hold's end. That costs an entry for each hold. An actor that is locked by a trade with an absent region holds up the later changes of its shard.
+
+**Test** `FeedOfTradesTest`.

@@ -1,6 +1,6 @@
 # D905. One batch of the feed fetches every actor that grew and then moved: the feed stops for good, or ends the node at each try
 
-**Open.** No fix has been tried.
+**Fixed.**
 
 **Found by** A test of the commands for data from outside. The cause is from reading.
 
@@ -12,4 +12,6 @@
 
 **Cause** `host/ChangeLookup.java` charges a moved actor the size in its log entry, which is that of its first unread change (`shard/ChangeLog.java`). `data/StateReader.java` then fetches all such actors of all shards at once, with no bound.
 
-**Test** `./tern bugs D905` is expected to fail.
+**Fix** The actors that are asked for by name share 8 MB. One that does not fit its share is listed anew where it lives, and comes from that log, in which its size is known. Such an actor may be given twice.
+
+**Test** `ChangeFeedTest#andThoseThatHaveGrownAndThenMoved`.

@@ -1,6 +1,6 @@
 # D910. A batch whose JSON passes 64 MiB stops the feed for good
 
-**Open.** No fix has been tried.
+**Fixed.**
 
 **Found by** A test of the commands for data from outside. The cause is from reading.
 
@@ -12,4 +12,6 @@
 
 **Cause** a step is bounded by stored bytes, about 24 MB (`data/FeedStep.java`). A response of over 64 MiB never fits, whatever the heap (`runtime/server/src/main/java/dev/tern/server/http/OpenRequest.java`, `HttpMemoryBudget.java`). The same cursor gives the same batch.
 
-**Test** `./tern bugs D910` is expected to fail.
+**Fix** A node stops writing JSON at 32 MB, and takes a smaller step in its place, for the feed and for exports. Such a type is then read two to five times over. A single response counts for at most three quarters of the pool, so the JSON of one large actor fits too.
+
+**Test** `OpenRequestTest#aResponseLargerThanTheWholePoolFitsButNotTwo`, and `ChangeFeedTest` for smaller steps. Only the script that found it has tried the repeat of a step.

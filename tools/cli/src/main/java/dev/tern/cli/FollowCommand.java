@@ -3,6 +3,7 @@ package dev.tern.cli;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tern.core.data.FeedBatch;
 import dev.tern.local.LocalClusterException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -36,6 +38,12 @@ final class FollowCommand implements Callable<Integer> {
       description = "Go on from the cursor in this file, if there is one, and keep it up to date.")
   @Nullable Path cursorFile;
 
+  @Option(
+      names = "--into",
+      paramLabel = "PROGRAM",
+      description = "Run this with each batch as its input, and go on only if it exits with 0.")
+  @Nullable String program;
+
   @Option(names = "--from-now", description = "Leave out the actors that do not change.")
   boolean fromNow;
 
@@ -52,24 +60,41 @@ final class FollowCommand implements Callable<Integer> {
     Duration patience = once ? Duration.ofMinutes(1) : Duration.ofDays(1);
     try (StateRequests requests = new StateRequests(where, authority, patience)) {
       String cursor = cursorFile != null && Files.exists(cursorFile) ? read(cursorFile) : "";
+      String saved = cursor;
+      boolean allKept = true;
+      FeedSink sink = program == null ? FeedSink.standardOutput() : new FeedSink.Program(program);
+      if (cursorFile != null && !once && sink instanceof FeedSink.Pipe) {
+        System.err.println(
+            "A pipe cannot tell what its reader has kept, so the next run will give these changes again. Use --into to avoid that.");
+      }
       boolean roundCaughtUp = false;
+      // The first lap to end may have begun before this run.
+      int lapsOwed = 2;
       while (!(once && roundCaughtUp)) {
         var batch = requests.ask(path, cursor.getBytes(StandardCharsets.UTF_8));
         if (!(StateRequests.json(batch) instanceof ObjectNode head && head.has("cursor"))) {
           throw new LocalClusterException("The answer has no cursor. Is that a node?");
         }
-        String next = head.remove("cursor").asText();
-        boolean caughtUp = head.path("caughtUp").asBoolean();
-        ExportCommand.print(afterFirstLine(batch.body()));
+        String next = head.path("cursor").asText();
+        boolean idle = head.path("caughtUp").asBoolean();
+        lapsOwed = head.has("restart") ? 1 : lapsOwed - (head.path("endsLap").asBoolean() ? 1 : 0);
+        boolean caughtUp = idle || lapsOwed == 0;
+        ByteArrayOutputStream lines = new ByteArrayOutputStream();
+        lines.writeBytes(afterFirstLine(batch.body()));
         if (head.has("restart") || (caughtUp && !roundCaughtUp)) {
-          ExportCommand.print((head + "\n").getBytes(StandardCharsets.UTF_8));
+          head.put("caughtUp", caughtUp).remove(List.of("cursor", "endsLap"));
+          lines.writeBytes((head + "\n").getBytes(StandardCharsets.UTF_8));
           roundCaughtUp = caughtUp;
         }
-        if (cursorFile != null && !next.equals(cursor)) {
+        if (lines.size() > 0) {
+          allKept = sink.give(lines.toByteArray(), cursorFile != null && once && roundCaughtUp);
+        }
+        if (cursorFile != null && allKept && !next.equals(saved)) {
           replace(cursorFile, next);
+          saved = next;
         }
         cursor = next;
-        Thread.sleep(caughtUp && !once ? FeedBatch.PAUSE_MS : 0);
+        Thread.sleep(idle && !once ? FeedBatch.PAUSE_MS : 0);
       }
       return 0;
     } catch (IOException e) {

@@ -8,10 +8,17 @@ import java.util.List;
  * The answer to a {@link LogRead}. A query's result is a list of these.
  *
  * @param rows each actor as it was at some time during the query
- * @param wantedBytes 0 if the log has been read to its end, or else the room to ask with next
+ * @param end how far the log was to be read
+ * @param wantedBytes the room to ask with for the rest
  */
 public record ChangedRows(
-    int region, Lineage lineage, Finding finding, List<ActorRow> rows, long next, int wantedBytes) {
+    int region,
+    Lineage lineage,
+    Finding finding,
+    List<ActorRow> rows,
+    long next,
+    long end,
+    int wantedBytes) {
   /** Ordinals are on the wire. */
   public enum Finding {
     READ,
@@ -25,7 +32,7 @@ public record ChangedRows(
   }
 
   public static ChangedRows none(int region, Lineage lineage, Finding finding, long next) {
-    return new ChangedRows(region, lineage, finding, List.of(), next, 0);
+    return new ChangedRows(region, lineage, finding, List.of(), next, next, 0);
   }
 
   public static List<ChangedRows> listIn(byte[] result) {
@@ -38,6 +45,7 @@ public record ChangedRows(
                     in.readEnum(Finding.ALL),
                     in.readList(ActorRow::read),
                     in.readVarLong(),
+                    in.readVarLong(),
                     in.readVarInt()));
   }
 
@@ -46,11 +54,22 @@ public record ChangedRows(
   }
 
   ChangedRows with(List<ActorRow> others) {
-    return new ChangedRows(region, lineage, finding, others, next, wantedBytes);
+    return new ChangedRows(region, lineage, finding, others, next, end, wantedBytes);
+  }
+
+  ChangedRows unanswered() {
+    return none(region, lineage, Finding.UNANSWERED, 0);
+  }
+
+  long unsettled() {
+    return rows.stream().filter(it -> it.presence() == ActorRow.Presence.UNSETTLED).count();
   }
 
   private void write(Output out) {
     lineage.write(out.writeVarLong(region)).writeByte(finding.ordinal());
-    out.writeList(rows, ActorRow::write).writeVarLong(next).writeVarLong(wantedBytes);
+    out.writeList(rows, ActorRow::write)
+        .writeVarLong(next)
+        .writeVarLong(end)
+        .writeVarLong(wantedBytes);
   }
 }

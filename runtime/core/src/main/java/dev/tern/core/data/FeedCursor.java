@@ -25,6 +25,9 @@ final class FeedCursor {
   /** By shard, and then by region. */
   private final long[] positions;
 
+  /** Likewise, where each log ended when the present lap first read it, or 0 until then. */
+  private final long[] goals;
+
   /** The cursor of the round's scan: empty before it begins, and null once it has ended. */
   @Nullable String scan;
 
@@ -33,14 +36,40 @@ final class FeedCursor {
     this.round = round;
     this.scan = scan;
     this.positions = new long[Limits.SHARDS * lineage.regions()];
+    this.goals = new long[positions.length];
   }
 
   long position(int shard, int region) {
-    return positions[shard * lineage.regions() + region - 1];
+    return positions[index(shard, region)];
   }
 
   void advance(int shard, int region, long position) {
-    positions[shard * lineage.regions() + region - 1] = position;
+    positions[index(shard, region)] = position;
+  }
+
+  void aimAt(int shard, int region, long end) {
+    int index = index(shard, region);
+    goals[index] = goals[index] == 0 ? end : goals[index];
+  }
+
+  /** An actor that the lap owes has been listed again, perhaps beyond its goals. */
+  void forgetGoals(int shard) {
+    Arrays.fill(goals, index(shard, 1), index(shard + 1, 1), 0);
+  }
+
+  /** Begins the next lap if every log has been read up to its goal, and says if so. */
+  boolean tryEndLap() {
+    for (int i = 0; i < goals.length; i++) {
+      if (positions[i] != EMPTIED && (goals[i] == 0 || positions[i] < goals[i])) {
+        return false;
+      }
+    }
+    Arrays.fill(goals, 0);
+    return true;
+  }
+
+  private int index(int shard, int region) {
+    return shard * lineage.regions() + region - 1;
   }
 
   boolean opening() {
@@ -53,6 +82,11 @@ final class FeedCursor {
       out.writeString(scan);
     }
     Arrays.stream(positions).forEach(out::writeVarLong);
+    if (Arrays.stream(goals).anyMatch(it -> it != 0)) {
+      for (int i = 0; i < goals.length; i++) {
+        out.writeVarLong(goals[i] == 0 ? 0 : 1 + Math.max(0, goals[i] - positions[i]));
+      }
+    }
     return CursorText.of(KIND, scope(type), out.toBytes());
   }
 
@@ -68,6 +102,10 @@ final class FeedCursor {
     FeedCursor cursor =
         new FeedCursor(lineage, in.readVarInt(), in.readBoolean() ? in.readString() : null);
     Arrays.setAll(cursor.positions, _ -> in.readVarLong());
+    for (int i = 0; in.remaining() > 0 && i < cursor.goals.length; i++) {
+      long ahead = in.readVarLong();
+      cursor.goals[i] = ahead == 0 ? 0 : cursor.positions[i] + ahead - 1;
+    }
     return cursor;
   }
 

@@ -11,9 +11,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,23 +27,34 @@ public final class FeedStep {
   /** For each shard at the first asking, before it is known which have much to give. */
   private static final int FIRST_ROOM_BYTES = 8 << 10;
 
-  /** Shared by those that have, at the second. The third is for actors larger than was listed. */
+  /** Shared by those that have, at each later asking. So it is by the actors asked for by name. */
   private static final int LATER_ROOM_BYTES = 8 << 20;
 
+  /** A step that has this much asks no more. */
+  private static final int ENOUGH_BYTES = 12 << 20;
+
+  private static final int MOST_ASKINGS = 6;
+
   private record ShardRead(int shard, List<LogRead> reads) {}
+
+  private record Page(int shard, ChangedRows changes) {}
 
   private final StateReader reader;
   private final ActorType<?> type;
   private final FeedCursor cursor;
   private final int firstShard;
+  private final int divisor;
   private final Map<ActorId, ActorRow> rows = new LinkedHashMap<>();
   private final ArrayDeque<ShardRead> unfinished = new ArrayDeque<>();
   private Lineage latest;
+  private long takenBytes;
   private boolean fellBehind;
   private boolean advanced;
   private @Nullable Throwable trouble;
 
-  private FeedStep(StateReader reader, ActorType<?> type, FeedCursor cursor, int firstShard) {
+  private FeedStep(
+      StateReader reader, ActorType<?> type, FeedCursor cursor, int firstShard, int divisor) {
+    this.divisor = divisor;
     this.reader = reader;
     this.type = type;
     this.cursor = cursor;
@@ -53,16 +67,22 @@ public final class FeedStep {
       StateReader reader, ActorType<?> type, boolean whole) {
     return lineage(reader, type)
         .thenApply(it -> new FeedCursor(it, 1, whole ? "" : null))
-        .thenCompose(it -> new FeedStep(reader, type, it, 0).run());
+        .thenCompose(it -> new FeedStep(reader, type, it, 0, 1).run());
   }
 
   /** It is refused only if it could get no further, and may then be repeated. */
   public static CompletableFuture<FeedBatch<ActorRow>> after(
       StateReader reader, ActorType<?> type, String cursor) {
+    return after(reader, type, cursor, 1);
+  }
+
+  /** A step that is smaller by about {@code divisor}, though never than one actor. */
+  public static CompletableFuture<FeedBatch<ActorRow>> after(
+      StateReader reader, ActorType<?> type, String cursor, int divisor) {
     // Each step favours other shards, so that none is starved when there is not room for all.
     int firstShard = Math.floorMod(cursor.hashCode(), Limits.SHARDS);
     return FeedCursor.parse(cursor, type.id())
-        .map(it -> new FeedStep(reader, type, it, firstShard).run())
+        .map(it -> new FeedStep(reader, type, it, firstShard, divisor).run())
         .orElseGet(
             () ->
                 StateReader.invalid(
@@ -71,7 +91,8 @@ public final class FeedStep {
 
   /** No region has the id 0, so the host answers by itself. */
   private static CompletableFuture<Lineage> lineage(StateReader reader, ActorType<?> type) {
-    return ask(reader, type, new ShardRead(0, List.of(new LogRead(0, LogRead.OPEN, 0))))
+    return ask(
+            reader, type, new ShardRead(0, List.of(new LogRead(0, LogRead.OPEN, LogRead.ALL, 0))))
         .thenApply(pages -> pages.getFirst().lineage());
   }
 
@@ -90,74 +111,100 @@ public final class FeedStep {
     if (cursor.scan instanceof String from) {
       return lineage(reader, type)
           .thenAcceptBoth(
-              reader.scanWithDeleted(type, "", true, from.isEmpty() ? null : from), this::takeScan)
+              reader.scanWithDeleted(type, "", true, from.isEmpty() ? null : from, divisor),
+              this::takeScan)
           .thenApply(_ -> end(false));
     }
-    return read(logsAt(it -> it != FeedCursor.EMPTIED))
-        .thenCompose(_ -> read(someUnfinished()))
-        .thenCompose(_ -> read(someUnfinished()))
+    return read(logsAt(FeedStep::hasActors))
+        .thenCompose(_ -> readOn(MOST_ASKINGS - 1))
         .thenApply(_ -> end(trouble == null && unfinished.isEmpty()));
   }
 
+  private CompletableFuture<Void> readOn(int askings) {
+    return askings == 0 || unfinished.isEmpty() || takenBytes >= ENOUGH_BYTES / divisor
+        ? CompletableFuture.allOf()
+        : read(someUnfinished()).thenCompose(_ -> readOn(askings - 1));
+  }
+
+  private static boolean hasActors(long position) {
+    return position != FeedCursor.EMPTIED;
+  }
+
   private List<ShardRead> logsAt(LongPredicate wanted) {
+    return IntStream.range(0, Limits.SHARDS)
+        .mapToObj(it -> logsOf((firstShard + it) % Limits.SHARDS, wanted))
+        .filter(it -> !it.reads.isEmpty())
+        .toList();
+  }
+
+  private ShardRead logsOf(int shard, LongPredicate wanted) {
     int regions = cursor.lineage.regions();
-    List<ShardRead> all = new ArrayList<>();
-    for (int i = 0; i < Limits.SHARDS; i++) {
-      int shard = (firstShard + i) % Limits.SHARDS;
-      List<LogRead> reads = new ArrayList<>(regions);
-      for (int region = 1; region <= regions; region++) {
-        if (wanted.test(cursor.position(shard, region))) {
-          reads.add(
-              new LogRead(region, cursor.position(shard, region), FIRST_ROOM_BYTES / regions));
-        }
-      }
-      if (!reads.isEmpty()) {
-        all.add(new ShardRead(shard, reads));
-      }
-    }
-    return all;
+    int roomBytes = FIRST_ROOM_BYTES / regions / divisor;
+    return new ShardRead(
+        shard,
+        IntStream.rangeClosed(1, regions)
+            .filter(it -> wanted.test(cursor.position(shard, it)))
+            .mapToObj(it -> new LogRead(it, cursor.position(shard, it), LogRead.ALL, roomBytes))
+            .toList());
   }
 
   private List<ShardRead> someUnfinished() {
     List<ShardRead> some = new ArrayList<>();
-    for (long bytes = 0; bytes < LATER_ROOM_BYTES && !unfinished.isEmpty(); ) {
+    for (long bytes = 0; bytes < LATER_ROOM_BYTES / divisor && !unfinished.isEmpty(); ) {
       some.add(unfinished.remove());
-      bytes += some.getLast().reads.getFirst().roomBytes();
+      bytes += some.getLast().reads.stream().mapToLong(LogRead::roomBytes).sum();
     }
     return some;
   }
 
-  private CompletableFuture<?> read(List<ShardRead> reads) {
-    List<CompletableFuture<List<ChangedRows>>> answers =
-        reads.stream().map(it -> ask(reader, type, it).thenCompose(this::followMoves)).toList();
+  private CompletableFuture<Void> read(List<ShardRead> reads) {
+    var answers = reads.stream().map(it -> ask(reader, type, it)).toList();
     return StateReader.whenAllEnd(answers)
-        .thenRun(
-            () -> {
+        .thenCompose(
+            _ -> {
+              List<Page> pages = new ArrayList<>();
               for (int i = 0; i < reads.size(); i++) {
                 int shard = reads.get(i).shard;
                 if (answers.get(i).isCompletedExceptionally()) {
                   trouble = answers.get(i).exceptionNow();
                 } else {
-                  answers.get(i).join().forEach(page -> take(shard, page));
+                  answers.get(i).join().forEach(it -> pages.add(new Page(shard, it)));
                 }
               }
+              return settle(pages);
             });
   }
 
-  private CompletableFuture<List<ChangedRows>> followMoves(List<ChangedRows> pages) {
-    List<CompletableFuture<ChangedRows>> settled = new ArrayList<>();
-    for (ChangedRows page : pages) {
-      settled.add(
-          reader
-              .followMoves(type, true, page.rows())
-              .thenApply(page::with)
-              .exceptionally(
-                  _ ->
-                      ChangedRows.none(
-                          page.region(), page.lineage(), ChangedRows.Finding.UNANSWERED, 0)));
-    }
+  /**
+   * Asks by name for the actors that have moved, or are in a trade. Their sizes are unknown, so
+   * each gets an equal share of the room. One that is larger is listed anew where it lives.
+   */
+  private CompletableFuture<Void> settle(List<Page> pages) {
+    long count = pages.stream().mapToLong(it -> it.changes.unsettled()).sum();
+    int roomBytes = (int) (1 + LATER_ROOM_BYTES / divisor / Math.max(1, count));
+    var settled =
+        pages.stream().map(it -> reader.followMoves(type, roomBytes, it.changes.rows())).toList();
     return StateReader.whenAllEnd(settled)
-        .thenApply(_ -> settled.stream().map(CompletableFuture::join).toList());
+        .thenRun(
+            () -> {
+              Set<Integer> listedAnew = new TreeSet<>();
+              for (int i = 0; i < pages.size(); i++) {
+                Page page = pages.get(i);
+                ChangedRows changes =
+                    settled.get(i).isCompletedExceptionally()
+                        ? page.changes.unanswered()
+                        : page.changes.with(settled.get(i).join());
+                take(page.shard, changes);
+                if (changes.unsettled() > 0 || changes.finding() == ChangedRows.Finding.EMPTIED) {
+                  listedAnew.add(page.shard);
+                }
+              }
+              unfinished.removeIf(it -> listedAnew.contains(it.shard));
+              for (int shard : listedAnew) {
+                cursor.forgetGoals(shard);
+                unfinished.add(logsOf(shard, FeedStep::hasActors));
+              }
+            });
   }
 
   private void take(int shard, ChangedRows page) {
@@ -171,9 +218,10 @@ public final class FeedStep {
       case READ -> {
         page.rows().forEach(this::take);
         cursor.advance(shard, region, page.next());
-        if (page.wantedBytes() > 0) {
-          unfinished.addFirst(
-              new ShardRead(shard, List.of(new LogRead(region, page.next(), page.wantedBytes()))));
+        cursor.aimAt(shard, region, page.end());
+        if (page.next() != page.end()) {
+          LogRead rest = new LogRead(region, page.next(), page.end(), page.wantedBytes());
+          unfinished.addFirst(new ShardRead(shard, List.of(rest)));
         }
       }
       case GAP -> {
@@ -197,7 +245,8 @@ public final class FeedStep {
     if (row.era() > latest.era()) {
       hear(new Lineage(latest.cluster(), row.era(), latest.regions()));
     }
-    if (row.presence() != ActorRow.Presence.ABSENT) {
+    takenBytes += row.sizeBytes();
+    if (row.exists() || row.presence() == ActorRow.Presence.DELETED) {
       rows.merge(row.actor(), row, (one, other) -> one.version() > other.version() ? one : other);
     }
   }
@@ -213,13 +262,19 @@ public final class FeedStep {
   private FeedBatch<ActorRow> end(boolean caughtUp) {
     if (restart() instanceof FeedRestart why) {
       FeedCursor fresh = new FeedCursor(latest, cursor.round + 1, "");
-      return new FeedBatch<>(List.of(), fresh.toText(type.id()), fresh.round, why, false);
+      return new FeedBatch<>(List.of(), fresh.toText(type.id()), fresh.round, why, false, false);
     }
     if (trouble != null && !advanced) {
       throw new CompletionException(trouble);
     }
+    boolean endsLap = cursor.tryEndLap();
     return new FeedBatch<>(
-        List.copyOf(rows.values()), cursor.toText(type.id()), cursor.round, null, caughtUp);
+        List.copyOf(rows.values()),
+        cursor.toText(type.id()),
+        cursor.round,
+        null,
+        caughtUp,
+        endsLap);
   }
 
   private @Nullable FeedRestart restart() {

@@ -23,6 +23,10 @@ record ScanCursor(int begun, List<ShardPosition> open, int width, @Nullable Line
 
   record ShardPosition(int shard, byte[] from) {}
 
+  ScanCursor narrowed(int divisor) {
+    return new ScanCursor(begun, open, Math.ceilDiv(width, divisor), lineage);
+  }
+
   /** With new shards begun, as far as there is room. */
   ScanCursor filled() {
     List<ShardPosition> all = new ArrayList<>(open);

@@ -3,12 +3,17 @@ package dev.tern.core.data;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import org.jspecify.annotations.Nullable;
 
 /** A query that every type has, and that the runtime answers. */
 public record StateQuery(ActorType<?> type, int id) implements ActorMethod {
-  /** Its result is an {@link ActorRow}. With any argument, that has no state. */
+  /**
+   * From the room for a state, to an {@link ActorRow}. With no room, that has no state. An actor
+   * that needs more is listed for the change feed, and given as unsettled.
+   */
   public static final int GET = 16;
 
   /** From a {@link ScanRange} to a {@link ShardRows}. The actor's key only names the shard. */
@@ -39,6 +44,15 @@ public record StateQuery(ActorType<?> type, int id) implements ActorMethod {
             && type.method(id) == null
         ? new StateQuery(type, id)
         : null;
+  }
+
+  static byte[] room(int bytes) {
+    return new Output().writeInt(bytes).toBytes();
+  }
+
+  /** Given the arguments of a {@link #GET}. */
+  public static int roomIn(byte[] arguments) {
+    return arguments.length == Integer.BYTES ? new Input(arguments).readInt() : 0;
   }
 
   /** If not, a shard answers it. */

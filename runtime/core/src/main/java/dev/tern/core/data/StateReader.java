@@ -57,7 +57,15 @@ public final class StateReader {
   public record ScanStep(List<ActorRow> rows, @Nullable String cursor, double progress) {}
 
   public CompletableFuture<ActorRow> get(ActorType<?> type, String key, boolean state) {
-    return ask(new StateQuery(type, StateQuery.GET).request(key, new byte[state ? 0 : 1]))
+    return getWithin(type, key, roomFor(state));
+  }
+
+  private static int roomFor(boolean state) {
+    return state ? Integer.MAX_VALUE : 0;
+  }
+
+  private CompletableFuture<ActorRow> getWithin(ActorType<?> type, String key, int roomBytes) {
+    return ask(new StateQuery(type, StateQuery.GET).request(key, StateQuery.room(roomBytes)))
         .thenApply(result -> ActorRow.read(new Input(result)));
   }
 
@@ -74,7 +82,13 @@ public final class StateReader {
    */
   public CompletableFuture<ScanStep> scan(
       ActorType<?> type, String prefix, boolean states, @Nullable String cursor) {
-    return scan(type, prefix, states, cursor, true)
+    return scan(type, prefix, states, cursor, 1);
+  }
+
+  /** A step that reads in fewer shards by {@code divisor}, though in at least one. */
+  public CompletableFuture<ScanStep> scan(
+      ActorType<?> type, String prefix, boolean states, @Nullable String cursor, int divisor) {
+    return scan(type, prefix, states, cursor, divisor, true)
         .thenApply(
             it ->
                 new ScanStep(
@@ -83,12 +97,17 @@ public final class StateReader {
 
   /** As {@link #scan}, with rows for the actors that are deleted or absent too, in whatever era. */
   CompletableFuture<ScanStep> scanWithDeleted(
-      ActorType<?> type, String prefix, boolean states, @Nullable String cursor) {
-    return scan(type, prefix, states, cursor, false);
+      ActorType<?> type, String prefix, boolean states, @Nullable String cursor, int divisor) {
+    return scan(type, prefix, states, cursor, divisor, false);
   }
 
   private CompletableFuture<ScanStep> scan(
-      ActorType<?> type, String prefix, boolean states, @Nullable String cursor, boolean inOneEra) {
+      ActorType<?> type,
+      String prefix,
+      boolean states,
+      @Nullable String cursor,
+      int divisor,
+      boolean inOneEra) {
     byte[] start = prefix.getBytes(StandardCharsets.UTF_8);
     byte[] scope = ActorId.of(type.id(), prefix).bytes();
     if (start.length > Limits.KEY_BYTES || !Utf8.canEncode(prefix)) {
@@ -96,7 +115,10 @@ public final class StateReader {
     }
     ScanCursor at;
     try {
-      at = (cursor == null ? ScanCursor.START : ScanCursor.parse(cursor, scope)).filled();
+      at =
+          (cursor == null ? ScanCursor.START : ScanCursor.parse(cursor, scope))
+              .narrowed(divisor)
+              .filled();
     } catch (Malformed e) {
       return invalid(String.valueOf(e.getMessage()));
     }
@@ -118,7 +140,7 @@ public final class StateReader {
         .thenApply(ShardRows::read)
         .thenCompose(
             page ->
-                followMoves(type, range.states(), page.rows())
+                followMoves(type, roomFor(range.states()), page.rows())
                     .thenApply(rows -> new ShardRows(rows, page.next(), page.lineage())));
   }
 
@@ -129,14 +151,14 @@ public final class StateReader {
 
   /** An actor that no region held when it was read is asked for by name. */
   CompletableFuture<List<ActorRow>> followMoves(
-      ActorType<?> type, boolean states, List<ActorRow> read) {
+      ActorType<?> type, int roomBytes, List<ActorRow> read) {
     List<ActorRow> rows = new ArrayList<>(read);
     List<CompletableFuture<?>> asked = new ArrayList<>();
     for (int i = 0; i < rows.size(); i++) {
       int index = i;
       if (rows.get(i).presence() == ActorRow.Presence.UNSETTLED) {
         String key = rows.get(i).actor().key();
-        asked.add(get(type, key, states).thenAccept(it -> rows.set(index, it)));
+        asked.add(getWithin(type, key, roomBytes).thenAccept(it -> rows.set(index, it)));
       }
     }
     return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> rows);

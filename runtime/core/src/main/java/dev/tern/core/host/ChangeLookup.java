@@ -8,6 +8,7 @@ import dev.tern.core.data.Lineage;
 import dev.tern.core.data.LogRead;
 import dev.tern.core.ownership.Ownership;
 import dev.tern.core.ownership.OwnershipHeader;
+import dev.tern.core.ownership.OwnershipRecord;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.ChangeLog;
 import dev.tern.core.shard.Shard;
@@ -63,7 +64,11 @@ final class ChangeLookup {
       tellNoRows(ChangedRows.Finding.UNANSWERED);
       return;
     }
-    end = log.follow();
+    end = Math.min(log.follow(), read.until());
+    if (!log.reachesBackTo(read.position())) {
+      // The reader begins here, and the trades that hold these may be confirmed at any moment.
+      ownership.homes().active().forEach(OwnershipRecord::listIfHeld);
+    }
     if (end == read.position()) {
       shard.afterCheck(() -> tellNoRows(ChangedRows.Finding.READ));
     } else if (log.reachesBackTo(read.position())) {
@@ -135,7 +140,8 @@ final class ChangeLookup {
 
   private void tellRows() {
     long next = left.isEmpty() ? readTo : left.element().position();
-    int leastBytes = left.isEmpty() ? 1 : left.element().stateBytes() + 1;
+    // No actor can keep growing by half between two askings.
+    int leastBytes = left.isEmpty() ? 1 : left.element().stateBytes() / 2 * 3 + 1;
     long eachBytes = Math.max(leastBytes, (read.roomBytes() - roomBytes) / (rows.size() + 1)) + 32L;
     int wantedBytes =
         Math.clamp((end - next) * eachBytes, 0, Math.max(MOST_WANTED_BYTES, leastBytes));
@@ -146,7 +152,8 @@ final class ChangeLookup {
             ChangedRows.Finding.READ,
             List.copyOf(rows.values()),
             next,
-            next == end ? 0 : wantedBytes + UNSETTLED_BYTES + Limits.KEY_BYTES);
+            end,
+            wantedBytes + UNSETTLED_BYTES + Limits.KEY_BYTES);
     int bytes = read.roomBytes() - roomBytes;
     shard.afterCommit(
         () -> shard.exit().whenFitToShow(attempt.call().actor(), bytes, () -> then.accept(page)));

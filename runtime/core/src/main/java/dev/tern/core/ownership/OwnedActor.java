@@ -216,12 +216,18 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       shard.schedule(HELD_POLL_MS, home.pinned(() -> home.call(attempt)));
       return;
     }
+    int roomBytes = StateQuery.roomIn(attempt.call().arguments());
+    boolean tooLarge = roomBytes > 0 && savedState().length > roomBytes;
     ActorRow row =
         ActorRow.of(id, version, LiveState.isDeleted(savedState()), savedState())
             .readIn(Lineage.of(shard.site().cluster().topology()))
-            .withStateIf(attempt.call().arguments().length == 0);
+            .withStateIf(roomBytes > 0);
+    if (tooLarge) {
+      shard.meta().changeLogs().note(id, savedState().length);
+      row = ActorRow.unsettled(id);
+    }
     Answer answer = new Answer.Confirmed(version, row.write(new Output(row.sizeBytes())).toBytes());
-    if (home.settled()) {
+    if (home.settled() && !tooLarge) {
       attempt.answerAfterCheck(answer);
     } else {
       attempt.answerAfterCommit(answer);
@@ -303,6 +309,8 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     }
     savedInCommit = shard.openCommit();
     home.write(state, change);
+    // Its trade is confirmed before its own version rises.
+    home.listIfHeld();
   }
 
   @Override

@@ -311,6 +311,13 @@ public final class OwnershipRecord extends Activation {
     return occupied() ? OwnershipHeader.rowOf(id, image()) : ActorRow.unsettled(id);
   }
 
+  /** Lists the actor for the change feed if a trade holds it. */
+  public void listIfHeld() {
+    if (occupied() && resident().isHeld()) {
+      shard.meta().changeLogs().note(id, state().length);
+    }
+  }
+
   boolean singleInstance() {
     return type.instances() == Instances.SINGLE;
   }

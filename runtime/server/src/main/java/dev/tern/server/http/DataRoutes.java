@@ -25,12 +25,20 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** The paths that reach stored states, on one loop. JSON is written beside that loop. */
 final class DataRoutes {
   private static final String JSON_LINES = "application/jsonl";
   private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  /** A step is bounded by its stored size, and its JSON may be many times that. */
+  private static final int MOST_JSON_BYTES = 32 << 20;
+
+  private static final int MOST_DIVISOR = 256;
 
   private final Catalog catalog;
   private final Gateway gateway;
@@ -77,13 +85,16 @@ final class DataRoutes {
     boolean states = target.choice("state", List.of("true", "false")).equals("true");
     target.allowOnly(List.of("prefix", "cursor", "state"));
     String prefix = target.parameters().getOrDefault("prefix", "");
-    StateJson json = json(type, states);
     return within(
         pages,
         () ->
-            reader
-                .scan(type, prefix, states, target.parameters().get("cursor"))
-                .thenApplyAsync(step -> page(step, json)));
+            fitted(
+                divisor ->
+                    reader.scan(type, prefix, states, target.parameters().get("cursor"), divisor),
+                1,
+                StateReader.ScanStep::rows,
+                () -> json(type, states),
+                DataRoutes::page));
   }
 
   private CompletableFuture<Response> one(ActorType<?> type, String key, String form) {
@@ -138,21 +149,51 @@ final class DataRoutes {
     return within(
         pages,
         () ->
-            (cursor.isEmpty()
-                    ? FeedStep.first(reader, type, whole)
-                    : FeedStep.after(reader, type, cursor))
-                .thenApply(batch -> Map.entry(batch, json(type, true)))
-                .thenApplyAsync(it -> batch(it.getKey(), it.getValue())));
+            fitted(
+                divisor ->
+                    cursor.isEmpty()
+                        ? FeedStep.first(reader, type, whole)
+                        : FeedStep.after(reader, type, cursor, divisor),
+                1,
+                FeedBatch::changes,
+                () -> json(type, true),
+                DataRoutes::batch));
   }
 
-  private static Response batch(FeedBatch<ActorRow> batch, StateJson json) {
+  /** Takes a step, and then smaller ones in its place for as long as its JSON is too large. */
+  private <S> CompletableFuture<Response> fitted(
+      IntFunction<CompletableFuture<S>> take,
+      int divisor,
+      Function<S, List<ActorRow>> rows,
+      Supplier<StateJson> json,
+      BiFunction<S, byte[], Response> respond) {
+    int mostBytes = divisor < MOST_DIVISOR ? MOST_JSON_BYTES : Integer.MAX_VALUE;
+    return take.apply(divisor)
+        .thenCompose(
+            step ->
+                CompletableFuture.completedFuture(json.get())
+                    .thenApplyAsync(
+                        it ->
+                            it.linesWithin(rows.apply(step), mostBytes)
+                                .map(lines -> respond.apply(step, lines))))
+        .thenComposeAsync(
+            response ->
+                response
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> fitted(take, 4 * divisor, rows, json, respond)),
+            gateway.endpoint()::execute);
+  }
+
+  private static Response batch(FeedBatch<ActorRow> batch, byte[] changes) {
     ObjectNode head = MAPPER.createObjectNode().put("round", batch.round());
     if (batch.restart() instanceof FeedRestart why) {
       head.put("restart", why.name().toLowerCase(Locale.ROOT));
     }
-    head.put("caughtUp", batch.caughtUp()).put("cursor", batch.cursor());
+    head.put("caughtUp", batch.caughtUp())
+        .put("endsLap", batch.endsLap())
+        .put("cursor", batch.cursor());
     Output lines = new Output().writeRaw((head + "\n").getBytes(StandardCharsets.UTF_8));
-    return new Response(200, JSON_LINES, lines.writeRaw(json.lines(batch.changes())).toBytes());
+    return new Response(200, JSON_LINES, lines.writeRaw(changes).toBytes());
   }
 
   CompletableFuture<Response> migrate(RequestTarget target) {
@@ -209,13 +250,13 @@ final class DataRoutes {
         : Response.failure(404, "absent", "there is no such actor");
   }
 
-  private static Response page(StateReader.ScanStep step, StateJson json) {
+  private static Response page(StateReader.ScanStep step, byte[] rows) {
     Map<String, String> headers = new HashMap<>();
     headers.put("Tern-Progress", String.format(Locale.ROOT, "%.3f", step.progress()));
     if (step.cursor() instanceof String cursor) {
       headers.put("Tern-Cursor", cursor);
     }
-    return new Response(200, JSON_LINES, json.lines(step.rows()), headers);
+    return new Response(200, JSON_LINES, rows, headers);
   }
 
   private static CompletableFuture<Response> within(

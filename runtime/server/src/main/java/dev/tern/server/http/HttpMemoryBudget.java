@@ -7,7 +7,9 @@ import java.util.concurrent.Semaphore;
  * that read large responses slowly cannot keep small calls out.
  */
 record HttpMemoryBudget(Semaphore requests, Semaphore largeResponses) {
+  static final int POOL_BYTES = 64 << 20;
+
   HttpMemoryBudget() {
-    this(new Semaphore(64 << 20), new Semaphore(64 << 20));
+    this(new Semaphore(POOL_BYTES), new Semaphore(POOL_BYTES));
   }
 }

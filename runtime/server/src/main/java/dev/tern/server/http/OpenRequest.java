@@ -130,7 +130,8 @@ final class OpenRequest {
   void respond(Response given) {
     if (response == null) {
       release();
-      int bytes = given.body().length;
+      // One of any size fits, as the JSON of a large state, but no two such at once.
+      int bytes = Math.min(given.body().length, HttpMemoryBudget.POOL_BYTES / 4 * 3);
       boolean charged = bytes >= LARGE_RESPONSE_BYTES && isCall();
       boolean fits = !charged || budget.largeResponses().tryAcquire(bytes);
       responseBytes = charged && fits ? bytes : 0;

@@ -20,6 +20,7 @@ import dev.tern.core.schema.SchemaHistory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Writes stored actors as JSON Lines: a key, a version and a state in each. Safe on any thread. */
@@ -80,6 +81,18 @@ public final class StateJson {
       rows.forEach(it -> each.writeRaw(lines(List.of(it))));
       return each.toBytes();
     }
+  }
+
+  /** As {@link #lines}, but gives up if rows are left once it has written {@code mostBytes}. */
+  public Optional<byte[]> linesWithin(List<ActorRow> rows, int mostBytes) {
+    Output all = new Output();
+    for (ActorRow row : rows) {
+      if (all.size() > mostBytes) {
+        return Optional.empty();
+      }
+      all.writeRaw(lines(List.of(row)));
+    }
+    return Optional.of(all.toBytes());
   }
 
   private byte[] write(List<ActorRow> rows, @Nullable String error) {

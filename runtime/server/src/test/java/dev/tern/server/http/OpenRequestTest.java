@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +49,20 @@ class OpenRequestTest {
     halfSent.release();
 
     assertThat(halfSent.partialBytes()).isZero();
+  }
+
+  @Test
+  void aResponseLargerThanTheWholePoolFitsButNotTwo() {
+    HttpMemoryBudget usual = new HttpMemoryBudget();
+    Response huge = new Response(200, Response.JSON, new byte[HttpMemoryBudget.POOL_BYTES + 1]);
+    var request =
+        new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/admin/actors/A");
+    List<OpenRequest> two =
+        List.of(new OpenRequest(request, usual), new OpenRequest(request, usual));
+
+    two.forEach(it -> it.respond(huge));
+
+    assertThat(two).map(OpenRequestTest::code).containsExactly(200, 504);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.tern.api.Invalid;
 import dev.tern.api.Refused;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.FeedBatch;
@@ -20,12 +21,16 @@ import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +46,7 @@ final class ChangeFeedTest {
   private final List<FeedRestart> restarts = new ArrayList<>();
   private String cursor = "";
   private long mostBatchBytes;
+  private int turns;
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -112,14 +118,8 @@ final class ChangeFeedTest {
   void aConsumerThatFallsBehindIsToldAndGivenEveryActorAgain() {
     begin(true);
     append(scenario.inEast, "early", 0);
-    int shard = ActorId.of(TYPE.id(), "early").shard();
     // Too long for the shard to remember which of them it has listed.
-    List<String> keys =
-        IntStream.iterate(0, it -> it + 1)
-            .mapToObj(it -> "k".repeat(400) + it)
-            .filter(it -> ActorId.of(TYPE.id(), it).shard() == shard)
-            .limit(128)
-            .toList();
+    List<String> keys = keysBeside("early", "k".repeat(400), 128);
     int rounds = ChangeLog.KEPT_PAGES * ChangeLog.PAGE_ENTRIES / keys.size() + 2;
     for (int round = 0; round < rounds; round++) {
       keys.forEach(
@@ -166,6 +166,58 @@ final class ChangeFeedTest {
   }
 
   @Test
+  void andOneThatKeepsGrowing() {
+    begin(true);
+    append(scenario.inEast, "a", 300_000);
+    everyMs(10, turn -> SingleProbeRef.Requests.append("a", 1, 300_000 + 2000 * turn));
+
+    assertThat(step().changes()).hasSize(1);
+  }
+
+  @Test
+  void andThoseThatHaveGrownAndThenMoved() {
+    begin(true);
+    for (int i = 0; i < 60; i++) {
+      append(scenario.inEast, "large " + i, 0);
+      append(scenario.inEast, "large " + i, 900_000);
+      scenario.settled(scenario.inWest, SingleProbeRef.Requests.look("large " + i).withMoveHere());
+    }
+
+    assertThat(catchUp()).hasSize(60).allSatisfy((_, version) -> assertThat(version).isEqualTo(2));
+    assertThat(mostBatchBytes).isLessThan(30_000_000L);
+  }
+
+  @Test
+  void itCatchesUpUnderSteadyPlay() {
+    begin(true);
+    List<String> keys = keysBeside("a", "k", 200);
+    everyMs(10, turn -> SingleProbeRef.Requests.append(keys.get(turn % keys.size()), 1, 5000));
+    scenario.world.runForMs(200);
+
+    assertThat(step().caughtUp()).isTrue();
+  }
+
+  @Test
+  void aLapGivesAllThatCameBeforeItThoughNoBatchCanHoldThat() {
+    begin(true);
+    IntStream.range(0, 40).forEach(it -> append(scenario.inEast, "large " + it, 4000));
+    everyMs(5, turn -> SingleProbeRef.Requests.append("large " + turn % 40, 1, 4000));
+
+    Set<ActorId> inTheLap = new HashSet<>();
+    FeedBatch<ActorRow> batch;
+    int steps = 0;
+    do {
+      batch = await(FeedStep.after(reader, TYPE, cursor, 256)).join();
+      cursor = batch.cursor();
+      batch.changes().forEach(it -> inTheLap.add(it.actor()));
+    } while (!batch.endsLap() && ++steps < 30);
+
+    assertThat(batch.endsLap()).isTrue();
+    assertThat(batch.caughtUp()).isFalse();
+    assertThat(inTheLap).hasSize(40);
+  }
+
+  @Test
   void aCursorServesOnlyItsOwnTypeAndCluster() {
     begin(false);
     Scenario other = new Scenario(Wiring.DIRECT, 2);
@@ -181,6 +233,25 @@ final class ChangeFeedTest {
 
   private static StateReader readerIn(Scenario where) {
     return new StateReader((query, then) -> where.inWest.caller().query(query, 0, then));
+  }
+
+  /** Keys in the shard of another. */
+  private static List<String> keysBeside(String other, String prefix, int count) {
+    int shard = ActorId.of(TYPE.id(), other).shard();
+    return IntStream.iterate(0, it -> it + 1)
+        .mapToObj(it -> prefix + it)
+        .filter(it -> ActorId.of(TYPE.id(), it).shard() == shard)
+        .limit(count)
+        .toList();
+  }
+
+  private void everyMs(long gapMs, IntFunction<Request> update) {
+    scenario.inEast.caller().call(update.apply(turns++), _ -> {});
+    scenario.world.after(gapMs * World.MS, () -> everyMs(gapMs, update));
+  }
+
+  private FeedBatch<ActorRow> step() {
+    return await(FeedStep.after(reader, TYPE, cursor)).join();
   }
 
   private void begin(boolean whole) {

@@ -61,7 +61,8 @@ class WarehouseIT {
   private void feed(Map<String, String> names) throws IOException {
     ObjectMapper json = new ObjectMapper();
     ByteArrayOutputStream batch = new ByteArrayOutputStream();
-    batch.writeBytes("{\"round\":1,\"caughtUp\":true,\"cursor\":\"c\"}\n".getBytes(UTF_8));
+    batch.writeBytes(
+        "{\"round\":1,\"caughtUp\":true,\"endsLap\":true,\"cursor\":\"c\"}\n".getBytes(UTF_8));
     for (Map.Entry<String, String> it : names.entrySet()) {
       Map<String, String> state = Map.of("name", it.getValue());
       batch.writeBytes(
