@@ -32,3 +32,5 @@ Twelve matches ticked at 20 Hz on three nodes, and one node was killed. A TypeSc
 
 A watch already renews every 5 s. Its host passes that on to the actor, which keeps a reminder of the `left` update and puts it off. So presence survives whatever reminders do, and needs no word from a region that has gone.
 To tell the actor when a standing query ends would be prompter, but a crash would skip it. A client does not tell its host when it closes a watch, so a leave takes 7 to 12 s.
+
+At first a node renewed for its sockets, and a lease ran out whether or not the actor could have heard of a renewal. [C902](bugs/C902-cut-off-player-stays-present.md) and [E906](bugs/E906-a-trades-lock-makes-watchers-leave.md) tell what replaced that.

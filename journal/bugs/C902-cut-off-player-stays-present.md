@@ -1,17 +1,21 @@
-# C902. A player whose link goes silent stays present, behind a proxy for good
+# C902. A player whose link went silent stayed present, behind a proxy for good
 
-**Open.** No fix has been tried.
+**Fixed** for every client that answers pings, as RFC 6455 demands.
 
-**Found by** A test of the clients from outside. The cause is from reading.
+**Found by** A test of the clients from outside.
 
-**Class** wrong answer. One ordinary fault.
+**Showed** A TCP proxy dropped both directions, and the client was killed. After 200 s he was still present.
 
-**Promise** docs/watching.md, Presence: "`left` runs 7 to 12 s after the last such watch, in any region, is closed **or cut off**."
+**Cause** The node renewed the watch for its socket, with no sign of life from the client. TCP notices nothing while a proxy, or the kernel of a suspended game, acknowledges.
 
-**Takes** a WebSocket player whose connection stops carrying bytes with no FIN or RST, as when a phone loses its network. The script drops both directions in a TCP proxy, and then kills the client.
+**Fix** `SocketPulse` sends a WebSocket ping every 4 s to a socket that watches presence. Each renewal and each report says how long ago the last sign of life was, and the lease counts from that.
 
-**Expected** `left` within 12 s. **Got** none after 200 s; the confirmed state still has him present.
+| rejected | why |
+| --- | --- |
+| Close a silent socket, and let the lease run out | The two waits add up to more than 12 s. |
+| Have the clients send pings of their own | Released clients do not, and a browser stops the timers of a hidden page. |
+| Demand pongs of every client | The protocol's page never asked for them, and clients that are written by hand would be made to leave while they watch. One that ignores the ping before its greeting is judged by its connection alone, as before. |
 
-**Cause** the node renews the watch, and so the lease, on the socket's behalf every 5 s (core/caller/ClientWatches.java, core/watch/PresenceReporter.java), with no sign of life from the client. A socket with a `heartbeat`, which both clients ask for, is never closed for silence (server/http/SocketConnection.java). Only `TCP_USER_TIMEOUT` ends it, which never fires while a proxy, or the kernel of a suspended game, acknowledges. With no proxy and packets really dropped, it should take 60 to 112 s; that is by reading, and was not run.
+**Cost** A present socket's lease is written every 4 s, where it was 5. In wire format 7, `Await` has an `Audience`, and a report has the silence.
 
-**Test** `./tern bugs C902` is expected to fail.
+**Test** `SocketPulseTest`, and `PresenceTest#aGatewaysClientLeavesTwelveSecondsAfterItsLastSignOfLifeAndJoinsWithTheNext`.

@@ -1,17 +1,16 @@
-# E906. When a trade's lock ends, watchers who never left get `left` and `joined`
+# E906. When a trade's lock ended, watchers who never left got `left` and `joined`
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of a studio's own code from outside. The cause is from reading.
+**Found by** A test of a studio's own code from outside.
 
-**Class** wrong answer.
+**Showed** A cut of 15 s fell between a vote and its decision. The locked tavern then had `[ana came, ana left, ana came]`.
 
-**Promise** docs/watching.md, "`left` runs 7 to 12 s after the last such watch, in any region, is closed or cut off."
+**Cause** A lease ran out while the actor could hear no report. A pause or a power cut of its only host did the same.
 
-**Takes** one cut of 15 s between a vote and its decision. The watcher and the actor are in the same region.
+**Fix** A lease runs out after 9 s, and is then extended once, by 3 s. If that alarm was held up, or the shard has just changed hosts, the extension ends up to 7 s later. So `left` runs only after the actor has shown that it can hear.
+To take waiting reports first would not do, since they time out. To extend only a lease that is late would leave a race when the lock ends just before its time.
 
-**Expected** `[ana came]`. **Got** `[ana came, ana left, ana came]`. A game that forfeits on `left` does so for everyone present.
+**Cost** One more write for each leave. After a fault, `left` may be up to 7 s later than the actor's return. Disk format 7 stores a reminder's phase.
 
-**Cause** no report is admitted during a hold (`core/effects/ActorEffects.java`), and afterwards the overdue leases fire before the reports that wait.
-
-**Test** `./tern bugs E906` is expected to fail.
+**Test** `PresenceTest#aWatcherStaysThroughATradesLockAndOneWhoWentLeavesOnce`, and the two cases after it.

@@ -1,17 +1,16 @@
-# X904. One player keeps all others of his region out of an actor's presence and events
+# X904. One player kept all others of his region out of an actor's presence and events
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of limits and tokens from outside. The cause is from reading.
+**Found by** A test of limits and tokens from outside.
 
-**Class** one player spoils it for others. **Close to the known KN14** ("a player can fill watch budgets"). What is new is that presence and events cannot use the guard that protects other watches, since they always have arguments.
+**Showed** One socket watched `talk(n)` for 256 values of n. A newcomer's `attend` and `talk(RECENT)` were refused.
 
-**Promise** security.md, "One client's share": when there is no room, "the client that holds most pays".
+**Cause** An actor's 256 questions went to whoever came first. So did its 512 KiB for leases, which a few large arguments could fill.
 
-**Takes** the cookbook's Tavern, with `OwnNameOnly`. One socket watches `talk(n)` for 256 values of n, within its rate.
+**Fix** A watch tells its host for which player it is, and whether for others too. When there is no room, `QuestionShares` ends the latest unshared question of the player who has most, if that is over 8. Once half of the room for leases is taken, a player who has 4 KiB of them gets no more.
+A bound where the player enters would not do, since he can enter at every loop of every node.
 
-**Expected** others can attend. **Got** a newcomer's `attend` and `talk(RECENT)` are refused, and `joined` never runs. Those already present stay. A player of another region can still attend.
+**Cost** A watch's renewal carries a subject, in wire format 7.
 
-**Cause** runtime/core/.../watch/StandingQueries.java (`crowded`): 256 questions for an actor, first come first served, with no share for a subject.
-
-**Test** `./tern bugs X904` is expected to fail.
+**Test** `PresenceTest#heWhoWatchesMostGivesWayButNotInWhatOthersWatchToo` and `#norCanHeFillTheActorWithLargeArguments`.

@@ -1,17 +1,14 @@
-# X908. Equal arguments that are spelled in two ways are present twice, so `left` runs while the player still watches
+# X908. Equal arguments that were spelled in two ways were present twice
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of limits and tokens from outside. The cause is from reading.
+**Found by** A test of limits and tokens from outside.
 
-**Class** wrong answer, under plain use.
+**Showed** One device sent `{"name":"ana","title":null}` and another `{"name":"ana"}`. `joined` ran twice, and `left` ran while one still watched.
 
-**Promise** watching.md: "For the same arguments the two come by turns"; "a second device, a page's reload or a failover causes neither". http.md: an `Optional` field "may be left out".
+**Cause** A lease was named by a digest of the query's id and the bytes. The order of a set or a map, a constructor that tidies a value, a build that adds a field, and a second query with the same two updates all did the same.
 
-**Takes** a `@Presence` query that takes a record with an `Optional`. One device sends `{"name":"ana","title":null}`, another `{"name":"ana"}`, and one closes.
+**Fix** A lease is named by its two updates and an `ArgumentDigest`, which builds the values, writes them again and sorts sets and maps. The name has the build too, and the first newcomer under another build renames the leases, also those of disk format 6.
+A renewal in the lease's own spelling is found by its bytes, so it runs none of the application's code. To mend only the JSON reader would have left the other cases.
 
-**Expected** joined. **Got** joined, joined, left, all with `Guest[name=ana, title=Optional.empty]`. The actor says that nobody is present while her watch is open.
-
-**Cause** runtime/core/.../effects/ActorPresence.java `admit` names the lease by a digest of the encoded bytes, and server/json/FromJson.java `writeStruct` encodes a field that is left out differently from an empty one. By reading, the order of a `Set` or a `Map` does the same.
-
-**Test** `./tern bugs X908` is expected to fail.
+**Test** `PresenceTest#equalArgumentsArePresentOnceHoweverTheyAreSpelledAndAcrossADeploy` and `#soAreThoseOfTwoQueriesWithTheSameUpdates`.

@@ -1,17 +1,15 @@
-# X909. Players of other regions use up the 256 watches of the actor's own region
+# X909. Players of other regions used up the 256 watches of the actor's own region
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of limits and tokens from outside. The cause is from reading.
+**Found by** A test of limits and tokens from outside.
 
-**Class** a stated limit is not met, under plain use. Calls are refused, and nothing is lost.
+**Showed** With 130 players in each of two other regions, the second player in the actor's own was refused.
 
-**Promise** watching.md: "different watched queries of one actor, in one region: 256"; "at most 256 players present from one region".
+**Cause** `StandingQueries` also counted the questions that it answers for other regions.
 
-**Takes** a single-instance actor with presence; 130 players in each of two other regions.
+**Fix** Only those that have a client in this region count. Each other region keeps the same bound.
 
-**Expected** its own region has room for 256. **Got** the second player there is refused. All 260 from abroad are present.
+**Cost** An actor's home may evaluate 256 questions for each region. They rest longer the more there are.
 
-**Cause** runtime/core/.../watch/StandingQueries.java also counts the questions that `receive` takes from other regions.
-
-**Test** `./tern bugs X909` is expected to fail.
+**Test** `PresenceTest#watchersAbroadTakeNoRoomAtHome`.

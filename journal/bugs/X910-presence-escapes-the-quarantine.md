@@ -1,17 +1,15 @@
-# X910. A player's presence watches escape the quarantine: he causes stops without end, and the ban keeps the honest players out
+# X910. A player's presence watches escaped the quarantine
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of limits and tokens from outside. The cause is from reading.
+**Found by** A test of limits and tokens from outside.
 
-**Class** one player spoils it for others (hang of an actor's presence, stalls of its loop).
+**Showed** One socket sent `watch` and `unwatch` with arguments that made `joined` spin. There were about 200 stops in 40 s, the only ban was for the schedule, and no honest player could join.
 
-**Promise** operating/quarantine.md: "a player whose own call is stopped bans only himself"; 3 stops by one player ban that caller; "Three stops of a player's watches of one query ... close that method to him".
+**Cause** A report named no player, so `joined` and `left` ran as the actor's own letters.
 
-**Takes** a `joined` update that an argument can make run too long. One socket sends `watch`, and `unwatch` 4 ms later, under 20 times a second.
+**Fix** A report is the call of the player who watches. Both updates run as letters that he caused, and once he may cause no letters, he cannot join.
 
-**Expected** he is banned after three stops. **Got** about 200 stops in 40 s, with no end. The only ban is "arrive of Den 'd', for the schedule". None of four honest players had joined after 25 s of watching. Another actor's calls waited up to 0.8 s.
+**Cost** A lease stores its player's subject, as other reminders do.
 
-**Cause** runtime/core/.../watch/PresenceReporter.java and effects/PresenceReport.java carry no subject, so ActorPresence.java `admit` runs `joined` as the actor's own letter. The ban at the entry (access/GuardedCaller.java `watch`) counts only stops that reach a watch which is still open. Honest reports wait behind his in `arrivals`.
-
-**Test** `./tern bugs X910` is expected to fail.
+**Test** `PresenceTest#aPlayerWhoseJoiningIsStoppedIsBannedThoughHeHasStoppedWatching`.

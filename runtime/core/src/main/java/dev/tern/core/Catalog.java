@@ -26,6 +26,7 @@ public final class Catalog {
   private final Services services;
   private final Schema schema;
   private boolean hasEffects;
+  private boolean hasPresence;
 
   private final List<Interceptor> interceptors;
 
@@ -45,7 +46,8 @@ public final class Catalog {
     this.services = services;
     for (ActorType<?> declared : types) {
       ActorType<?> type = declared.with(services);
-      hasEffects |= type.hasEffects();
+      hasEffects |= type.mayHaveReminders();
+      hasPresence |= type.hasPresence();
       ActorType<?> clash = byId.put(type.id(), type);
       if (clash != null) {
         throw new IllegalArgumentException(
@@ -73,6 +75,10 @@ public final class Catalog {
   /** Whether any actor may have a reminder. */
   public boolean hasEffects() {
     return hasEffects;
+  }
+
+  public boolean hasPresence() {
+    return hasPresence;
   }
 
   public @Nullable ActorType<?> type(int id) {

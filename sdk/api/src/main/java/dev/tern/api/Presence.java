@@ -15,6 +15,16 @@ import java.lang.annotation.Target;
 @Retention(RetentionPolicy.SOURCE)
 @Target(ElementType.METHOD)
 public @interface Presence {
+  /** As {@link #subject}, lets a player give any arguments that the interceptors allow. */
+  String UNCHECKED = "*";
+
+  /**
+   * The parameter in which a player must give his token's subject, such as {@code "name"}, or a
+   * field of one, such as {@code "guest.id"}. By default it is the parameter {@code player}, or
+   * else the first; and if that has fields, one of those by the same rule.
+   */
+  String subject() default "";
+
   /** The name of the first update. If it is rejected, the watch ends with that. */
   String joined();
 

@@ -319,6 +319,16 @@ final class ActorReader {
       mistakes.report(
           actor, "Nobody can watch " + query.name() + ", which has @Presence", "Make it a @Query");
     }
+    String subject = hooks.subject();
+    if (!subject.isEmpty()
+        && !subject.equals(Presence.UNCHECKED)
+        && query.parameters().stream()
+            .noneMatch(it -> (subject + ".").startsWith(it.name() + "."))) {
+      mistakes.report(
+          actor,
+          "The @Presence of %s has the subject %s".formatted(query.name(), subject),
+          "Name one of the query's parameters, or a field of one");
+    }
     for (String name : List.of(hooks.joined(), hooks.left())) {
       if (all.stream()
           .noneMatch(

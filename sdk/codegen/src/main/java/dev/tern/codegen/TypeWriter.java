@@ -200,11 +200,12 @@ final class TypeWriter {
     for (Method query : model.methods()) {
       if (query.presence() instanceof Presence hooks) {
         lookup.addStatement(
-            "if (queryId == $L) return new $T($L, $L)",
+            "if (queryId == $L) return new $T($L, $L$L)",
             query.id(),
             ActorType.PresenceHooks.class,
             idOf(hooks.joined()),
-            idOf(hooks.left()));
+            idOf(hooks.left()),
+            hooks.subject().isEmpty() ? "" : CodeBlock.of(", $S", hooks.subject()));
       }
     }
     return lookup.addStatement("return null").build();

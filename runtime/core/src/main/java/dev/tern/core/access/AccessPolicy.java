@@ -118,6 +118,11 @@ public record AccessPolicy(Catalog catalog, List<AccessRule> rules) {
     return false;
   }
 
+  static Answer.Invalid unfitArguments(Malformed flaw) {
+    return new Answer.Invalid(
+        Flaw.MALFORMED, "the arguments do not fit the method: " + flaw.getMessage());
+  }
+
   private Answer.@Nullable Invalid intercept(InterceptedCall call) {
     try {
       for (Interceptor interceptor : catalog.interceptors()) {
@@ -127,8 +132,7 @@ public record AccessPolicy(Catalog catalog, List<AccessRule> rules) {
     } catch (Forbidden e) {
       return new Answer.Invalid(Flaw.FORBIDDEN, String.valueOf(e.getMessage()));
     } catch (Malformed e) {
-      return new Answer.Invalid(
-          Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage());
+      return unfitArguments(e);
     } catch (RuntimeException | Error e) {
       LOG.error("An interceptor failed on {}.{}, which is stopped", call.actor(), call.method(), e);
       return e instanceof RunStopped

@@ -9,6 +9,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.call.Audience;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.CallMessage.Ask;
 import dev.tern.core.call.CallMessage.Await;
@@ -167,8 +168,7 @@ public final class AuthorizedConnection implements Peer {
       // Once its id is hashed with the subject, no host could tell that it had none.
       case Call it when lacksId(it) -> Call.TAKEN_FOR_A_QUERY;
       case Call it -> objection(it.actor(), it.method(), it.arguments(), it.moveHere());
-      case Await it ->
-          objection(it.actor(), it.question().method(), it.question().arguments(), false);
+      case Await it -> objectionToWatch(it.question());
       case Inquiry it ->
           policy.catalog().method(it.actor(), it.receipt().method()) instanceof ActorMethod method
               ? policy.objectionToInquiry(pass, method, it.actor().key(), loop.wallMs())
@@ -177,6 +177,15 @@ public final class AuthorizedConnection implements Peer {
       case Track it ->
           !lapsed() && policy.allowsAnUpdate(pass.identity(), it.actor()) ? null : NO_UPDATES;
     };
+  }
+
+  private @Nullable Answer objectionToWatch(WatchKey it) {
+    Answer objection = objection(it.actor(), it.method(), it.arguments(), false);
+    return objection == null
+            && policy.catalog().method(it.actor(), it.method()) instanceof ActorMethod query
+        ? OwnPresence.objection(
+            new InterceptedCall(pass.identity(), query, it.actor().key(), it.arguments()))
+        : objection;
   }
 
   private boolean lacksId(Call call) {
@@ -276,7 +285,10 @@ public final class AuthorizedConnection implements Peer {
       case Call it -> it.withId(inward(it.id()));
       case Inquiry it -> new Inquiry(it.ticket(), it.receipt().withId(inward(it.receipt().id())));
       case Track it -> it.withClient(inward(CallId.numbered(it.client(), 0)).client());
-      case Await it -> it;
+      case Await it when scope.isShared() -> it;
+      case Await it ->
+          new Await(
+              it.watch(), it.question(), it.seen(), Audience.of(CallerNames.of(pass.identity())));
     };
   }
 

@@ -11,6 +11,7 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.WatchCursor;
 import dev.tern.core.caller.Caller;
+import dev.tern.core.caller.OpenWatch;
 import dev.tern.core.caller.UpdateStream;
 import dev.tern.core.port.Loop;
 import dev.tern.core.quarantine.CallerNames;
@@ -76,8 +77,15 @@ public final class GuardedCaller implements Tern {
 
   /** Why this client may not go on with a watch that it began under another token, or null. */
   public @Nullable Answer objectionToWatch(Request query) {
-    return policy.objection(
-        pass, query.method(), query.key(), query.arguments(), false, loop.wallMs());
+    Answer objection =
+        policy.objection(
+            pass, query.method(), query.key(), query.arguments(), false, loop.wallMs());
+    return objection != null ? objection : objectionToPresence(query);
+  }
+
+  private @Nullable Answer objectionToPresence(Request query) {
+    return OwnPresence.objection(
+        new InterceptedCall(pass.identity(), query.method(), query.key(), query.arguments()));
   }
 
   /** A call that has no order among others. */
@@ -174,23 +182,40 @@ public final class GuardedCaller implements Tern {
    * See {@link Caller#watch(Request, WatchCursor, Consumer)}. The watch is judged once, as a call
    * of its query would be. Stop it when the pass lapses, and when it has ended.
    */
-  public Runnable watch(Request query, WatchCursor after, Consumer<CallMessage.Change> listener) {
+  public OpenWatch watch(Request query, WatchCursor after, Consumer<CallMessage.Change> listener) {
     Consumer<Answer> ending = objection -> listener.accept(CallMessage.Change.ending(0, objection));
-    Runnable refund = admits(query, ending) ? charge(query.arguments().length, ending) : null;
+    if (!admits(query, ending)) {
+      return () -> {};
+    }
+    if (objectionToPresence(query) instanceof Answer objection) {
+      decline(ending, objection);
+      return () -> {};
+    }
+    Runnable refund = charge(query.arguments().length, ending);
     if (refund == null) {
       return () -> {};
     }
     Runnable stop =
         caller.watch(
-            query,
+            named(query),
             after,
             change -> {
               allowances.bans.note(pass.identity(), query.method(), change.answer(), loop.millis());
               listener.accept(change);
             });
-    return () -> {
-      refund.run();
-      stop.run();
+    return new OpenWatch() {
+      @Override
+      public void run() {
+        refund.run();
+        stop.run();
+      }
+
+      @Override
+      public void wasAliveAt(long atMs) {
+        if (stop instanceof OpenWatch it) {
+          it.wasAliveAt(atMs);
+        }
+      }
     };
   }
 

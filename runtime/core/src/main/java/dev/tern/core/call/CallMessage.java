@@ -359,13 +359,17 @@ public sealed interface CallMessage extends Message {
    *
    * @param watch a random number that names the watch; a later request replaces an earlier one
    */
-  record Await(long watch, WatchKey question, WatchCursor seen) implements Ask {
+  record Await(long watch, WatchKey question, WatchCursor seen, Audience audience) implements Ask {
     public static final long RENEW_MS = 5000;
 
     /** How long a host keeps a watcher that has stopped repeating it. */
     public static final long FORGOTTEN_AFTER_MS = 3 * RENEW_MS;
 
     private static final long ROUND_MS = 125;
+
+    public Await(long watch, WatchKey question, WatchCursor seen) {
+      this(watch, question, seen, Audience.UNNAMED);
+    }
 
     /**
      * At most {@link #RENEW_MS}, and so that many watches fall due together. Waking a loop costs
@@ -434,6 +438,7 @@ public sealed interface CallMessage extends Message {
       case Await it -> {
         it.question().write(out.writeByte(20).writeLong(it.watch()));
         it.seen().write(out);
+        it.audience().write(out);
       }
       case Change it -> {
         AnswerCodec.writeForCaller(it.answer(), out.writeByte(21).writeLong(it.watch()));
@@ -468,7 +473,8 @@ public sealed interface CallMessage extends Message {
       case 5 -> new Verdicts(ActorId.read(in), VerdictRun.read(in));
       case 6 -> new Run(RunCodec.readCalls(in));
       case 7 -> new Replies(RunCodec.readReplies(in));
-      case 20 -> new Await(in.readLong(), WatchKey.read(in), WatchCursor.read(in));
+      case 20 ->
+          new Await(in.readLong(), WatchKey.read(in), WatchCursor.read(in), Audience.read(in));
       case 21 -> new Change(in.readLong(), AnswerCodec.read(in), WatchCursor.read(in));
       default -> throw new Malformed("unknown kind of call message");
     };

@@ -4,6 +4,7 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.call.Audience;
 import dev.tern.core.call.CallMessage.Await;
 import dev.tern.core.call.CallMessage.Change;
 import dev.tern.core.call.WatchCursor;
@@ -17,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -67,15 +69,14 @@ final class ClientWatches {
     mostValueBytes = mostBytes;
   }
 
-  /** Returns the way to stop. */
-  Runnable add(Request query, WatchCursor after, Consumer<Change> tell) {
+  OpenWatch add(Request query, WatchCursor after, Consumer<Change> tell) {
     Shared shared =
         byQuestion.computeIfAbsent(WatchKey.of(query), question -> new Shared(question, query));
-    Listener listener = new Listener(after, tell);
-    shared.audience.add(listener);
+    Listener listener = new Listener(shared, query.caller(), after, tell);
+    shared.add(listener);
     listeners++;
     loop.execute(() -> shared.welcome(listener));
-    return () -> shared.remove(listener);
+    return listener;
   }
 
   void receive(Change change) {
@@ -104,16 +105,33 @@ final class ClientWatches {
     List.copyOf(byId.values()).forEach(shared -> shared.end(failure));
   }
 
-  private static final class Listener {
+  private static final class Listener implements OpenWatch {
+    final Shared shared;
+    final String caller;
     final Consumer<Change> tell;
     WatchCursor seen;
 
     /** A mark of its own that was ahead of the host, and that the actor proved to have reached. */
     WatchCursor checked = WatchCursor.START;
 
-    Listener(WatchCursor seen, Consumer<Change> tell) {
+    /** If not, it counts as alive for as long as it listens. */
+    boolean showsLife;
+
+    Listener(Shared shared, String caller, WatchCursor seen, Consumer<Change> tell) {
+      this.shared = shared;
+      this.caller = caller;
       this.seen = seen;
       this.tell = tell;
+    }
+
+    @Override
+    public void run() {
+      shared.remove(this);
+    }
+
+    @Override
+    public void wasAliveAt(long atMs) {
+      shared.noteLife(this, atMs);
     }
 
     /** Returns whether the listener now shows this value. */
@@ -136,11 +154,18 @@ final class ClientWatches {
     private WatchCursor seen = WatchCursor.START;
     private Loop.@Nullable Timer renewal;
 
+    /** How many listeners each caller has, the earliest first. */
+    private final SequencedMap<String, Integer> callers = new LinkedHashMap<>(2);
+
+    private int showingLife;
+    private long aliveAtMs = Long.MIN_VALUE;
+    private long awaitedAtMs = Long.MIN_VALUE;
+
     private boolean someAhead;
     private boolean checking;
 
     Shared(WatchKey question, Request query) {
-      this.query = query;
+      this.query = query.withCaller("");
       this.question = question;
       byId.put(id, this);
       awaitAfterMs(0);
@@ -148,6 +173,33 @@ final class ClientWatches {
 
     int shard() {
       return question.actor().shard();
+    }
+
+    void add(Listener listener) {
+      audience.add(listener);
+      if (callers.merge(listener.caller, 1, Integer::sum) == 1 && callers.size() == 2) {
+        // The host must no longer take the question for one player's own.
+        awaitAfterMs(0);
+      }
+    }
+
+    /** The host is told at once, unless it has just been asked, as it is when many show life. */
+    void noteLife(Listener listener, long atMs) {
+      if (audience.contains(listener)) {
+        showingLife += listener.showsLife ? 0 : 1;
+        listener.showsLife = true;
+        aliveAtMs = Math.max(aliveAtMs, atMs);
+        long nowMs = loop.millis();
+        awaitAfterMs(Math.max(awaitedAtMs + RETRY_MS, nowMs) - nowMs);
+      }
+    }
+
+    private Audience describeAudience() {
+      long silentMs = showingLife < audience.size() ? 0 : loop.millis() - aliveAtMs;
+      return new Audience(
+          callers.firstEntry().getKey(),
+          callers.size() > 1,
+          Math.clamp(silentMs, 0, Integer.MAX_VALUE));
     }
 
     void welcome(Listener listener) {
@@ -228,7 +280,8 @@ final class ClientWatches {
 
     void await() {
       if (!audience.isEmpty()) {
-        host = courier.send(shard(), new Await(id, question, seen));
+        awaitedAtMs = loop.millis();
+        host = courier.send(shard(), new Await(id, question, seen, describeAudience()));
         awaitAfter(host == null ? RETRY_MS * 1_000_000 : Await.untilRenewalNanos(loop.nanos()));
         checkThoseAhead();
       }
@@ -291,6 +344,8 @@ final class ClientWatches {
     void remove(Listener listener) {
       if (audience.remove(listener)) {
         listeners--;
+        showingLife -= listener.showsLife ? 1 : 0;
+        callers.computeIfPresent(listener.caller, (_, count) -> count == 1 ? null : count - 1);
         if (audience.isEmpty()) {
           cancelRenewal();
           byQuestion.remove(question);

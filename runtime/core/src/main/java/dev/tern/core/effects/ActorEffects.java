@@ -117,8 +117,10 @@ public final class ActorEffects {
     this.agenda = new Reminders(post, id, room, this::remindersAreDue);
     this.expiry = new ActorExpiry(shard, type, id, agenda);
     this.timers = new ActorTimers(shard, activation, this::want);
-    this.own = new OwnLetters(shard, id, seat, this, agenda, expiry, mailbag, letterbox, dead);
-    this.presence = new ActorPresence(shard, id, seat, agenda, own);
+    PresenceLeases leases = new PresenceLeases(post, type, agenda);
+    this.own =
+        new OwnLetters(shard, id, seat, this, agenda, leases, expiry, mailbag, letterbox, dead);
+    this.presence = new ActorPresence(shard, id, seat, agenda, leases, own);
     this.newTrades = () -> new ActorTrades(post, type, activation, seat, this);
   }
 

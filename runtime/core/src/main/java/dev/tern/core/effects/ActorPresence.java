@@ -4,8 +4,6 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Malformed;
 import dev.tern.core.ActorId;
-import dev.tern.core.CallId;
-import dev.tern.core.call.CallMessage;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.Effect.Reminder;
@@ -15,17 +13,8 @@ import dev.tern.core.state.StoredState;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
-/**
- * Who is present at one actor. Each has a <i>lease</i>: a reminder of the update that says he has
- * left, which every {@link PresenceReport} puts off. So presence is as durable as the state, and
- * ends even if the watcher's region is never heard from again.
- */
+/** Takes the {@link PresenceReport}s of one actor: it lets newcomers join, and renews the rest. */
 final class ActorPresence {
-  private static final String LEASE = Reminder.RESERVED + "present:";
-
-  /** It outlasts one lost renewal of a watch, and so a failover or a page's reload. */
-  private static final long LEASE_MS = 2 * CallMessage.Await.RENEW_MS + 2000;
-
   private static final Answer PRESENT = new Answer.Confirmed(0, StoredState.NO_BYTES);
   private static final Answer NOT_YET =
       new Answer.Refused(
@@ -38,19 +27,23 @@ final class ActorPresence {
   private final ActorId id;
   private final ActorEffects.Seat seat;
   private final Reminders agenda;
+  private final PresenceLeases leases;
   private final OwnLetters own;
   private final Queue<Arrival> arrivals = new ArrayDeque<>(0);
 
-  ActorPresence(Shard shard, ActorId id, ActorEffects.Seat seat, Reminders agenda, OwnLetters own) {
+  ActorPresence(
+      Shard shard,
+      ActorId id,
+      ActorEffects.Seat seat,
+      Reminders agenda,
+      PresenceLeases leases,
+      OwnLetters own) {
     this.shard = shard;
     this.id = id;
     this.seat = seat;
     this.agenda = agenda;
+    this.leases = leases;
     this.own = own;
-  }
-
-  static boolean isLease(Reminder reminder) {
-    return reminder.name().startsWith(LEASE);
   }
 
   boolean isEmpty() {
@@ -78,30 +71,46 @@ final class ActorPresence {
     int taken = 0;
     for (; !arrivals.isEmpty() && own.effects().mayFire(taken == 0); taken++) {
       Arrival next = arrivals.remove();
-      next.attempt.answerAfterCommit(admit(next.attempt.method().type(), next.report));
+      // One that has timed out, as while a trade held the actor, may be of a watcher who has gone.
+      if (!next.attempt.answered()) {
+        next.attempt.answerAfterCommit(admit(next.attempt, next.report));
+      }
     }
     return taken > 0;
   }
 
-  private Answer admit(ActorType<?> type, PresenceReport report) {
-    if (!(type.presenceOf(report.query()) instanceof ActorType.PresenceHooks hooks)) {
+  private Answer admit(CallAttempt attempt, PresenceReport report) {
+    if (!(attempt.method().type().presenceOf(report.query())
+        instanceof ActorType.PresenceHooks hooks)) {
       return NOT_YET;
     }
-    CallId digest = CallId.digestOf(report.toBytes());
-    String name = LEASE + Long.toHexString(digest.client()) + Long.toHexString(digest.sequence());
-    if (agenda.find(name) == null) {
-      if (agenda.weightBytes() + report.arguments().length > ActorEffects.ROOM_BYTES / 2) {
-        return LiveState.TOO_MANY_EFFECTS;
+    Send left = new Send(id, hooks.leftId(), report.arguments(), null, attempt.player());
+    Reminder lease = leases.findSpelledAs(hooks, left);
+    if (lease == null) {
+      if (attempt.objectionToEffects() instanceof Answer banned) {
+        return banned;
       }
-      Answer joined = own.runForCaller(new Send(id, hooks.joinedId(), report.arguments(), null));
-      if (!(joined instanceof Answer.Confirmed)) {
-        return joined == null ? NOT_YET : joined;
+      String name = leases.nameFor(hooks, left);
+      lease = agenda.find(name);
+      if (lease == null) {
+        return join(hooks, name, left, report.silentMs());
       }
     }
+    leases.renew(lease, report.silentMs());
+    return PRESENT;
+  }
+
+  private Answer join(ActorType.PresenceHooks hooks, String name, Send left, long silentMs) {
+    if (!leases.hasRoomFor(left)) {
+      return LiveState.TOO_MANY_EFFECTS;
+    }
+    Answer joined =
+        own.runForCaller(new Send(id, hooks.joinedId(), left.arguments(), null, left.player()));
+    if (!(joined instanceof Answer.Confirmed)) {
+      return joined == null ? NOT_YET : joined;
+    }
     if (!seat.live().deleted()) {
-      long dueMs = shard.site().regionClock().nowMs() + LEASE_MS;
-      agenda.add(new Reminder(name, dueMs, new Send(id, hooks.leftId(), report.arguments(), null)));
-      agenda.keepAlarm();
+      leases.grant(name, left, silentMs);
     }
     return PRESENT;
   }

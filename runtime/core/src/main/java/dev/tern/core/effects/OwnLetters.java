@@ -21,6 +21,7 @@ record OwnLetters(
     ActorEffects.Seat seat,
     ActorEffects effects,
     Reminders agenda,
+    PresenceLeases leases,
     ActorExpiry expiry,
     OutgoingLetters mailbag,
     IncomingLetters letterbox,
@@ -86,7 +87,7 @@ record OwnLetters(
   void doubtOverdue() {
     long nowMs = wallMs();
     for (Reminder it = agenda.dueAfter(null, nowMs); it != null; it = agenda.dueAfter(it, nowMs)) {
-      if (it.letter().method() == RecordedUpdate.DELETE || ActorPresence.isLease(it)) {
+      if (it.letter().method() == RecordedUpdate.DELETE || PresenceLeases.isLease(it)) {
         Send repeated = it.letter().with(Send.Doubt.REPEATED);
         agenda.add(new Reminder(it.name(), it.dueMs(), it.termEndMs(), repeated));
       } else if (!it.isTick()) {
@@ -108,7 +109,7 @@ record OwnLetters(
       return false;
     }
     useUp(due);
-    if (agenda.putOffIfEarly(due, wallMs())) {
+    if (agenda.putOffIfEarly(due, wallMs()) || leases.extend(due)) {
       return true;
     }
     if (due.letter().method() == RecordedUpdate.DELETE) {

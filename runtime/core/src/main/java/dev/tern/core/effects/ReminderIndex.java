@@ -59,6 +59,7 @@ public final class ReminderIndex {
   private final Loop loop;
   private final Bell bell;
   private final MisdatedAlarms misdated;
+  private final long openedAtMs;
 
   /** No confirmed alarm is earlier, except those that the sweep under way is yet to reach. */
   private long earliestMs = NEVER;
@@ -71,12 +72,18 @@ public final class ReminderIndex {
     this.shard = shard;
     this.loop = shard.site().loop();
     this.bell = bell;
+    this.openedAtMs = loop.millis();
     this.misdated = new MisdatedAlarms(shard, bell);
   }
 
   /** Looks for the alarms that earlier owners set. */
   public void resume() {
     shard.schedule(FIRST_LOOK_MS + loop.random().nextInt(FIRST_LOOK_MS), () -> expect(0));
+  }
+
+  /** For how long this host has had the shard. */
+  long ageMs() {
+    return loop.millis() - openedAtMs;
   }
 
   public void clear(ActorId actor, long alarmMs) {

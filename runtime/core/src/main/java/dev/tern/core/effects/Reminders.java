@@ -9,6 +9,8 @@ import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.Effect.Reminder;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -69,6 +71,11 @@ final class Reminders {
 
   long weightBytes() {
     return weightBytes;
+  }
+
+  /** The earliest first. */
+  Collection<Reminder> all() {
+    return Collections.unmodifiableCollection(byTime);
   }
 
   @Nullable Reminder find(String name) {

@@ -57,7 +57,7 @@ public final class Schema {
 
   public static Schema of(Collection<? extends ActorType<?>> types) {
     return of(
-        types.stream().anyMatch(ActorType::hasEffects),
+        types.stream().anyMatch(ActorType::mayHaveReminders),
         types.stream().map(Schema::stored).sorted(Comparator.comparing(StoredType::name)).toList(),
         TypeQualifiers.ALL);
   }

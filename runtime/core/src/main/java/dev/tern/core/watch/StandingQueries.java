@@ -31,9 +31,6 @@ public final class StandingQueries {
   public static final Answer NOT_HERE =
       new Answer.Refused(Answer.Cause.NOT_OWNER, "this host does not own the actor's shard");
 
-  /** Each costs an evaluation at every change, so their number bounds what an actor pays. */
-  private static final int MOST_FOR_AN_ACTOR = 256;
-
   static final Answer NO_ROOM =
       new Answer.Refused(
           Answer.Cause.OVERLOADED,
@@ -90,11 +87,14 @@ public final class StandingQueries {
     StandingQuery topic = ofActor.get(question);
     boolean known = topic != null && topic.knows(await.watch());
     // A query with no arguments always has room, so nobody can crowd out what most players watch.
-    boolean crowded =
-        topic == null && question.arguments().length > 0 && ofActor.size() >= MOST_FOR_AN_ACTOR;
+    boolean needsRoom =
+        ofClient
+            && question.arguments().length > 0
+            && (topic == null || topic.firstClient() == null);
     // Large values do not count here, for they give way if this one turns out to be small.
     boolean full = desk.budget.usedBytes() - desk.large.totalBytes() > desk.budget.limitBytes();
-    if (crowded || (!known && full)) {
+    if ((!known && full)
+        || (needsRoom && !QuestionShares.makeRoom(ofActor.values(), await.audience().first()))) {
       watcher.accept(Change.ending(await.watch(), NO_ROOM));
       return;
     }
@@ -110,11 +110,11 @@ public final class StandingQueries {
       topic = new StandingQuery(this, question, ofHome);
       byActor.computeIfAbsent(question.actor(), _ -> new LinkedHashMap<>(2)).put(question, topic);
     }
-    topic.await(await, watcher);
+    topic.await(await, ofClient, watcher);
     if (ofClient
         && desk.catalog.type(question.actor().type()) instanceof ActorType<?> type
         && type.presenceOf(question.method()) != null) {
-      topic.reportPresence();
+      topic.reportPresence(await.audience());
     }
   }
 

@@ -4,6 +4,7 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.Check;
 import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.call.Audience;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.CallMessage.Await;
 import dev.tern.core.call.CallMessage.Change;
@@ -52,6 +53,9 @@ final class StandingQuery {
     WatchCursor seen = WatchCursor.START;
     @Nullable Consumer<Change> waiting;
     long heardAtMs;
+
+    /** Null if it is another region's topic. */
+    @Nullable Audience audience;
   }
 
   private final StandingQueries topics;
@@ -69,6 +73,9 @@ final class StandingQuery {
   private WatchCursor mark = WatchCursor.START;
   private int waiting;
   private long chargedBytes;
+
+  /** Of the longest name that a watcher has had. */
+  private int nameBytes;
 
   /** By how much the result of an evaluation, which waits for its turn, exceeds the value. */
   private int arrivingBytes;
@@ -110,11 +117,32 @@ final class StandingQuery {
     return watchers.containsKey(watch);
   }
 
-  void await(Await await, Consumer<Change> tell) {
+  /** The client of this region who has watched longest, or null if only other regions watch. */
+  @Nullable String firstClient() {
+    for (Watcher watcher : watchers.values()) {
+      if (watcher.audience != null) {
+        return watcher.audience.first();
+      }
+    }
+    return null;
+  }
+
+  boolean hasOneClient() {
+    String first = firstClient();
+    return watchers.values().stream()
+        .allMatch(
+            it ->
+                it.audience == null
+                    || (!it.audience.hasOthers() && it.audience.first().equals(first)));
+  }
+
+  void await(Await await, boolean ofClient, Consumer<Change> tell) {
     Watcher watcher = watchers.computeIfAbsent(await.watch(), _ -> new Watcher());
     waiting += watcher.waiting == null ? 1 : 0;
     watcher.waiting = tell;
     watcher.seen = await.seen();
+    nameBytes = Math.max(nameBytes, await.audience().first().length());
+    watcher.audience = ofClient ? await.audience() : null;
     watcher.heardAtMs = loop.millis();
     charge();
     // While nobody waits, nothing is evaluated, so the value may be many seconds old.
@@ -125,11 +153,11 @@ final class StandingQuery {
   }
 
   /** Has the actor told that a client of this region watches. */
-  void reportPresence() {
+  void reportPresence(Audience audience) {
     if (presence == null) {
       presence = new PresenceReporter(topics, question, failure -> inNextTurn(() -> end(failure)));
     }
-    presence.heard();
+    presence.heard(audience);
   }
 
   /** Says that the actor may have changed. This is all that its turns pay for being watched. */
@@ -377,7 +405,7 @@ final class StandingQuery {
             ? 0
             : TOPIC_BYTES
                 + question.weightBytes()
-                + (long) WATCHER_BYTES * watchers.size()
+                + (long) (WATCHER_BYTES + nameBytes) * watchers.size()
                 + valueBytes()
                 + arrivingBytes;
     topics.desk.budget.take(bytes - chargedBytes);

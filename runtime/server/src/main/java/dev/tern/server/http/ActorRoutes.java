@@ -56,6 +56,10 @@ final class ActorRoutes {
     this.pauses = new PauseDetector(gateway.endpoint(), gateway.routes()::dateMs);
   }
 
+  boolean hasPresence() {
+    return catalog.hasPresence();
+  }
+
   /** {@code /v1/actors/{type}/{key}/{method}} */
   void call(
       VerifiedToken pass,

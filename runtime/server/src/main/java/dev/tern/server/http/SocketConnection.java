@@ -62,6 +62,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private final Fanout fanout;
   private final SlowClientBuffers.Share share;
   private final UnparsedBytes unparsed;
+  private final SocketPulse pulse;
   private final SocketSession session;
   private final OpenSockets among;
 
@@ -91,7 +92,8 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     this.share = share;
     SocketToken token = new SocketToken(channel, loop, door.doorman());
     reads.onStranger(token::finishNow);
-    this.session = new SocketSession(this, door, token, admits, reads::identify);
+    this.pulse = new SocketPulse(channel, loop);
+    this.session = new SocketSession(this, door, token, pulse, admits, reads::identify);
     this.among = door.open();
     this.unparsed = unparsed;
     share.countInstead(() -> session.heldBytes() + unparsed.count());
@@ -204,6 +206,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     idleLooks = 0;
     heardInPeriod = loop.heardFromPlayer(heardInPeriod);
     unparsed.parsed(frame);
+    pulse.heardMessage();
     switch (frame) {
       case WebSocketFrame _ when session.lapsed() -> closeLapsed();
       case TextWebSocketFrame _ -> {
@@ -219,7 +222,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
         channel.write(new PongWebSocketFrame(frame.content().retain()), channel.voidPromise());
         flushSoon();
       }
-      case PongWebSocketFrame _ -> {}
+      case PongWebSocketFrame _ -> pulse.heardPong();
       case CloseWebSocketFrame _ -> close(WebSocketCloseStatus.NORMAL_CLOSURE, "");
       default -> close(WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "send JSON, as text");
     }

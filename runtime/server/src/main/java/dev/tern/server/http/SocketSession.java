@@ -10,6 +10,7 @@ import dev.tern.core.access.GuardedCaller;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.CallMessage.Change;
 import dev.tern.core.call.WatchCursor;
+import dev.tern.core.caller.OpenWatch;
 import dev.tern.core.caller.UpdateStream;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
@@ -47,6 +48,7 @@ final class SocketSession {
   private final SocketConnection socket;
   private final WebSocketUpgrader door;
   private final SocketToken token;
+  private final SocketPulse pulse;
   private final Predicate<VerifiedToken> admits;
   private final Consumer<Identity> identified;
 
@@ -72,11 +74,13 @@ final class SocketSession {
       SocketConnection socket,
       WebSocketUpgrader door,
       SocketToken token,
+      SocketPulse pulse,
       Predicate<VerifiedToken> admits,
       Consumer<Identity> identified) {
     this.socket = socket;
     this.door = door;
     this.token = token;
+    this.pulse = pulse;
     this.admits = admits;
     this.identified = identified;
     this.stream = door.gateway().caller().newStream();
@@ -212,6 +216,9 @@ final class SocketSession {
       return;
     }
     heartbeatId.ifPresent(socket::beatUnder);
+    if (door.actors().hasPresence()) {
+      pulse.ping();
+    }
     take(
         id,
         first,
@@ -336,8 +343,11 @@ final class SocketSession {
     } else {
       ActorMethod method = query.method();
       watchedBytes += bytesOf(query);
-      watches.put(
-          id, new Watch(query, caller.watch(query, after, change -> changed(id, method, change))));
+      OpenWatch open = caller.watch(query, after, change -> changed(id, method, change));
+      watches.put(id, new Watch(query, open));
+      if (method.type().presenceOf(method.id()) != null) {
+        pulse.add(id, open);
+      }
     }
   }
 
@@ -359,6 +369,7 @@ final class SocketSession {
     if (watches.remove(id) instanceof Watch(Request query, Runnable stop)) {
       watchedBytes -= bytesOf(query);
       stop.run();
+      pulse.remove(id);
       socket.withdraw(id);
     }
   }

@@ -61,6 +61,11 @@ public interface ActorType<A> {
     return hasEffects();
   }
 
+  /** Whether an actor may have a reminder: its own, or the one that ends a presence. */
+  default boolean mayHaveReminders() {
+    return hasEffects() || hasPresence();
+  }
+
   /** For how long an actor lives on without an update, or 0 for ever. */
   default long expiryMs() {
     return 0;
@@ -167,8 +172,16 @@ public interface ActorType<A> {
     return false;
   }
 
-  /** The updates that a query's {@link dev.tern.api.Presence} names. */
-  record PresenceHooks(int joinedId, int leftId) {}
+  /** What a query's {@link dev.tern.api.Presence} says. */
+  record PresenceHooks(int joinedId, int leftId, String subject) {
+    public PresenceHooks(int joinedId, int leftId) {
+      this(joinedId, leftId, "");
+    }
+  }
+
+  default boolean hasPresence() {
+    return methods().stream().anyMatch(it -> presenceOf(it.id()) != null);
+  }
 
   /** Null unless the query is marked {@link dev.tern.api.Presence}. */
   default @Nullable PresenceHooks presenceOf(int queryId) {

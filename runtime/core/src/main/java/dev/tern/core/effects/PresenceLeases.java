@@ -1,0 +1,163 @@
+package dev.tern.core.effects;
+
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.ActorType.PresenceHooks;
+import dev.tern.core.state.Effect.Reminder;
+import dev.tern.core.state.Effect.Reminder.Phase;
+import dev.tern.core.state.Effect.Send;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who is present at one actor. Each has a <i>lease</i>: a reminder of the update that says he has
+ * left, which every sign of his life puts off. So presence is as durable as the state, and ends
+ * even if the watcher's region is never heard from again.
+ *
+ * <p>A lease runs out twice. The first time only shows that the actor can hear reports, as it
+ * cannot while a trade holds it, or it has no host or no store.
+ */
+final class PresenceLeases {
+  /** Then come the ids of the two updates, the build, and the {@link ArgumentDigest}. */
+  static final String PREFIX = Reminder.RESERVED + "present:";
+
+  /** The two together outlast one lost renewal of a watch, and so a failover or a page's reload. */
+  private static final long TERM_MS = 9000;
+
+  private static final long EXTENSION_MS = 3000;
+
+  /** An alarm that is no later than this was not held up. */
+  private static final long PUNCTUAL_MS = 500;
+
+  /** Longer than any client waits between two tries to reach a node. */
+  private static final long COMEBACK_MS = 7000;
+
+  private static final int ROOM_BYTES = ActorEffects.ROOM_BYTES / 2;
+
+  /** Once half of the room is taken, a player who has this much gets no more. */
+  private static final int SHARE_BYTES = 4 << 10;
+
+  private final EffectsContext post;
+  private final ActorType<?> type;
+  private final Reminders agenda;
+
+  PresenceLeases(EffectsContext post, ActorType<?> type, Reminders agenda) {
+    this.post = post;
+    this.type = type;
+    this.agenda = agenda;
+  }
+
+  static boolean isLease(Reminder reminder) {
+    return reminder.name().startsWith(PREFIX);
+  }
+
+  /** The lease that has these very bytes. None of the application's code runs for it. */
+  @Nullable Reminder findSpelledAs(PresenceHooks hooks, Send left) {
+    String start = nameStart(hooks);
+    for (Reminder it : agenda.all()) {
+      if (it.letter().method() == left.method()
+          && Arrays.equals(it.letter().arguments(), left.arguments())
+          && it.name().startsWith(start)) {
+        return it;
+      }
+    }
+    return null;
+  }
+
+  /** The name under which any lease of equal arguments is now to be found. */
+  String nameFor(PresenceHooks hooks, Send left) {
+    renameThoseOfOtherBuilds();
+    return name(hooks, left);
+  }
+
+  boolean hasRoomFor(Send left) {
+    long totalBytes = agenda.weightBytes() + left.arguments().length;
+    if (totalBytes <= ROOM_BYTES / 2 || left.player().isEmpty()) {
+      return totalBytes <= ROOM_BYTES;
+    }
+    long hisBytes =
+        all().stream()
+            .filter(it -> it.letter().player().equals(left.player()))
+            .mapToLong(Reminder::weightBytes)
+            .sum();
+    // What is large must leave as much again for others.
+    return hisBytes < SHARE_BYTES && totalBytes + left.arguments().length <= ROOM_BYTES;
+  }
+
+  void grant(String name, Send left, long silentMs) {
+    agenda.add(new Reminder(name, nowMs() - silentMs + TERM_MS, left));
+    agenda.keepAlarm();
+  }
+
+  /** Another region may have told of a later sign of life. */
+  void renew(Reminder lease, long silentMs) {
+    long leftMs = lease.dueMs() - nowMs();
+    boolean isLater = leftMs > TERM_MS - silentMs && leftMs <= TERM_MS;
+    if (lease.phase() == Phase.EXTENDED || (lease.phase() == Phase.USUAL && !isLater)) {
+      grant(lease.name(), lease.letter().with(Send.Doubt.NONE), silentMs);
+    }
+  }
+
+  /** Puts a reminder back, and says so, if it is a lease that has run out for the first time. */
+  boolean extend(Reminder due) {
+    if (!isLease(due) || due.phase() != Phase.USUAL) {
+      return false;
+    }
+    long nowMs = nowMs();
+    long heldUpMs = Math.max(0, nowMs - due.dueMs() - PUNCTUAL_MS);
+    long endMs = due.dueMs() + EXTENSION_MS + 2 * heldUpMs;
+    long latestMs = nowMs + COMEBACK_MS;
+    agenda.add(
+        due.dueAt(Math.clamp(endMs, latestMs - post.alarms().ageMs(), latestMs))
+            .in(Phase.EXTENDED));
+    return true;
+  }
+
+  private List<Reminder> all() {
+    return agenda.all().stream().filter(PresenceLeases::isLease).toList();
+  }
+
+  /** A build that adds a field to an argument's record has another digest of it. */
+  private void renameThoseOfOtherBuilds() {
+    String build = build();
+    for (Reminder it : all()) {
+      if (!it.name().contains(build) && hooksOf(it) instanceof PresenceHooks hooks) {
+        agenda.cancel(it.name());
+        agenda.add(new Reminder(name(hooks, it.letter()), it.dueMs(), it.letter()).in(it.phase()));
+      }
+    }
+  }
+
+  /** In disk format 6, a name does not say which update joined. */
+  private @Nullable PresenceHooks hooksOf(Reminder lease) {
+    return type.methods().stream()
+        .map(it -> type.presenceOf(it.id()))
+        .filter(Objects::nonNull)
+        .filter(it -> it.leftId() == lease.letter().method())
+        .max(Comparator.comparing(it -> lease.name().startsWith(nameStart(it))))
+        .orElse(null);
+  }
+
+  private String name(PresenceHooks hooks, Send left) {
+    ActorMethod method = Objects.requireNonNull(type.method(hooks.leftId()));
+    return nameStart(hooks)
+        + Integer.toHexString(hooks.leftId())
+        + build()
+        + ArgumentDigest.of(type, method, left.arguments());
+  }
+
+  private static String nameStart(PresenceHooks hooks) {
+    return PREFIX + Integer.toHexString(hooks.joinedId()) + "-";
+  }
+
+  private String build() {
+    return ":" + Integer.toHexString(Long.hashCode(post.catalog().schema().fingerprint())) + ":";
+  }
+
+  private long nowMs() {
+    return post.shard().site().regionClock().nowMs();
+  }
+}

@@ -1,0 +1,124 @@
+package dev.tern.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.caller.OpenWatch;
+import dev.tern.core.port.Loop;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** What a socket's watch of presence is told of its client's life. */
+final class SocketPulseTest {
+  private final EmbeddedChannel channel = new EmbeddedChannel();
+  private final OneTimerLoop loop = new OneTimerLoop();
+  private final SocketPulse pulse = new SocketPulse(channel, loop);
+  private final List<Long> signsMs = new ArrayList<>();
+
+  SocketPulseTest() {
+    pulse.ping();
+  }
+
+  @Test
+  void aPongShowsLifeAsOfItsPingAndSilenceShowsNone() {
+    pulse.heardPong();
+    watch();
+
+    loop.runTimer(3);
+    assertThat(signsMs).containsExactly(0L);
+    pulse.heardPong();
+    pulse.heardPong();
+
+    assertThat(signsMs).containsExactly(0L, 4000L, 12_000L);
+    assertThat(channel.outboundMessages()).hasSize(3);
+  }
+
+  @Test
+  void messagesShowLifeWhileAPingIsHeldUp() {
+    pulse.heardPong();
+    watch();
+    loop.runTimer(1);
+
+    pulse.heardMessage();
+    loop.runTimer(2);
+
+    assertThat(signsMs).containsExactly(0L, 4000L);
+  }
+
+  @Test
+  void aSocketIsClosedAfterAMinuteOfSilence() {
+    pulse.heardPong();
+    watch();
+
+    loop.runTimer(15);
+    assertThat(channel.isOpen()).isTrue();
+    loop.runTimer(2);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void aClientThatHasNeverAnsweredAPingIsNotHeldToThem() {
+    watch();
+
+    loop.runTimer(100);
+
+    assertThat(signsMs).isEmpty();
+    assertThat(channel.isOpen()).isTrue();
+  }
+
+  private void watch() {
+    pulse.add(
+        1,
+        new OpenWatch() {
+          @Override
+          public void run() {}
+
+          @Override
+          public void wasAliveAt(long atMs) {
+            signsMs.add(atMs);
+          }
+        });
+  }
+
+  private static final class OneTimerLoop implements Loop {
+    private long nowNanos;
+    private long dueNanos;
+    private Runnable timer = () -> {};
+
+    void runTimer(int times) {
+      for (int i = 0; i < times; i++) {
+        nowNanos = dueNanos;
+        timer.run();
+      }
+    }
+
+    @Override
+    public long nanos() {
+      return nowNanos;
+    }
+
+    @Override
+    public long wallMs() {
+      return millis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+      dueNanos = nowNanos + delayNanos;
+      timer = task;
+      return () -> {};
+    }
+  }
+}
