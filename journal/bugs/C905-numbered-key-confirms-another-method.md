@@ -1,17 +1,17 @@
-# C905. A numbered key that is used for another method is answered `confirmed`, and nothing runs
+# C905. A numbered key that was used for another method was answered `confirmed`, and nothing ran
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of the clients from outside. The cause is from reading.
+**Found by** A test of the clients from outside.
 
-**Class** wrong answer. It takes a caller's mistake, which Tern catches for ordinary keys.
+**Showed** After `earn(30)` under a `tern#...` key, `buyGems(5)` under the same key was `confirmed` with the result 30, and there were no gems. It took a caller's mistake, which Tern caught for ordinary keys.
 
-**Promise** docs/http.md, `confirmed` means "Saved"; docs/watching.md, such a key can be repeated "as any other". No document promises the check itself.
+**Cause** A numbered outcome kept no method, at either kind of actor.
 
-**Takes** reusing a `tern#...` key for another update of the actor, as by keeping the reference from `withIdempotencyKey(failure.idempotencyKey)`. Both kinds of actor.
+**Fix** `KeyMethods` holds the method of each number above a stream's floor, as ranges. It is saved in a single-instance actor's `ClientOutcomes` and in a copy's `ClientVerdicts`, is rebuilt from the journal, and goes to an heir. The answer is then `invalid`, as for any key.
+We rejected putting the method in the key, which does nothing for a key that a program spells itself. Hashing it into the stream would give a player a record for each method, and make a repeat across the upgrade a new call.
 
-**Expected** `invalid`, "this idempotency key was used for another method". **Got** `buyGems(5)` is `confirmed` with result 30, which is `earn(30)`'s, and there are 0 gems.
+**Cost** About 8 bytes for each player of an actor, in disk format 7. Outcomes that an earlier format stored are not checked, in the 20 minutes that they have left.
+A copy's header holds 262,144 ranges. Beyond that, the streams with the most lose the check, so that a player who never raises his floor cannot overfill it.
 
-**Cause** numbered outcomes keep no method (core/state/ClientOutcomes.java, core/copy/VerdictStore.java), while named ones go through `StoredOutcome.answerTo`.
-
-**Test** `./tern bugs C905` is expected to fail.
+**Test** The first three cases of `NumberedKeyRepeatTest`.

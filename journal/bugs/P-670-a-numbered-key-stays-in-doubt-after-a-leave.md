@@ -1,21 +1,20 @@
-# P-670. A numbered key stays in doubt once its region has left
+# P-670. A numbered key stayed in doubt once its region had left
 
-**Open in part.** No answer is wrong, and nothing is lost or doubled.
-
-**Showed** In a run of `regions` on `97afbf48`, on three saturated cores, R14 broke in 1 of 225 doubts. A socket sent an update of a multi-instance actor
-under a [numbered key](../../docs/watching.md#numbered-keys) as its region finished leaving, and was closed without an answer. The heir, and the region that joined under the old name,
-then left 132 repeats unsettled: "this key was numbered for another region, and only that can tell whether it was applied; ask there, or read the actor". That region no longer existed.
+**Fixed.**
 
 **Found by** The check of the promises, on its first run of `regions` with numbered keys.
 
-**Cause** It was by design. An heir answered the receipts of numbered keys, and not their repeats. An ordinary key is settled at the heir, so numbered keys weaken R14 and R18.
+**Showed** A socket sent an update of a multi-instance actor under a [numbered key](../../docs/watching.md#numbered-keys) as its region finished leaving, and was closed without an answer.
+The heir then left 132 repeats in doubt. An ordinary key is settled there.
 
-**Fix, in part** Once the key's region has left, a caller asks after the repeat as after a receipt (`ForeignKeyRepeat`). It passes on a confirmation that has its result, or the sequencer's rejection.
+**Cause** A closed copy [takes updates after its bequest](M12-a-leaving-region-refuses-updates.md), and their verdicts never reach the heir. So the heir could not call a key lost that had left no trace.
 
-**Still open** A key of which the heir has no verdict stays in doubt, and the one that showed may have been such. It cannot be called lost, as a receipt can.
-By reading, a closed copy [takes updates after its bequest](M12-a-leaving-region-refuses-updates.md), and their verdicts never reach the heir. Two ways were weighed, and neither was built.
+**Fix** A closed copy journals such an update under a named alias of its id (`NumberedKey.aliasOf`), whose verdict the sequencer remembers. An heir that has no trace of the number withdraws the alias, and so hears that verdict or has the key rejected as lost.
+A copy may open again, so in a sealed shard it looks under both ids, and gives an alias no receipt. A repeat that is dated too early for its trace to be sure stays in doubt.
 
-- A closed copy could refuse every numbered key. That refuses all players for the last seconds of a leave, to settle a few doubts.
-- It could journal them under a named id, which the sequencer remembers. But a copy may open again, and would then have to look under both ids.
+We rejected having a closed copy refuse every numbered key. That refuses all players for the last seconds of a leave, to settle a few doubts.
 
-**Test** `ManyPlayersTest#anHeirAnswersTheirReceiptsAndTheRepeatsOfTheirKeys`. `./tern promises regions` can still show the rest. The check makes no allowance for it.
+**Cost** In those seconds a numbered key costs what an ordinary one does. While a region is leaving, one may wait for a read of its store.
+The bequeathed clock says that aliases were used. So if the region left under an earlier release, its untraced keys are in doubt as before.
+
+**Test** `NumberedKeyRepeatTest#anHeirSettlesEveryKeyThatWasSentDuringTheLeave`, and `#butDoesNotCallOneLostWhoseOutcomeMayHaveExpired` for the other side.

@@ -1,6 +1,7 @@
 package dev.tern.core;
 
 import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ public record NumberedKey(int region, long stream, long number, long floor) {
 
   /** Far beyond any number that a Java client or a gateway gives by itself. */
   private static final long FIRST_SEQUENCE = 1L << 48;
+
+  /** UTF-8 never has this byte, and a subject's ids begin with another. */
+  private static final int IN_NO_OTHER_NAME = 0xFE;
 
   /** Null unless the request is an update with such a key. Any other key is just a name. */
   public static @Nullable NumberedKey of(Request request) {
@@ -64,6 +68,16 @@ public record NumberedKey(int region, long stream, long number, long floor) {
   /** Whether an id was spelled by a key, so that any caller may repeat it. */
   public static boolean spells(CallId id) {
     return !id.named() && id.sequence() >= FIRST_SEQUENCE;
+  }
+
+  /**
+   * The named id under which a closed copy journals the update of such a key. The region's heir may
+   * never get its verdict, but the sequencer remembers that of a named id.
+   */
+  public static CallId aliasOf(CallId spelled) {
+    Output name = new Output().writeByte(IN_NO_OTHER_NAME);
+    spelled.write(name);
+    return CallId.digestOf(name.toBytes());
   }
 
   public NumberedKey inStream(long other) {

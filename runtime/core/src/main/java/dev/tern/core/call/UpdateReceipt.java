@@ -16,6 +16,18 @@ import java.util.zip.CRC32C;
  */
 public record UpdateReceipt(int region, ActorId actor, int method, CallId id, long issuedAtS)
     implements Receipt {
+  /** In place of a time of issue. No shard's clock gets so far. */
+  private static final long OF_REPEAT = 1L << 40;
+
+  /** What stands for the repeat of a numbered key, which may never have had a receipt. */
+  public static UpdateReceipt ofRepeat(int region, ActorId actor, int method, CallId id) {
+    return new UpdateReceipt(region, actor, method, id, OF_REPEAT);
+  }
+
+  public boolean isOfRepeat() {
+    return issuedAtS == OF_REPEAT;
+  }
+
   /** Reads a token, or throws {@link Malformed}. */
   public static UpdateReceipt parse(String token) {
     Input in;

@@ -369,7 +369,9 @@ public final class Caller implements Tern {
     if (!routes.topology().is(key.region(), Topology.Standing.LEFT)) {
       decline(listener, ForeignKeyRepeat.OTHER_REGION);
     } else if (admits(actor, request, listener)) {
-      courier.open(ForeignKeyRepeat.atHeir(actor, request, key, listener));
+      courier.open(
+          ForeignKeyRepeat.atHeir(
+              actor, request, key, () -> routes.dateMs(loop.millis()), listener));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.port.Peer;
 import dev.tern.core.state.ClientOutcomes;
+import dev.tern.core.state.KeyMethods;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSets;
@@ -34,6 +35,7 @@ final class ClientVerdicts {
   private static final int HAS_ARCHIVE = 1;
 
   private static final int HAS_ERA = 2;
+  private static final int HAS_METHODS = 4;
 
   private static final int HAS_DECIDED = 1;
   private static final int HAS_OPENING_TIME = 2;
@@ -109,6 +111,9 @@ final class ClientVerdicts {
    */
   private long undoneBelow;
 
+  /** Null unless the client's numbers are spelled by keys. */
+  private @Nullable KeyMethods methods;
+
   ClientVerdicts(long client) {
     this.client = client;
   }
@@ -144,6 +149,26 @@ final class ClientVerdicts {
 
   void raiseFloor(long to) {
     floor = Math.max(floor, to);
+    if (methods != null) {
+      methods.forgetBelow(floor);
+    }
+  }
+
+  void noteMethod(long number, int method) {
+    methods = methods == null ? new KeyMethods() : methods;
+    methods.add(number, method);
+  }
+
+  boolean usedForOtherMethod(long number, int method) {
+    return methods != null && methods.contradicts(number, method);
+  }
+
+  int methodRanges() {
+    return methods == null ? 0 : methods.rangeCount();
+  }
+
+  void forgetMethods() {
+    methods = null;
   }
 
   /**
@@ -315,6 +340,7 @@ final class ClientVerdicts {
         extent.end = in.readVarLong();
       }
     }
+    account.methods = (flags & HAS_METHODS) != 0 ? KeyMethods.read(in, account.floor) : null;
     account.confirmed.readFrom(in);
     for (int left = in.readCount(); left > 0; left--) {
       account.runs.add(VerdictRun.read(in));
@@ -330,12 +356,18 @@ final class ClientVerdicts {
       out.writeVarLong(decidedFrom);
     }
     out.writeVarLong(forgottenBelow).writeVarLong(termFloor).writeVarLong(termBeganS);
-    out.writeByte((hasArchived() ? HAS_ARCHIVE : 0) | (era == 0 ? 0 : HAS_ERA));
+    out.writeByte(
+        (hasArchived() ? HAS_ARCHIVE : 0)
+            | (era == 0 ? 0 : HAS_ERA)
+            | (methods == null ? 0 : HAS_METHODS));
     if (era != 0) {
       out.writeVarLong(era).writeVarLong(undoneBelow);
     }
     if (hasArchived()) {
       extents().forEach(extent -> out.writeVarLong(extent.start).writeVarLong(extent.end));
+    }
+    if (methods != null) {
+      methods.write(out, floor);
     }
     confirmed.write(out);
     out.writeList(runs.list(), VerdictRun::write);

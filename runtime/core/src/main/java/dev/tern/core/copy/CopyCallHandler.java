@@ -3,6 +3,7 @@ package dev.tern.core.copy;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
+import dev.tern.core.NumberedKey;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.StreamPosition;
@@ -18,6 +19,7 @@ import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.StopCause;
 import java.util.Iterator;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,8 @@ record CopyCallHandler(
       receipts.show(attempt, query(attempt));
     } else if (!call.named() && numbered.lookUpWouldStall(call)) {
       attempt.answer(StreamQueues.LOOKUP_GIVEN_UP);
+    } else if (mayHaveAlias(call)) {
+      queueWithAlias(attempt, position == null ? call.client() : position.stream());
     } else if (position == null && call.named()) {
       receipts.recall(attempt.call(), memory -> updateNamed(attempt, memory));
     } else if (position == null) {
@@ -72,7 +76,10 @@ record CopyCallHandler(
     } else if (queues.isEmpty(position.stream()) && numbered.atHand(call)) {
       updateNumbered(attempt, null);
     } else {
-      queues.add(position.stream(), attempt, numberedStep(attempt, position.stream()));
+      queues.add(
+          position.stream(),
+          attempt,
+          numberedStep(call, position.stream(), archived -> updateNumbered(attempt, archived)));
     }
   }
 
@@ -121,9 +128,57 @@ record CopyCallHandler(
     };
   }
 
-  /** What the archive gives is soon out of date, so it is read only in the update's turn. */
-  private StreamQueues.Step numberedStep(CallAttempt attempt, long stream) {
+  /** A copy that was closed may have opened again, but its shard stays sealed. */
+  private boolean mayHaveAlias(CallId call) {
+    return NumberedKey.spells(call) && shard.sealed();
+  }
+
+  /** Looks for an update under its number and under its {@linkplain NumberedKey#aliasOf alias}. */
+  private void queueWithAlias(CallAttempt attempt, long stream) {
     CallId call = attempt.call().id();
+    OutcomeStore.Lookup alias = shard.memories().lookUp(receipts.key(NumberedKey.aliasOf(call)));
+    if (!alias.known()) {
+      alias.whenKnown(copy.pinned(() -> queues.advance(stream)));
+    }
+    StreamQueues.Step byNumber =
+        numberedStep(
+            call,
+            stream,
+            archived -> {
+              if (alias.memory() instanceof StoredOutcome memory) {
+                repeatOfAlias(attempt, memory);
+              } else {
+                updateNumbered(attempt, archived);
+              }
+            });
+    queues.add(
+        stream,
+        attempt,
+        new StreamQueues.Step() {
+          @Override
+          public boolean tryServe() {
+            return alias.known() && byNumber.tryServe();
+          }
+
+          @Override
+          public void end() {
+            alias.close();
+          }
+        });
+  }
+
+  /** It never gets a receipt, which would name a number that no journal has. */
+  private void repeatOfAlias(CallAttempt attempt, StoredOutcome memory) {
+    if (memory.answerTo(attempt.call()) instanceof Answer.Tentative) {
+      receipts.withhold(attempt, () -> lookAgain(attempt));
+    } else {
+      updateNamed(attempt, memory);
+    }
+  }
+
+  /** What the archive gives is soon out of date, so it is read only in the update's turn. */
+  private StreamQueues.Step numberedStep(
+      CallId call, long stream, Consumer<@Nullable VerdictRuns> serve) {
     return new StreamQueues.Step() {
       private boolean reading;
       private boolean served;
@@ -138,7 +193,7 @@ record CopyCallHandler(
       }
 
       private void found(@Nullable VerdictRuns archived) {
-        updateNumbered(attempt, archived);
+        serve.accept(archived);
         served = true;
         if (reading) {
           queues.advance(stream);
@@ -186,7 +241,9 @@ record CopyCallHandler(
         numbered.isQueued(call)
             ? stillQueued()
             : VerdictStore.recall(account, call.sequence(), archived);
-    if (earlier instanceof Answer.Confirmed
+    if (earlier != null && account.usedForOtherMethod(call.sequence(), attempt.call().method())) {
+      attempt.answer(StoredOutcome.OTHER_METHOD);
+    } else if (earlier instanceof Answer.Confirmed
         && doubtAfterRestore(era -> account.outdatedIn(era, call.sequence()))
             instanceof Answer doubt) {
       attempt.answer(doubt);
@@ -239,7 +296,11 @@ record CopyCallHandler(
     } else if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
       answer = banned;
     } else {
-      answer = accept(attempt.toJournal(readings.wallMs()), position, attempt);
+      RecordedUpdate update = attempt.toJournal(readings.wallMs());
+      if (NumberedKey.spells(update.id()) && shard.meta().copiesClosed()) {
+        update = update.withId(NumberedKey.aliasOf(update.id()));
+      }
+      answer = accept(update, position, attempt);
     }
     if (answer instanceof Answer.Tentative && shard.meta().copiesClosed()) {
       receipts.withhold(attempt, () -> lookAgain(attempt));
@@ -256,6 +317,8 @@ record CopyCallHandler(
     CallId call = attempt.call().id();
     if (call.named()) {
       receipts.recall(call, memory -> updateNamed(attempt, memory));
+    } else if (mayHaveAlias(call)) {
+      take(attempt);
     } else {
       numbered.lookUp(call, archived -> updateNumbered(attempt, archived));
     }
@@ -396,6 +459,7 @@ record CopyCallHandler(
       journal.marks().raise(position, copy.usedAtS());
     }
     journal.add(update);
+    numbered.noteMethod(update);
     if (update.id().named()) {
       shard.memories().keep(receipts.key(update.id()), update.method(), answer);
     }

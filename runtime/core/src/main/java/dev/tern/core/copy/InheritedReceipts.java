@@ -51,6 +51,12 @@ public final class InheritedReceipts {
    */
   private static final int ID_OF_ACCOUNTS = 7;
 
+  /**
+   * In a clock, in place of a method: its region's closed copies gave numbered keys their aliases.
+   * Before disk format 7 they did not.
+   */
+  private static final int GAVE_ALIASES = 1;
+
   private InheritedReceipts() {}
 
   /** Whether an outcome of an update accepted then, had there been one, would still be kept. */
@@ -79,6 +85,11 @@ public final class InheritedReceipts {
   /** What a receipt says of a key's outcome. A caller would go on asking about a doubt. */
   static Answer forReceipt(StoredOutcome outcome) {
     return outcome.answer() instanceof Answer.InDoubt ? FORGOTTEN : outcome.answer();
+  }
+
+  /** The same, where the key may have been used for another method since. */
+  static Answer forReceipt(StoredOutcome outcome, UpdateReceipt receipt) {
+    return outcome.mayBeOf(receipt.method()) ? forReceipt(outcome) : FORGOTTEN;
   }
 
   /** What became of a numbered update that is not queued, or null if no epoch journaled it. */
@@ -113,7 +124,7 @@ public final class InheritedReceipts {
   /** The leaving shard's clock, to be bequeathed last. {@code beganS} is on the heir's clock. */
   public static Store.Entry clock(Shard shard, long beganS) {
     StoredOutcome clock =
-        new StoredOutcome(beganS, 0, new Answer.Confirmed(judgingTimeS(shard), null));
+        new StoredOutcome(beganS, GAVE_ALIASES, new Answer.Confirmed(judgingTimeS(shard), null));
     return new Store.Entry(
         StoreKeys.memoryOfRegion(shard.site().cluster().region()), clock.toBytes());
   }
@@ -164,8 +175,9 @@ public final class InheritedReceipts {
 
   /** A clock as old as the first piece that came with it, so that it stops vouching in time. */
   static Store.Entry keptSince(Store.Entry clock, long beganS) {
-    Answer time = StoredOutcome.read(clock.value()).answer();
-    return new Store.Entry(clock.key(), new StoredOutcome(beganS, 0, time).toBytes());
+    StoredOutcome time = StoredOutcome.read(clock.value());
+    return new Store.Entry(
+        clock.key(), new StoredOutcome(beganS, time.method(), time.answer()).toBytes());
   }
 
   /** Finds the clocks of those regions that still vouch for all that came with them. */
@@ -223,9 +235,10 @@ public final class InheritedReceipts {
   /**
    * Answers for a receipt that a region now gone issued. Its journals were empty when it left.
    *
-   * @param untraced is told of a named update that left no trace there. Its key is this region's
-   *     now, so the copy here is asked. It is given the time, on the shard's clock, before which a
-   *     sequencer that has no trace either proves the update lost.
+   * @param untraced is told of a named update, or the repeat of a numbered key, that left no trace
+   *     there. Its key is this region's now, so the copy here is asked. It is given the time, on
+   *     the shard's clock, before which a sequencer that has no trace either proves the update
+   *     lost.
    */
   public static void inquire(
       Shard shard, CallAttempt attempt, UpdateReceipt receipt, LongConsumer untraced) {
@@ -300,9 +313,18 @@ public final class InheritedReceipts {
             ? it.version()
             : null;
     if (!receipt.id().named()) {
-      attempt.answerAfterCommit(numberedOutcome(receipt, found, leftAtS, topology.era()));
+      Answer outcome = numberedOutcome(receipt, found, leftAtS, topology.era());
+      if (!receipt.isOfRepeat() && FORGOTTEN.equals(outcome)) {
+        UntakenVerdicts.recall(shard, receipt, attempt::answerAfterCommit);
+      } else if (outcome != null || !receipt.isOfRepeat()) {
+        attempt.answerAfterCommit(Objects.requireNonNullElse(outcome, VerdictRun.LOST));
+      } else if (found.getLast() instanceof StoredOutcome clock && clock.method() == GAVE_ALIASES) {
+        untraced.accept(clock.keptAtS() + RECENT_S);
+      } else {
+        attempt.answerAfterCommit(FORGOTTEN);
+      }
     } else if (found.getFirst() instanceof StoredOutcome own) {
-      attempt.answerAfterCommit(forReceipt(own));
+      attempt.answerAfterCommit(forReceipt(own, receipt));
     } else {
       boolean wouldBeKept = leftAtS != null && recent(receipt.issuedAtS(), leftAtS);
       untraced.accept(
@@ -310,8 +332,11 @@ public final class InheritedReceipts {
     }
   }
 
-  /** {@code leftAtS} is the leaver's clock, or null if part of its estate may be missing. */
-  private static Answer numberedOutcome(
+  /**
+   * {@code leftAtS} is the leaver's clock, or null if part of its estate may be missing. The result
+   * is null if the update left no trace, and would have.
+   */
+  private static @Nullable Answer numberedOutcome(
       UpdateReceipt receipt, List<@Nullable StoredOutcome> found, @Nullable Long leftAtS, int era) {
     VerdictRuns archived = new VerdictRuns();
     for (StoredOutcome page : found.subList(1, 3)) {
@@ -330,21 +355,24 @@ public final class InheritedReceipts {
       accounts.overflowsTo(pages::find);
     }
     ClientVerdicts account = accounts.find(client);
-    // The repeat of a key asks with no date. Unlike a receipt, it is told whether the update
-    // stands.
-    if (receipt.issuedAtS() == 0
-        && account != null
-        && account.outdatedIn(era, receipt.id().sequence())
-        && account.verdictOn(receipt.id().sequence(), archived) instanceof Answer.Confirmed) {
-      return FORGOTTEN;
+    if (receipt.isOfRepeat() && account != null) {
+      long number = receipt.id().sequence();
+      if (account.usedForOtherMethod(number, receipt.method())) {
+        return StoredOutcome.OTHER_METHOD;
+      }
+      // Unlike a receipt, a repeat is told whether the update stands.
+      if (number < account.floor()
+          || (account.outdatedIn(era, number)
+              && account.verdictOn(number, archived) instanceof Answer.Confirmed)) {
+        return FORGOTTEN;
+      }
     }
     if (leftAtS == null) {
       Answer recorded =
           account == null ? null : recorded(account, receipt.id().sequence(), archived);
       return Objects.requireNonNullElse(recorded, FORGOTTEN);
     }
-    return Objects.requireNonNullElse(
-        outcomeOf(receipt, account, archived, Long.MAX_VALUE, leftAtS), VerdictRun.LOST);
+    return outcomeOf(receipt, account, archived, Long.MAX_VALUE, leftAtS);
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.tern.core.copy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
+import dev.tern.core.NumberedKey;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.shard.CallAttempt;
@@ -31,17 +32,36 @@ record ReceiptResolver(
       answerNamed(attempt, receipt, () -> receipt.issuedAtS() > ReceiptAge.writtenOffS(shard));
     } else {
       numbered.lookUp(
-          receipt.id(), archived -> tell(attempt, receipt, standing(receipt, archived)));
+          receipt.id(), archived -> answerNumbered(attempt, receipt, standing(receipt, archived)));
     }
   }
 
-  /** {@code wouldBeKept} says whether no record still means that the update was lost. */
-  void answerNamed(CallAttempt attempt, UpdateReceipt receipt, BooleanSupplier wouldBeKept) {
+  private void answerNumbered(
+      CallAttempt attempt, UpdateReceipt receipt, @Nullable Answer standing) {
+    if (InheritedReceipts.FORGOTTEN.equals(standing)) {
+      UntakenVerdicts.recall(
+          shard, receipt, teller.copy().pinned(it -> tell(attempt, receipt, it)));
+    } else {
+      tell(attempt, receipt, standing);
+    }
+  }
+
+  /**
+   * A numbered key is looked for under its alias. {@code wouldBeKept} says whether no record still
+   * means that the update was lost.
+   */
+  void answerNamed(CallAttempt attempt, UpdateReceipt asked, BooleanSupplier wouldBeKept) {
+    UpdateReceipt receipt =
+        asked.id().named() ? asked : asked.withId(NumberedKey.aliasOf(asked.id()));
     receipts.recall(
         receipt.id(),
         memory -> {
-          if (memory != null) {
-            tell(attempt, receipt, InheritedReceipts.forReceipt(memory));
+          if (memory != null
+              && receipt.isOfRepeat()
+              && memory.outdatedIn(shard.site().cluster().topology().era())) {
+            attempt.answer(InheritedReceipts.FORGOTTEN);
+          } else if (memory != null) {
+            tell(attempt, receipt, InheritedReceipts.forReceipt(memory, receipt));
           } else if (!wouldBeKept.getAsBoolean()) {
             deliveries
                 .unheard()
@@ -69,7 +89,7 @@ record ReceiptResolver(
             awaitVerdict(
                 attempt,
                 receipt,
-                it == null ? standing : InheritedReceipts.forReceipt(it),
+                it == null ? standing : InheritedReceipts.forReceipt(it, receipt),
                 looks - 1);
     shard.schedule(LOOK_EVERY_MS, teller.copy().pinned(() -> receipts.recall(receipt.id(), then)));
   }

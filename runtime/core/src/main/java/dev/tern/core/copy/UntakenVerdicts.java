@@ -4,6 +4,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.shard.ByteBudget;
 import dev.tern.core.shard.Shard;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The verdicts of a closed {@link ClientVerdicts} that its client may not have heard, kept for a
  * week among the shard's memories. Only a client that was away for long has them read.
  */
-record UntakenVerdicts(Shard shard, ActorId actor) {
+record UntakenVerdicts(Shard shard, ActorId actor, int region) {
   /** Larger results and reasons are dropped. */
   static final int MOST_PAYLOAD_BYTES = 1024;
 
@@ -35,6 +36,23 @@ record UntakenVerdicts(Shard shard, ActorId actor) {
     HEADER,
     ARCHIVED_CONFIRMATIONS,
     ARCHIVED_OTHERS
+  }
+
+  UntakenVerdicts(Shard shard, ActorId actor) {
+    this(shard, actor, shard.site().cluster().region());
+  }
+
+  /** Answers for a numbered receipt that no account remembers, also one of a region that left. */
+  static void recall(Shard shard, UpdateReceipt receipt, Consumer<Answer> then) {
+    long number = receipt.id().sequence();
+    new UntakenVerdicts(shard, receipt.actor(), receipt.region())
+        .recall(
+            receipt.id(),
+            runs ->
+                then.accept(
+                    runs.holding(number) instanceof VerdictRun run
+                        ? run.verdictOn(number)
+                        : InheritedReceipts.FORGOTTEN));
   }
 
   static boolean haveRoom(Shard shard) {
@@ -94,6 +112,6 @@ record UntakenVerdicts(Shard shard, ActorId actor) {
           case ARCHIVED_OTHERS -> 2;
         };
     CallId id = CallId.numbered(client, span + FIRST_ID_IN_SPAN + offset);
-    return StoreKeys.memory(actor, shard.site().cluster().region(), id);
+    return StoreKeys.memory(actor, region, id);
   }
 }

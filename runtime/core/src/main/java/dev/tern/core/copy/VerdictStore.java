@@ -4,6 +4,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Check;
+import dev.tern.core.NumberedKey;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.call.CallMessage.Track;
 import dev.tern.core.call.UpdateReceipt;
@@ -16,6 +17,7 @@ import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.state.RecordedUpdate;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -102,8 +104,17 @@ final class VerdictStore {
         (update, _) -> {
           if (!update.id().named()) {
             accounts.touch(update.id().client(), nowS, judgingTimeS).noteDate(update.bornMs());
+            noteMethod(update);
           }
         });
+  }
+
+  /** Notes what an update in the journal calls. Only a key can come back with another method. */
+  void noteMethod(RecordedUpdate update) {
+    if (NumberedKey.spells(update.id())
+        && accounts.find(update.id().client()) instanceof ClientVerdicts account) {
+      account.noteMethod(update.id().sequence(), update.method());
+    }
   }
 
   /** Has what has expired of the archive deleted, which a save does. */
@@ -303,6 +314,7 @@ final class VerdictStore {
       }
     }
     accounts.shedResults();
+    accounts.shedMethods();
     hasArchive = accounts.anyArchived();
     return accounts;
   }

@@ -25,6 +25,9 @@ final class VerdictTable {
   /** What one save moves, so that its batch has room for the header too. */
   private static final int MOST_MOVED_BYTES = 8 << 20;
 
+  /** Up to 5 MiB of a header. Only updates that have not ended need one, at most. */
+  private static final int MOST_METHOD_RANGES = 1 << 18;
+
   private final Long2ObjectLinkedOpenHashMap<ClientVerdicts> byClient;
   private LongFunction<@Nullable Input> paged = _ -> null;
 
@@ -119,6 +122,25 @@ final class VerdictTable {
       for (ClientVerdicts account :
           all().stream().sorted(Comparator.comparingLong(ClientVerdicts::expiresAtS)).toList()) {
         excessBytes -= account.shed(excessBytes);
+      }
+    }
+  }
+
+  /** Once the keys' methods take too much room, forgets those of the clients with the most. */
+  void shedMethods() {
+    long excess = -MOST_METHOD_RANGES;
+    for (ClientVerdicts account : all()) {
+      excess += account.methodRanges();
+    }
+    if (excess > 0) {
+      var mostFirst =
+          all().stream()
+              .sorted(Comparator.comparingInt(ClientVerdicts::methodRanges).reversed())
+              .iterator();
+      while (excess > 0) {
+        ClientVerdicts account = mostFirst.next();
+        excess -= account.methodRanges();
+        account.forgetMethods();
       }
     }
   }

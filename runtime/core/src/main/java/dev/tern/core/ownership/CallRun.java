@@ -69,7 +69,7 @@ final class CallRun {
 
   private Answer update(
       int index, RecordedUpdate update, ReplayingRunner passes, @Nullable Answer withheld) {
-    Answer earlier = update.id().named() ? null : clientele.recall(update.id());
+    Answer earlier = update.id().named() ? null : clientele.recall(update.id(), update.method());
     if (earlier == null && shard.forgotten().mayInclude(update.bornMs())) {
       shard.site().stats().add(HostStats.Event.CALL_TOO_OLD);
       return CallDates.TOO_OLD;

@@ -9,6 +9,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.state.ClientOutcomes;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -123,8 +124,12 @@ final class ClientTable {
   }
 
   /** What a call that has been seen before is told, or null if it should run. */
-  @Nullable Answer recall(CallId call) {
-    return Objects.requireNonNullElse(annexed(call.client()), inHeader()).recall(call);
+  @Nullable Answer recall(CallId call, int method) {
+    ClientOutcomes outcomes = Objects.requireNonNullElse(annexed(call.client()), inHeader());
+    Answer earlier = outcomes.recall(call);
+    return earlier != null && outcomes.usedForOtherMethod(call, method)
+        ? StoredOutcome.OTHER_METHOD
+        : earlier;
   }
 
   /** Why a new call may not run, or null. A client's oldest always may, so its floor can rise. */
@@ -145,6 +150,7 @@ final class ClientTable {
     ClientOutcomes outcomes = annexed ? annex().toChange(client, call.bornMs(), nowS) : inHeader();
     outcomes.raiseFloor(client, call.floor(), nowS);
     outcomes.add(call.id(), outcome, call.bornMs(), nowS);
+    outcomes.noteMethod(call.id(), call.method());
   }
 
   /** Ends a run of calls, none of which may still be queued. The header must be saved with it. */

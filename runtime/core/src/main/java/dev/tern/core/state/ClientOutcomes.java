@@ -4,6 +4,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
+import dev.tern.core.NumberedKey;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.CallDates;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -68,6 +69,20 @@ public final class ClientOutcomes {
     Client client = touch(id.client(), nowS);
     client.add(id.sequence(), outcome);
     client.bornMs = Math.max(client.bornMs, bornMs);
+  }
+
+  /** Notes the method of a call that has an outcome. Only a key can come back with another. */
+  public void noteMethod(CallId id, int method) {
+    if (NumberedKey.spells(id) && client(id.client()) instanceof Client client) {
+      client.methods = client.methods == null ? new KeyMethods() : client.methods;
+      client.methods.add(id.sequence(), method);
+    }
+  }
+
+  public boolean usedForOtherMethod(CallId id, int method) {
+    return client(id.client()) instanceof Client it
+        && it.methods != null
+        && it.methods.contradicts(id.sequence(), method);
   }
 
   /** The date of a client's latest call, or 0. */
@@ -158,6 +173,11 @@ public final class ClientOutcomes {
     for (int i = 0; i < outcomes.clients.size() && in.remaining() > 0; i++) {
       outcomes.clients.get(i).bornMs = CallDates.read(in);
     }
+    // Those before 7 end here, and so does an actor that has had no numbered key.
+    for (int i = 0; i < outcomes.clients.size() && in.remaining() > 0; i++) {
+      Client client = outcomes.clients.get(i);
+      client.methods = in.readBoolean() ? KeyMethods.read(in, client.floor) : null;
+    }
     return outcomes;
   }
 
@@ -172,8 +192,18 @@ public final class ClientOutcomes {
         previous = client.sequences[i];
       }
     }
+    boolean anyMethods = false;
     for (Client client : clients) {
       CallDates.write(client.bornMs, out);
+      anyMethods |= client.methods != null;
+    }
+    if (anyMethods) {
+      for (Client client : clients) {
+        out.writeBoolean(client.methods != null);
+        if (client.methods != null) {
+          client.methods.write(out, client.floor);
+        }
+      }
     }
   }
 
@@ -220,6 +250,7 @@ public final class ClientOutcomes {
     int end;
     long payloadBytes;
     int lostCount;
+    @Nullable KeyMethods methods;
 
     Client(long id) {
       this.id = id;

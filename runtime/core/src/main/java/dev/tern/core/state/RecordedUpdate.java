@@ -46,6 +46,11 @@ public record RecordedUpdate(
         id, method, ifVersion, wallMs, bytes, argumentsAt, argumentsLength, caller, bornMs);
   }
 
+  public RecordedUpdate withId(CallId other) {
+    return new RecordedUpdate(
+        other, method, ifVersion, wallMs, bytes, argumentsAt, argumentsLength, player, bornMs);
+  }
+
   public static RecordedUpdate of(CallMessage.Call call, long wallMs) {
     return new RecordedUpdate(
         call.id(),

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client's updates get their verdicts while it is cut off for longer than outcomes are kept. */
 final class AbsentClientTest {
@@ -81,6 +82,16 @@ final class AbsentClientTest {
         });
 
     assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  @ExpectedToFail("M20")
+  void andAKeysVerdictThatAGatewayHeardInItsPlace() {
+    List<Answer> atGateway = scenario.call(scenario.inEast, append(1).withIdempotencyKey("k"));
+    scenario.heal();
+    scenario.world.runForMs(60 * 60_000);
+
+    assertThat(scenario.inquire(scenario.inEast, atGateway)).isInstanceOf(Answer.Confirmed.class);
   }
 
   private void stayAway(int minutes) {

@@ -15,6 +15,7 @@ import dev.tern.core.access.GuardedCaller;
 import dev.tern.core.access.KeyPattern;
 import dev.tern.core.access.SubjectQuotas;
 import dev.tern.core.access.VerifiedToken;
+import dev.tern.core.call.VerdictRun;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.caller.UpdateStream;
@@ -100,7 +101,7 @@ final class ManyPlayersTest {
       List<Answer> told = new ArrayList<>();
       newGateway().caller().inquire(receipt, told::add);
       scenario.world.runForMs(3000);
-      assertThat(told).singleElement().isInstanceOf(Answer.Invalid.class);
+      assertThat(told).singleElement().isInstanceOf(Answer.Confirmed.class);
       restartEast();
     }
   }
@@ -149,12 +150,12 @@ final class ManyPlayersTest {
     assertThat(scenario.settled(scenario.inWest, tick(1, 1, 1)))
         .usingRecursiveComparison()
         .isEqualTo(calls.getFirst().getLast());
-    assertThat(scenario.settled(scenario.inWest, tick(1, 2, 1))).isInstanceOf(Answer.InDoubt.class);
+    assertThat(scenario.settled(scenario.inWest, tick(1, 2, 1))).isEqualTo(VerdictRun.LOST);
     assertThat(ticks()).isEqualTo(CROWD);
   }
 
   @Test
-  void ofTheKeysSentDuringALeaveAnHeirConfirmsThoseAppliedAndRejectsNone() {
+  void ofTheKeysSentDuringALeaveAnHeirConfirmsThoseAppliedAndRejectsTheRest() {
     List<Request> sent = new ArrayList<>();
     Caller gateway = scenario.inEast.caller();
     scenario.east.nodes().getFirst().requestLeave("west");
@@ -173,7 +174,7 @@ final class ManyPlayersTest {
 
     assertThat(repeats)
         .hasSameSizeAs(sent)
-        .hasOnlyElementsOfTypes(Answer.Confirmed.class, Answer.InDoubt.class);
+        .hasOnlyElementsOfTypes(Answer.Confirmed.class, Answer.Rejected.class);
     assertThat(repeats.stream().filter(Answer.Confirmed.class::isInstance).count())
         .isPositive()
         .isEqualTo(applied);

@@ -119,7 +119,8 @@ final class ReceiptRecordTest {
         .hasExactlyElementsOfTypes(
             Answer.Tentative.class, forOverAWeek ? Answer.InDoubt.class : Answer.Confirmed.class);
     assertThat(fresh).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Rejected.class);
-    assertThat(scenario.inquire(scenario.inWest, old)).isInstanceOf(Answer.Invalid.class);
+    assertThat(scenario.inquire(scenario.inWest, old))
+        .isInstanceOf(forOverAWeek ? Answer.Invalid.class : Answer.Confirmed.class);
   }
 
   @Test
@@ -181,7 +182,7 @@ final class ReceiptRecordTest {
     // Accounts expire only when their copy is saved.
     scenario.settled(asker, append(3));
 
-    assertThat(scenario.inquire(asker, first)).isInstanceOf(Answer.Invalid.class);
+    assertThat(scenario.inquire(asker, first)).isInstanceOf(Answer.Confirmed.class);
   }
 
   private void assertAlternating(SimClient asker, List<List<Answer>> calls) {
