@@ -1,6 +1,7 @@
 # E908. A failure that a task did not catch ended it half done
 
-**Partly fixed.** If the failure lasts over five minutes, such a task is still rejected: Tern cannot tell its count from [a refund](E1102-a-refund-was-never-sent.md). So is one that awaits its count and then throws the failure on (E1103). What Tern cannot see of a task's futures is [E912](E912-a-handler-that-tern-cannot-see.md).
+**Partly fixed.** A count is still taken for [a refund](E1102-a-refund-was-never-sent.md) where the two have the same code: in a `handle` or an `exceptionally` that throws the failure on (E1103),
+or in a `whenComplete` that reads the failure and updates an actor that the task has changed. No rule can tell those apart, since only the update's meaning differs.
 
 **Found by** a test of a studio's game from outside.
 
@@ -8,6 +9,7 @@
 
 **Cause** A failure counted as caught whenever an update followed it, so it went into the log. Several failures counted as caught once three runs had met them.
 
-**Fix** A run whose future fails with the failure ends with no outcome, and what the code has asked since is held back. [task-failures.md](../task-failures.md) has the cases with several branches, the options and the cost.
+**Fix** A call from a `whenComplete` that can be no refund never makes a failure final, however long that lasts. [task-failures.md](../task-failures.md) has the rule, the options and the cost.
 
-**Test** `TaskShapesTest#anObserverDoesNotCatchAFailure`, and `#tasksOfManyShapesEndAsTheirCodeSays`, which draws tasks and fails each of their steps. `#norOneThatLastsHalfAnHour` is expected to fail.
+**Test** `TaskShapesTest#anObserverDoesNotCatchAFailure` and `#norOneThatLastsHalfAnHour`. `#tasksOfManyShapesEndAsTheirCodeSays` and `#soDoThoseThatLeaveUpdatesUnawaited` draw tasks, and fail each of their steps.
+`./tern bugs E1103` is expected to fail.

@@ -1,15 +1,15 @@
-# E912. Beside a branch that has failed, a handler on one of the JDK's futures is misread
+# E912. Beside a branch that has failed, a handler on one of the JDK's futures was misread
 
-**Open.**
+**Partly fixed.** It is still so for a future from `new CompletableFuture`, and in the test kit, which weaves no code.
 
 **Found by** `TaskShapesTest`, while [E908](E908-an-observer-was-taken-for-a-handler.md) was being fixed.
 
-**Showed** A task joins two branches. One is `allOf(...).exceptionally(...)`, and throws `Rejected`. The other meets a passing failure, and does not catch it. The join shows only the first, so the task is rejected with the second half done.
-The other way round, a failure that such a handler has caught is tried again for as long as it lasts, if the task ends with an older exception.
+**Showed** A task joined two branches. One was `allOf(...).exceptionally(...)`, and threw `Rejected`. The other met a passing failure, and did not catch it. The join showed only the first, so the task was rejected with the second half done.
+The other way round, a failure that such a handler had caught was tried again for as long as it lasted, if the task ended with an older exception (E1104).
 
-**Cause** Tern sees the handlers and failures of its own futures, and of those chained to them. `allOf`, `anyOf` and `completedFuture` make plain ones.
+**Cause** Tern sees the handlers and failures of its own futures, and of those chained to them. `allOf`, `anyOf`, `completedFuture` and `failedFuture` make plain ones.
 
-**Fix** None. `CompletableFuture` has no hook for its static methods, and its dependants cannot be read without opening `java.base`. A node could rewrite those calls as it loads the game, but the test kit would then behave otherwise.
-A handler is seen if it is chained to `call().thenCompose(_ -> allOf(...))`.
+**Fix** A node rewrites those calls as it loads the game, so that within a task they give one of the task's own. A handler that makes an update is known by the stack, on any future.
+`CompletableFuture` has no hook for its static methods, and its dependants cannot be read without opening `java.base`.
 
-**Test** `TaskShapesTest#norByARejectionThatOnlyTheJdksFuturesHaveHeld`, which is expected to fail.
+**Test** `JdkFuturesTest`, and `TaskShapesTest#andLeavesItsNeighbourToBeTriedAgain`. `#norByARejectionThatOnlyTheJdksFuturesHaveHeld` is expected to fail.

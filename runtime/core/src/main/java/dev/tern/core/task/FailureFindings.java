@@ -14,8 +14,8 @@ import java.util.Set;
  * stored: the next host finds it out again.
  */
 final class FailureFindings {
-  /** The calls may be a count, which can wait, or a refund, which must not wait for ever. */
-  private static final long CALLS_HELD_FOR_MS = 5 * 60_000;
+  /** Time for a few tries, so that a blip does not fail a task that lets the failure go on. */
+  private static final long CALLS_HELD_FOR_MS = 5000;
 
   private long callsHeldSinceMs = Long.MAX_VALUE;
   private final Map<Integer, Integer> turns = new HashMap<>(0);
@@ -79,10 +79,10 @@ final class FailureFindings {
     return toRenew.contains(call);
   }
 
-  /** Whether the calls that the code makes after an uncaught failure may wait for another try. */
-  boolean mayHoldCalls(long nowMs) {
-    callsHeldSinceMs = Math.min(callsHeldSinceMs, nowMs);
-    return nowMs - callsHeldSinceMs < CALLS_HELD_FOR_MS;
+  /** Whether a refund that the code does not await may wait for another try than this run's. */
+  boolean mayHoldCalls(long runBeganMs) {
+    callsHeldSinceMs = Math.min(callsHeldSinceMs, runBeganMs);
+    return runBeganMs - callsHeldSinceMs < CALLS_HELD_FOR_MS;
   }
 
   void sawCaught(int call) {

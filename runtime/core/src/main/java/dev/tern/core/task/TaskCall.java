@@ -76,6 +76,12 @@ final class TaskCall {
   /** Whether the directory is being asked if that region has joined. */
   boolean atDirectory;
 
+  /** The actor of an update that can change no other, as a trade or a task could. */
+  @Nullable ActorId soleCallee;
+
+  /** Whether a {@code whenComplete} made it, and it can be no refund. */
+  boolean onlyObserves;
+
   /** Whether it calls another task. */
   boolean callsTask;
 

@@ -7,6 +7,7 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.TradePart;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
@@ -178,6 +179,7 @@ final class TaskCalls implements TaskContext {
             },
             watched);
     update.callsTask = toTask;
+    update.soleCallee = toTask || request.method().id() == TradePart.METHOD ? null : callee;
     update.birthRegion = callee.birthRegion();
     update.needsResult = request.method().result() != Shape.Primitive.VOID;
     CallId stamp =

@@ -6,7 +6,6 @@ import static dev.tern.core.task.UnfinishedTaskAnswers.INTERRUPTED;
 import static dev.tern.core.task.UnfinishedTaskAnswers.QUARANTINED;
 import static dev.tern.core.task.UnfinishedTaskAnswers.STRANDED;
 
-import dev.tern.api.Lost;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
@@ -68,9 +67,6 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   /** By number, the calls whose last answer the code has not been told. */
   private final Map<Integer, TaskCall> open = new LinkedHashMap<>();
 
-  /** How many of the code's updates and pieces of blocking work are not known to be lost. */
-  private int deeds;
-
   private boolean hasReadLog;
   private boolean replaying = true;
   private boolean advancing;
@@ -107,11 +103,11 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
             attempt,
             this::asked,
             thrown -> failures.report(thrown, true));
-    this.told = new ToldFailures(log, code);
+    this.beganMs = shard.site().loop().millis();
+    this.told = new ToldFailures(log, code, beganMs);
     this.nextStep = new StepWriter(log, code, told, exposures, releases);
     this.sender = new TaskSender(shard, attempt, log, exposures, relays, this);
     this.closer = new RunCloser(shard.site().stats(), log, nextStep, onEnd);
-    this.beganMs = shard.site().loop().millis();
   }
 
   int method() {
@@ -250,7 +246,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
       log.delayMove();
     }
     if (call.kind != Kind.READ) {
-      deeds++;
+      told.asked(call);
       nextStep.calls().add(call);
       advanceSoon();
     } else if (!replaying) {
@@ -301,7 +297,6 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   @Override
   public void tell(TaskCall call, Answer answer) {
     releases.heard(call, answer);
-    deeds -= call.lostBy(answer) ? 1 : 0;
     call.tentative = call.updates() && answer instanceof Answer.Tentative;
     if (!call.tentative) {
       open.remove(call.number);
@@ -392,28 +387,20 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
     }
   }
 
-  /** Whether the task has done nothing but lose updates, so that its caller may submit it anew. */
-  private boolean isWhollyLost(Throwable thrown) {
-    return thrown instanceof Lost && deeds == 0;
-  }
-
   /** True a turn before {@link #returned} hears how. */
   private boolean codeHasEnded() {
     return running != null && running.isDone();
   }
 
-  /**
-   * What the code has asked since such a failure, as in a {@code whenComplete}, leaves only if it
-   * lasts.
-   */
+  /** What the code has asked since such a failure leaves only if it may make up for it. */
   private boolean endsForUncaughtFailure() {
-    if (ending == null || isWhollyLost(ending)) {
+    if (ending == null || told.isWhollyLost(ending)) {
       return false;
     }
     for (ToldFailure failure : told.uncaughtBehind(ending, !exposures.isEmpty())) {
-      if (!nextStep.calls().isEmpty()
-          && (exposures.isEmpty() || !log.findings().mayHoldCalls(shard.site().loop().millis()))) {
-        ending = null;
+      if (!nextStep.calls().isEmpty() && (exposures.isEmpty() || told.mustSend(nextStep.calls()))) {
+        // A neighbour's failure is logged with them, and is looked at again once they have left.
+        ending = exposures.isEmpty() ? null : ending;
         return false;
       }
       if (failure.isLogged() && !log.findings().withhold(failure.call)) {
@@ -436,7 +423,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   private void finishOrStall() {
     if (result != null && open.values().stream().noneMatch(it -> it.updates() && !it.tentative)) {
       finish(
-          ending != null && isWhollyLost(ending) && result instanceof Answer.Rejected it
+          ending != null && told.isWhollyLost(ending) && result instanceof Answer.Rejected it
               ? new Answer.Rejected(it.reason(), true)
               : result);
     } else if (!open.isEmpty() && open.values().stream().noneMatch(TaskCall::underWay)) {

@@ -1,5 +1,6 @@
 package dev.tern.core.task;
 
+import dev.tern.api.Lost;
 import dev.tern.api.Rejected;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Target;
@@ -69,20 +70,57 @@ final class ToldFailures {
   private final TaskLog log;
   private final TaskCalls code;
   private final List<ToldFailure> all = new ArrayList<>(0);
+  private final TaskDeeds deeds = new TaskDeeds();
+  private final long runBeganMs;
   private int loggedCount;
 
-  ToldFailures(TaskLog log, TaskCalls code) {
+  /** How many of the calls do more than observe. */
+  private int reactions;
+
+  /** How many of those came from no {@code whenComplete}. */
+  private int stages;
+
+  ToldFailures(TaskLog log, TaskCalls code, long runBeganMs) {
     this.log = log;
     this.code = code;
+    this.runBeganMs = runBeganMs;
+  }
+
+  /** Takes note of an update or of blocking work, while the code that asks is on the stack. */
+  void asked(TaskCall call) {
+    deeds.asked();
+    CallOrigin origin = CallOrigin.ofCurrentCall();
+    call.onlyObserves =
+        switch (origin) {
+          case STAGE -> false;
+          case OBSERVER -> !deeds.mayBeUndoneBy(call);
+          case FINALLY -> true;
+        };
+    reactions += call.onlyObserves ? 0 : 1;
+    stages += origin == CallOrigin.STAGE ? 1 : 0;
+  }
+
+  /** Whether calls that the code made as it failed must leave, which makes that failure final. */
+  boolean mustSend(List<TaskCall> calls) {
+    return calls.stream().anyMatch(it -> !it.onlyObserves)
+        && !log.findings().mayHoldCalls(runBeganMs);
+  }
+
+  /** Whether the task has done nothing but lose updates, so that its caller may submit it anew. */
+  boolean isWhollyLost(Throwable ending) {
+    return ending instanceof Lost && deeds.areAllLost();
   }
 
   /** Tells the code any answer, and takes note if it is such a failure. */
   void tell(TaskCall call, Answer answer) {
+    deeds.heard(call, answer);
     if (!(passingFailure(call, answer) instanceof Throwable thrown)) {
       call.listener.accept(answer);
       return;
     }
     int callsBefore = code.count();
+    int reactionsBefore = reactions;
+    int stagesBefore = stages;
     ToldFailure told = new ToldFailure(call, thrown, code.futures().beginRound());
     all.add(told);
     try {
@@ -90,7 +128,11 @@ final class ToldFailures {
     } finally {
       told.ledToCalls = code.count() > callsBefore;
       FailureFindings findings = log.findings();
-      if (code.futures().endRound().stream().anyMatch(ToldFailures::catches)) {
+      List<Handling> handlings = code.futures().endRound();
+      boolean hadUnseenHandler = handlings.isEmpty() && stages > stagesBefore;
+      if (hadUnseenHandler
+          || handlings.stream().anyMatch(ToldFailures::catches)
+          || (reactions > reactionsBefore && !findings.mayHoldCalls(runBeganMs))) {
         findings.sawCaught(call.number);
       }
       told.seenCaught = findings.wasSeenCaught(call.number);

@@ -33,6 +33,9 @@ final class CheckWeaver implements CodeTransform {
   static final ClassDesc CHECKS = ClassDesc.of(RunChecks.class.getName());
   private static final ClassDesc FUTURE = ClassDesc.of(CompletableFuture.class.getName());
 
+  private static final Set<String> FUTURE_MAKERS =
+      Set.of("allOf", "anyOf", "completedFuture", "failedFuture");
+
   private final Set<Label> passed = new HashSet<>();
 
   /**
@@ -93,6 +96,8 @@ final class CheckWeaver implements CodeTransform {
           code.invokestatic(CHECKS, "pollInLoop", MTD_void).with(element);
       case InvokeInstruction call when isJoin(call) ->
           code.invokestatic(CHECKS, "join", MethodTypeDesc.of(CD_Object, FUTURE));
+      case InvokeInstruction call when makesFuture(call) ->
+          code.with(element).invokestatic(CHECKS, "madeByJdk", MethodTypeDesc.of(FUTURE, FUTURE));
       default -> code.with(element);
     }
   }
@@ -126,6 +131,12 @@ final class CheckWeaver implements CodeTransform {
           true;
       default -> false;
     };
+  }
+
+  private static boolean makesFuture(InvokeInstruction call) {
+    return call.opcode() == Opcode.INVOKESTATIC
+        && call.owner().asSymbol().equals(FUTURE)
+        && FUTURE_MAKERS.contains(call.name().stringValue());
   }
 
   private static boolean isJoin(InvokeInstruction call) {

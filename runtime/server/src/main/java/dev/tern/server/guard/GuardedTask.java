@@ -135,7 +135,7 @@ final class GuardedTask implements TaskContext {
     return ActorThread.current() instanceof ActorThread thread ? thread.stop() : null;
   }
 
-  private static <T> void settle(CompletableFuture<T> future, T value, @Nullable Throwable e) {
+  static <T> void settle(CompletableFuture<T> future, T value, @Nullable Throwable e) {
     if (e == null) {
       future.complete(value);
     } else {

@@ -1,5 +1,6 @@
 package dev.tern.server.guard;
 
+import dev.tern.api.TaskContext;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.core.MemoryErrors;
 import java.util.concurrent.CancellationException;
@@ -103,6 +104,25 @@ public final class RunChecks {
     if (error != null && ActorThread.current() instanceof ActorThread thread) {
       thread.ranOut(error);
     }
+  }
+
+  /**
+   * Follows each static method that makes a future, such as {@code allOf}. Within a task it gives
+   * one of the task's own in its place, which shows the handlers that are chained to it.
+   */
+  public static <T> CompletableFuture<T> madeByJdk(CompletableFuture<T> made) {
+    if (!(ActorThread.current() instanceof ActorThread thread
+        && thread.task() instanceof TaskContext task)) {
+      return made;
+    }
+    CompletableFuture<T> own = task.newFuture();
+    if (made.isDone()) {
+      var _ = made.whenComplete((value, failure) -> GuardedTask.settle(own, value, failure));
+      return own;
+    }
+    // A callback for each would overflow the stack if joins of joins end together.
+    own.complete(null);
+    return own.thenCompose(_ -> made);
   }
 
   /** Stands in for {@link CompletableFuture#join}, which an interrupt does not end. */

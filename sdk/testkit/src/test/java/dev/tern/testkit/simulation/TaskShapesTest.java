@@ -3,6 +3,7 @@ package dev.tern.testkit.simulation;
 import static dev.tern.testkit.treasury.Courier.Form.ALL;
 import static dev.tern.testkit.treasury.Courier.Form.ALL_BY_JDK;
 import static dev.tern.testkit.treasury.Courier.Form.COMBINE;
+import static dev.tern.testkit.treasury.Courier.Form.COUNT_FAILURE;
 import static dev.tern.testkit.treasury.Courier.Form.DECLINED;
 import static dev.tern.testkit.treasury.Courier.Form.DECLINED_IN_WORK;
 import static dev.tern.testkit.treasury.Courier.Form.IGNORE;
@@ -11,6 +12,8 @@ import static dev.tern.testkit.treasury.Courier.Form.OBSERVE;
 import static dev.tern.testkit.treasury.Courier.Form.QUERY_LEG;
 import static dev.tern.testkit.treasury.Courier.Form.REFUND;
 import static dev.tern.testkit.treasury.Courier.Form.REFUND_AND_RETHROW;
+import static dev.tern.testkit.treasury.Courier.Form.REFUND_AND_THROW;
+import static dev.tern.testkit.treasury.Courier.Form.REFUND_UNAWAITED;
 import static dev.tern.testkit.treasury.Courier.Form.REJECT;
 import static dev.tern.testkit.treasury.Courier.Form.RETHROW;
 import static dev.tern.testkit.treasury.Courier.Form.TRADE_LEG;
@@ -47,6 +50,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class TaskShapesTest {
   private static final Plan WORK = Plan.of(WORK_LEG);
   private static final List<Form> CATCHING = List.of(IGNORE, REJECT, REFUND, REFUND_AND_RETHROW);
+  private static final List<Form> UNAWAITED =
+      List.of(COUNT_FAILURE, REFUND_UNAWAITED, REFUND_AND_THROW);
   private static final List<Form> PASSING = List.of(OBSERVE, OBSERVE, RETHROW, WRAP);
   private static final List<Form> LEAVES =
       List.of(WORK_LEG, WORK_LEG, WORK_LEG, TRADE_LEG, QUERY_LEG, DECLINED, DECLINED_IN_WORK);
@@ -75,22 +80,35 @@ final class TaskShapesTest {
   }
 
   @Test
-  @ExpectedToFail("E908")
   void norOneThatLastsHalfAnHour() {
     failEverywhere(Plan.of(OBSERVE, WORK));
+    failEverywhere(Plan.of(COUNT_FAILURE, WORK));
+    failEverywhere(Plan.of(OBSERVE, Plan.of(ALL_BY_JDK, WORK, WORK)));
     outageMs = 30 * 60_000;
 
     assertThat(problems(false)).isEmpty();
   }
 
   @Test
-  void anObserversUpdateIsSentIfTheFailureNeverPasses() {
-    failEverywhere(Plan.of(OBSERVE, WORK));
-    failingForEver.add("t0/p0");
+  void aRefundThatTheTaskDoesNotAwaitIsSentWithinSeconds() {
+    failEverywhere(Plan.of(REFUND_UNAWAITED, WORK));
+    failEverywhere(Plan.of(REFUND_AND_THROW, WORK));
+    failEverywhere(Plan.of(REFUND_UNAWAITED, Plan.of(ALL_BY_JDK, WORK)));
 
-    assertThat(problems(false)).singleElement().asString().startsWith("p0 is half done");
-    assertThat(scenario.confirmed(scenario.inWest, CourierRef.Requests.notes("t0")))
-        .isEqualTo(List.of("open", "take p0", "count p"));
+    beginOutage();
+    scenario.world.runForMs(20_000);
+
+    assertThat(scenario.taskMarks()).isZero();
+    assertThat(trials).allMatch(it -> notesOf(it).getLast().equals("refund p"));
+  }
+
+  @Test
+  void andLeavesItsNeighbourToBeTriedAgain() {
+    failEverywhere(Plan.of(ALL, Plan.of(OBSERVE, WORK), Plan.of(REFUND_UNAWAITED, WORK)));
+    failEverywhere(
+        Plan.of(ALL_BY_JDK, Plan.of(OBSERVE, WORK), Plan.of(REFUND, Plan.of(ALL_BY_JDK, WORK))));
+
+    assertThat(problems(false)).isEmpty();
   }
 
   @Test
@@ -139,6 +157,27 @@ final class TaskShapesTest {
     assertThat(problems(seed % 2 == 0)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void soDoThoseThatLeaveUpdatesUnawaited(long seed) {
+    Random random = new Random(seed);
+    while (trials.size() < 300) {
+      failEverywhere(withUnawaited(draw(random, 3), random));
+    }
+
+    assertThat(problems(seed % 2 == 0)).isEmpty();
+  }
+
+  private static Plan withUnawaited(Plan plan, Random random) {
+    Plan same =
+        new Plan(plan.form(), plan.parts().stream().map(it -> withUnawaited(it, random)).toList());
+    return random.nextInt(3) == 0 ? Plan.of(oneOf(UNAWAITED, random), same) : same;
+  }
+
+  private static boolean catches(Form form) {
+    return CATCHING.contains(form) || form == REFUND_UNAWAITED || form == REFUND_AND_THROW;
+  }
+
   private static Plan draw(Random random, int depth) {
     return switch (depth == 0 ? 0 : random.nextInt(7)) {
       case 0 -> Plan.of(oneOf(LEAVES, random));
@@ -169,13 +208,12 @@ final class TaskShapesTest {
       legs.add(new Leg(name, caught));
     }
     for (int i = 0; i < plan.parts().size(); i++) {
-      legs.addAll(legsOf(plan.parts().get(i), name + i, caught || CATCHING.contains(plan.form())));
+      legs.addAll(legsOf(plan.parts().get(i), name + i, caught || catches(plan.form())));
     }
     return legs;
   }
 
-  /** Runs all trials through an outage, in which every query fails too. */
-  private List<String> problems(boolean withCrash) {
+  private void beginOutage() {
     Customs customs =
         leg -> {
           if (failingNow.contains(leg) || failingForEver.contains(leg)) {
@@ -187,6 +225,7 @@ final class TaskShapesTest {
         new Catalog(
             List.of(CourierType.INSTANCE), List.of(), Services.NONE.with(Customs.class, customs)));
     scenario.settled(scenario.inEast, CourierRef.Requests.note("far", "open"));
+    scenario.settled(scenario.inWest, CourierRef.Requests.note("stats", "open"));
     for (Trial trial : trials) {
       scenario.call(scenario.inWest, CourierRef.Requests.note(trial.key(), "open"));
       for (Leg leg : trial.failing()) {
@@ -195,6 +234,11 @@ final class TaskShapesTest {
     }
     scenario.partition();
     trials.forEach(it -> scenario.inWest.caller().call(it.request(), _ -> {}));
+  }
+
+  /** Runs all trials through an outage, in which every query fails too. */
+  private List<String> problems(boolean withCrash) {
+    beginOutage();
     scenario.world.runForMs(3000);
     if (withCrash) {
       scenario.west.nodes().forEach(SimNode::crash);
@@ -213,10 +257,13 @@ final class TaskShapesTest {
     return problems;
   }
 
+  private List<?> notesOf(Trial trial) {
+    return (List<?>) scenario.confirmed(scenario.inWest, CourierRef.Requests.notes(trial.key()));
+  }
+
   /** It reads the notes first, so that no repeat can have helped the task along. */
   private List<String> problemsOf(Trial trial) {
-    List<?> notes =
-        (List<?>) scenario.confirmed(scenario.inWest, CourierRef.Requests.notes(trial.key()));
+    List<?> notes = notesOf(trial);
     List<String> problems = new ArrayList<>();
     if (Set.copyOf(notes).size() < notes.size()) {
       problems.add("an update came twice: " + notes);

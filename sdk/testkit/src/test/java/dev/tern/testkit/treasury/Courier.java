@@ -32,6 +32,9 @@ public class Courier {
     DECLINED,
     DECLINED_IN_WORK,
     OBSERVE,
+    COUNT_FAILURE,
+    REFUND_UNAWAITED,
+    REFUND_AND_THROW,
     RETHROW,
     WRAP,
     IGNORE,
@@ -115,6 +118,26 @@ public class Courier {
               .whenComplete(
                   (_, _) -> {
                     var _ = self.note("count " + name);
+                  });
+      case COUNT_FAILURE, REFUND_UNAWAITED ->
+          parts
+              .getFirst()
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      var _ =
+                          plan.form() == Form.COUNT_FAILURE
+                              ? CourierRef.of(context, "stats").note(leg)
+                              : self.note("refund " + name);
+                    }
+                  });
+      case REFUND_AND_THROW ->
+          parts
+              .getFirst()
+              .exceptionally(
+                  failure -> {
+                    var _ = self.note("refund " + name);
+                    throw new IllegalStateException(failure);
                   });
       case RETHROW -> parts.getFirst().exceptionallyCompose(CompletableFuture::failedFuture);
       case WRAP ->
