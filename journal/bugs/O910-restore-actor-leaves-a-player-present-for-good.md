@@ -1,17 +1,16 @@
-# O910. After `restore-actor`, a player who has gone stays present, and one who watches is absent
+# O910. After `restore-actor`, a player who had gone stayed present, and one who watched was absent
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of the operator's tools from outside. The cause is from reading.
+**Found by** A test of the operator's tools from outside.
 
-**Class** wrong answer. data.md says that "only the state goes back", and does not mention presence.
+**Showed** Ana watched when the backup was made, and only Bo when the actor was put back. After 40 s the tavern still had Ana alone.
 
-**Promise** watching.md, a `@Presence` query "tells its actor who watches it", and `joined` and `left` "come by turns".
+**Cause** Half of presence is in the state, and half in the header's leases. Only the state went back.
 
-**Takes** plain use: `restore-actor` of an actor whose watchers have changed since the backup.
+**Fix** An `ActorRow` has the leases that went with its state, whether it comes from a backup, a scan or a read. After the restore, `left` runs for those who were present only then, and `joined` for those who are only now. Both have run before, so their letters become dead letters, as after the restore of a region.
+To drop the leases and let watchers join again would leave Ana there, and count twice whoever never left.
 
-**Expected** `[bo]`. **Got** `[ana]`, still after 40 s.
+**Cost** Rows and the restore's arguments carry leases, in wire format 7. Old backups have them already. Bytes that an earlier release gave for `state=stored` do not, and count as a state in which nobody is present.
 
-**Cause** who is present is kept in the header's agenda (`core/effects/ActorPresence.java`), which `core/ownership/ActorRepairs.java` (`restore`) leaves as it is while the state goes back.
-
-**Test** `./tern bugs O910` is expected to fail.
+**Test** `RestoredPresenceTest`.

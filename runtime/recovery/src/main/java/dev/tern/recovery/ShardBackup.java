@@ -191,8 +191,9 @@ final class ShardBackup {
   }
 
   ActorRow row(ActorId held) {
-    byte[] state = image(held).state();
-    return ActorRow.of(held, version(held), LiveState.isDeleted(state), state);
+    StoredState image = image(held);
+    return ActorRow.of(held, version(held), LiveState.isDeleted(image.state()), image.state())
+        .withLeases(OwnershipHeader.leasesIn(image.header()));
   }
 
   Stream<Store.Entry> tradeRecords() {

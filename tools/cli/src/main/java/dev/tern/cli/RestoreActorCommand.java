@@ -125,6 +125,7 @@ final class RestoreActorCommand implements Callable<Integer> {
       throw new LocalClusterException("The two states differ in over 1 MiB. Use a later backup.");
     }
     return ActorRow.of(earlier.actor(), earlier.version(), false, delta)
+        .withLeases(earlier.leases())
         .write(new Output())
         .toBytes();
   }

@@ -87,6 +87,7 @@ public final class ActorEffects {
   private final ActorExpiry expiry;
   private final ActorTimers timers;
   private final OwnLetters own;
+  private final PresenceLeases leases;
   private final ActorPresence presence;
 
   /** Whether this build has the type. If not, it could not save what comes of a turn. */
@@ -117,7 +118,7 @@ public final class ActorEffects {
     this.agenda = new Reminders(post, id, room, this::remindersAreDue);
     this.expiry = new ActorExpiry(shard, type, id, agenda);
     this.timers = new ActorTimers(shard, activation, this::want);
-    PresenceLeases leases = new PresenceLeases(post, type, agenda);
+    this.leases = new PresenceLeases(post, type, agenda);
     this.own =
         new OwnLetters(shard, id, seat, this, agenda, leases, expiry, mailbag, letterbox, dead);
     this.presence = new ActorPresence(shard, id, seat, agenda, leases, own);
@@ -251,6 +252,16 @@ public final class ActorEffects {
   public void revived() {
     expiry.revived();
     agenda.keepAlarm();
+  }
+
+  /** See {@link StoredLeases}. */
+  public byte[] leases() {
+    return StoredLeases.among(agenda.all());
+  }
+
+  /** For an actor that is given an earlier state, which had these leases. Save its header next. */
+  public void restored(List<Reminder> earlier) {
+    leases.goBackTo(earlier);
   }
 
   /** Says that the shard's new owner has found the actor's mark. */

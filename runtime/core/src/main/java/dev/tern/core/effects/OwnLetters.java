@@ -87,6 +87,9 @@ record OwnLetters(
   void doubtOverdue() {
     long nowMs = wallMs();
     for (Reminder it = agenda.dueAfter(null, nowMs); it != null; it = agenda.dueAfter(it, nowMs)) {
+      if (it.phase() == Reminder.Phase.UNJOINED) {
+        continue;
+      }
       if (it.letter().method() == RecordedUpdate.DELETE || PresenceLeases.isLease(it)) {
         Send repeated = it.letter().with(Send.Doubt.REPEATED);
         agenda.add(new Reminder(it.name(), it.dueMs(), it.termEndMs(), repeated));
@@ -116,9 +119,24 @@ record OwnLetters(
       expire(due);
       return true;
     }
+    if (due.phase() == Reminder.Phase.UNJOINED) {
+      return joinAgain(due);
+    }
     boolean fired = fire(due.letter(), due.schedule() != null);
     shard.site().stats().add(HostStats.Event.REMINDER_FIRED, fired ? 1 : 0);
     return fired;
+  }
+
+  /** If that is rejected, so will the watcher's next report be, which ends his watch. */
+  private boolean joinAgain(Reminder lease) {
+    if (!(leases.joiningOf(lease) instanceof Send joining)) {
+      return true;
+    }
+    Answer answer = runForCaller(joining);
+    if (answer instanceof Answer.Confirmed && !seat.live().deleted()) {
+      leases.grant(lease.name(), lease.letter(), 0);
+    }
+    return answer != null && !(answer instanceof Answer.Refused);
   }
 
   /** One that repeats is set again before it runs, so that it can cancel itself. */

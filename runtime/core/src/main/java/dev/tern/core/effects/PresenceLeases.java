@@ -116,6 +116,39 @@ final class PresenceLeases {
     return true;
   }
 
+  /**
+   * Has those whom only an earlier state knows leave it, and then those whom it lacks join. Both
+   * updates have run before, so their letters are set aside.
+   */
+  void goBackTo(List<Reminder> earlier) {
+    renameThoseOfOtherBuilds();
+    List<Reminder> present = all();
+    present.forEach(it -> agenda.cancel(it.name()));
+    long nowMs = nowMs();
+    for (Reminder it : earlier) {
+      Send left = it.letter().with(Send.Doubt.REPEATED);
+      agenda.add(new Reminder(it.name(), nowMs - 1, left).in(Phase.EXTENDED));
+    }
+    renameThoseOfOtherBuilds();
+    for (Reminder it : present) {
+      if (agenda.find(it.name()) == null) {
+        agenda.add(it.dueAt(nowMs).in(Phase.UNJOINED));
+      } else {
+        agenda.add(it.phase() == Phase.UNJOINED ? it.dueAt(nowMs + TERM_MS).in(Phase.USUAL) : it);
+      }
+    }
+    agenda.keepAlarm();
+  }
+
+  /** What an unjoined lease must run. Null if this build has no such presence. */
+  @Nullable Send joiningOf(Reminder lease) {
+    Send left = lease.letter();
+    return hooksOf(lease) instanceof PresenceHooks hooks
+        ? new Send(
+            left.to(), hooks.joinedId(), left.arguments(), null, left.player(), Send.Doubt.REPEATED)
+        : null;
+  }
+
   private List<Reminder> all() {
     return agenda.all().stream().filter(PresenceLeases::isLease).toList();
   }

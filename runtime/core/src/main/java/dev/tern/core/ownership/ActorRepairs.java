@@ -8,19 +8,22 @@ import dev.tern.core.CallId;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.data.StateQuery;
+import dev.tern.core.effects.StoredLeases;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.StateRestore;
 import dev.tern.core.state.StopCause;
 import dev.tern.core.state.StoredState;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's changes to one actor. Each is saved as an update is, at a moment when the running
- * state is the saved one. None of the actor's methods runs, and nothing is sent again.
+ * state is the saved one. None of the actor's methods runs in it, and nothing is sent again.
  */
 final class ActorRepairs {
   private final OwnershipRecord home;
@@ -132,8 +135,17 @@ final class ActorRepairs {
         attempt.answer(refusal);
         return;
       }
+      List<Reminder> leases = StoredLeases.read(home.id(), StateRestore.leasesIn(call.arguments()));
+      if (leases == null) {
+        resident.revert();
+        attempt.answer(new Answer.Invalid(Answer.Flaw.MALFORMED, "that is no state of this actor"));
+        return;
+      }
       if (LiveState.isDeleted(state)) {
         resident.openAffairs().revived();
+      }
+      if (!leases.isEmpty() || resident.affairs() != null) {
+        resident.openAffairs().restored(leases);
       }
       state = earlier;
       outcome = new Answer.Confirmed(version + 1, StoredState.NO_BYTES);

@@ -220,6 +220,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     boolean tooLarge = roomBytes > 0 && savedState().length > roomBytes;
     ActorRow row =
         ActorRow.of(id, version, LiveState.isDeleted(savedState()), savedState())
+            .withLeases(affairs == null ? StoredState.NO_BYTES : affairs.leases())
             .readIn(Lineage.of(shard.site().cluster().topology()))
             .withStateIf(roomBytes > 0);
     if (tooLarge) {

@@ -5,6 +5,8 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.directory.Location;
+import dev.tern.core.effects.StoredLeases;
+import dev.tern.core.sequencer.SequencerHeader;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.trade.StoredTrades;
@@ -61,7 +63,25 @@ public record OwnershipHeader(Standing standing, Location location) {
     if (header.standing != Standing.POINTER && mayBeHeld(in)) {
       return ActorRow.unsettled(actor);
     }
-    return ActorRow.of(actor, version, LiveState.isDeleted(image.state()), image.state());
+    return ActorRow.of(actor, version, LiveState.isDeleted(image.state()), image.state())
+        .withLeases(leasesIn(image.header()));
+  }
+
+  /** The {@link ActorRow#leases} in the header of a stored actor. */
+  public static byte[] leasesIn(byte[] header) {
+    if (!StoredLeases.mayBeIn(header)) {
+      return StoredState.NO_BYTES;
+    }
+    Input in = new Input(header);
+    read(in);
+    in.readVarLong();
+    int parts = partsIn(in);
+    if ((parts & OwnedActor.HAS_SEQUENCER) != 0) {
+      SequencerHeader.skip(in);
+    }
+    return (parts & OwnedActor.HAS_AFFAIRS) == 0
+        ? StoredState.NO_BYTES
+        : StoredLeases.in(in, (parts & OwnedActor.HAS_TRADES) != 0);
   }
 
   /** Whether a stored actor has ever had a letter, a reminder or a timer. */

@@ -41,7 +41,10 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
     // At another version this can only be a repeat, which needs no delta.
     byte[] delta =
         present.version() == ifVersion
-            ? Delta.between(present.state(), earlier.state(), Limits.ARGUMENT_BYTES - 32)
+            ? Delta.between(
+                present.state(),
+                earlier.state(),
+                Limits.ARGUMENT_BYTES - 32 - earlier.leases().length)
             : StoredState.NO_BYTES;
     if (delta == null) {
       throw new Invalid(
@@ -49,7 +52,9 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
     }
     int checksum = checksum(earlier.state());
     return Request.of(
-            this, present.actor().key(), new Output().writeInt(checksum).writeRaw(delta).toBytes())
+            this,
+            present.actor().key(),
+            new Output().writeInt(checksum).writeBytes(earlier.leases()).writeRaw(delta).toBytes())
         .withIfVersion(ifVersion)
         .withIdempotencyKey("(restore) " + ifVersion + " " + checksum);
   }
@@ -59,12 +64,20 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
     try {
       Input in = new Input(arguments);
       int checksum = in.readInt();
+      in.readSlice();
       byte[] state = Delta.apply(LiveState.isDeleted(present) ? StoredState.NO_BYTES : present, in);
       boolean fits = state.length > 0 && state.length <= Limits.STATE_BYTES;
       return fits && checksum(state) == checksum && !LiveState.isDeleted(state) ? state : null;
     } catch (Malformed e) {
       return null;
     }
+  }
+
+  /** The {@link ActorRow#leases} of that state, once there is one. */
+  public static byte[] leasesIn(byte[] arguments) {
+    Input in = new Input(arguments);
+    in.readInt();
+    return in.readBytes();
   }
 
   private static int checksum(byte[] state) {

@@ -45,7 +45,9 @@ record RestoreOrder(ActorType<?> type, byte[] body, boolean delta, long ifVersio
     boolean current = present.version() == ifVersion;
     if (delta && current) {
       byte[] state = Delta.apply(present.state(), new Input(earlier.state()));
-      earlier = new ActorRow(earlier.actor(), earlier.presence(), earlier.version(), state, 0);
+      earlier =
+          new ActorRow(
+              earlier.actor(), earlier.presence(), earlier.version(), state, 0, earlier.leases());
     }
     Request request =
         new StateRestore(type)
