@@ -105,6 +105,16 @@ final class AssignmentApplier {
         .allMatch(shard -> !wanted(shard) || tenant.serves(shard));
   }
 
+  /**
+   * As {@link ShardHost#newsHeldMs}. Nothing is known of a shard that is not open, and a host that
+   * has restarted may still be taken for the owner of some.
+   */
+  int newsHeldMs() {
+    return !closed && assignment.members().contains(self) && servesAll()
+        ? tenant.newsHeldMs()
+        : ShardHost.ANY_TIME;
+  }
+
   /** The load of each shard that has been served ever since the last sample. */
   List<Load> sample(boolean leaving) {
     long elapsedMs = Math.max(1, loop.millis() - sampledAtMs);

@@ -11,6 +11,9 @@ public interface Cluster extends Routes {
   /** After this much silence a region counts as cut off, and nothing more is queued for it. */
   long OUTAGE_MS = 1500;
 
+  /** From this {@link #newsAgeMs} on, a region's news counts as late. */
+  long LATE_NEWS_MS = 2000;
+
   /** The host believed to own a shard in another region, or null if none is known. */
   @Nullable Peer owner(int region, int shard);
 
@@ -22,6 +25,16 @@ public interface Cluster extends Routes {
 
   /** When, by the loop's clock, such a silence last ended that had lasted {@link #OUTAGE_MS}. */
   long outageEndedAtMs(int region, int shard);
+
+  /**
+   * For a shard that this host holds: how long ago its owner in another region is last known to
+   * have been sending what it confirms. One that answers heartbeats may not be, as when its store
+   * is away or it has yet to open the shard.
+   */
+  long newsAgeMs(int region, int shard);
+
+  /** When an outage last ended, or a time in which that news was late. */
+  long newsResumedAtMs(int region, int shard);
 
   /**
    * Whether a region has answered this host at all. Until then, it may have been silent for long.

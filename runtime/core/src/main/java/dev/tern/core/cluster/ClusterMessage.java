@@ -277,6 +277,7 @@ sealed interface ClusterMessage extends Message {
    * @param known what the sender has of the receiver's region
    * @param echoedMs the {@code sentMs} of the last ping received
    * @param heldMs how long ago that was, or {@link #NO_ECHO}
+   * @param newsHeldMs the sender's {@link ShardHost#newsHeldMs}
    */
   record Ping(
       Address from,
@@ -287,6 +288,7 @@ sealed interface ClusterMessage extends Message {
       long sentMs,
       long echoedMs,
       int heldMs,
+      int newsHeldMs,
       @Nullable ClockReading clock)
       implements ClusterMessage {
     static final int NO_ECHO = Integer.MAX_VALUE;
@@ -319,6 +321,7 @@ sealed interface ClusterMessage extends Message {
           in.readLong(),
           in.readLong(),
           in.readVarInt(),
+          in.readVarInt(),
           ClockReading.read(in));
     }
 
@@ -327,7 +330,7 @@ sealed interface ClusterMessage extends Message {
       from.write(out.writeByte(4));
       known.write(out.writeVarLong(region).writeByte(kind.ordinal()));
       news.write(out);
-      out.writeLong(sentMs).writeLong(echoedMs).writeVarLong(heldMs);
+      out.writeLong(sentMs).writeLong(echoedMs).writeVarLong(heldMs).writeVarLong(newsHeldMs);
       ClockReading.write(clock, out);
     }
   }

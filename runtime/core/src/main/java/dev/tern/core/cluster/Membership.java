@@ -51,7 +51,15 @@ public final class Membership extends ViewRoutes implements Cluster {
         new Member(settings.self(), loop.random().nextLong(), settings.node(), settings.zone());
     this.clock = new RegionClock(loop, self.address());
     this.abroad =
-        new RemoteRegions(loop, network, self, chart, clock, this::tellListeners, this::retired);
+        new RemoteRegions(
+            loop,
+            network,
+            self,
+            chart,
+            clock,
+            this::tellListeners,
+            this::retired,
+            this::newsHeldMs);
     this.watchers = new ViewSubscribers(loop);
     this.storeTrust =
         new RollbackState(
@@ -270,6 +278,25 @@ public final class Membership extends ViewRoutes implements Cluster {
   public long outageEndedAtMs(int region, int shard) {
     RemoteRegion far = region == region() ? null : abroad.region(region);
     return far == null ? MembershipTimeouts.NEVER : far.outageEndedAtMs(shard);
+  }
+
+  @Override
+  public long newsAgeMs(int region, int shard) {
+    if (region == region()) {
+      return 0;
+    }
+    RemoteRegion far = abroad.region(region);
+    return far == null ? UNKNOWN_MS : loop.millis() - far.newsAtMs(shard);
+  }
+
+  @Override
+  public long newsResumedAtMs(int region, int shard) {
+    RemoteRegion far = region == region() ? null : abroad.region(region);
+    return far == null ? MembershipTimeouts.NEVER : far.newsResumedAtMs(shard);
+  }
+
+  private int newsHeldMs() {
+    return running == null ? ShardHost.ANY_TIME : running.holdings().newsHeldMs();
   }
 
   @Override

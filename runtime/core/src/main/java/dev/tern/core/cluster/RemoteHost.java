@@ -17,6 +17,8 @@ final class RemoteHost {
   private boolean pinged;
   private long echoedAtMs = MembershipTimeouts.NEVER;
   private long outageEndedAtMs = MembershipTimeouts.NEVER;
+  private long newsAtMs = MembershipTimeouts.NEVER;
+  private long newsResumedAtMs = MembershipTimeouts.NEVER;
   private long heardAtMs = MembershipTimeouts.NEVER;
   private long sentAtMs = MembershipTimeouts.NEVER;
   private long timeToldAtMs = MembershipTimeouts.NEVER;
@@ -45,6 +47,7 @@ final class RemoteHost {
   void setPinged(boolean now, long silentSinceMs) {
     if (now && !pinged) {
       echoedAtMs = silentSinceMs;
+      newsAtMs = silentSinceMs;
     }
     pinged = now;
   }
@@ -61,12 +64,31 @@ final class RemoteHost {
     return outageEndedAtMs;
   }
 
+  /** See {@link Cluster#newsAgeMs}. */
+  long newsAtMs() {
+    return newsAtMs;
+  }
+
+  long newsResumedAtMs() {
+    return newsResumedAtMs;
+  }
+
+  boolean newsIsLate(long nowMs) {
+    return pinged && nowMs - newsAtMs >= Cluster.LATE_NEWS_MS;
+  }
+
+  /** Says that it has taken over a shard from another host, with any news that is still owed. */
+  void inheritNews(long theirsAtMs) {
+    newsAtMs = Math.min(newsAtMs, theirsAtMs);
+  }
+
   long sentAtMs() {
     return sentAtMs;
   }
 
   void heard(Ping ping, long nowMs) {
     boolean wasOutOfReach = outOfReach(nowMs);
+    boolean newsWasLate = newsIsLate(nowMs);
     heardAtMs = nowMs;
     theirSentMs = ping.sentMs();
     if (ping.heldMs() != Ping.NO_ECHO) {
@@ -75,6 +97,12 @@ final class RemoteHost {
       echoedAtMs =
           Math.max(
               echoedAtMs, nowMs - Math.max(0, ping.heldMs() - MembershipTimeouts.HEARTBEAT_MS));
+      // By this host's clock, so that a ping which was held up is not taken for a recent one.
+      long leftAtMs = Math.min(nowMs, ping.echoedMs() + ping.heldMs());
+      newsAtMs = Math.max(newsAtMs, leftAtMs - ping.newsHeldMs());
+    }
+    if (newsWasLate && !newsIsLate(nowMs)) {
+      newsResumedAtMs = nowMs;
     }
     if (wasOutOfReach && !outOfReach(nowMs)) {
       outageEndedAtMs = nowMs;
@@ -91,6 +119,7 @@ final class RemoteHost {
       ViewVersion ofTheirs,
       boolean answer,
       RegionClock clock,
+      int newsHeldMs,
       long nowMs) {
     sentAtMs = nowMs;
     ViewUpdate news = chart.newsFor(told);
@@ -116,6 +145,7 @@ final class RemoteHost {
                 nowMs,
                 theirSentMs,
                 heldMs,
+                newsHeldMs,
                 !tellsTime
                     ? null
                     : kind == Ping.Kind.ROUTINE ? clock.read() : clock.readWithLeaps()));

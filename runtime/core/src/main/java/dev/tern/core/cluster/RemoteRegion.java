@@ -4,6 +4,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.cluster.ClusterMessage.Ping;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Network;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -26,10 +27,17 @@ final class RemoteRegion {
   private long outageEndedAtMs = MembershipTimeouts.NEVER;
   private long roundTripMs = -1;
 
+  /** The oldest {@link #newsAtMs} of the shards that the latest assignment has moved. */
+  private long movedNewsAtMs = Long.MAX_VALUE;
+
+  private long unownedNewsAtMs;
+  private boolean anyUnowned;
+
   RemoteRegion(int id, Network network, long nowMs) {
     this.id = id;
     this.network = network;
     this.echoedAtMs = nowMs;
+    this.unownedNewsAtMs = nowMs;
   }
 
   Assignment assignment() {
@@ -72,6 +80,21 @@ final class RemoteRegion {
         outageEndedAtMs, owner == null ? MembershipTimeouts.NEVER : owner.outageEndedAtMs());
   }
 
+  /** See {@link Cluster#newsAgeMs}. */
+  long newsAtMs(int shard) {
+    RemoteHost owner = owners[shard];
+    if (owner == null) {
+      return unownedNewsAtMs;
+    }
+    return owner.pinged() ? owner.newsAtMs() : echoedAtMs;
+  }
+
+  long newsResumedAtMs(int shard) {
+    RemoteHost owner = owners[shard];
+    return Math.max(
+        outageEndedAtMs(shard), owner == null ? MembershipTimeouts.NEVER : owner.newsResumedAtMs());
+  }
+
   /** -1 until measured. */
   long roundTripMs() {
     return roundTripMs;
@@ -101,11 +124,15 @@ final class RemoteRegion {
     if (heard.region() != id || heard.number() <= assignment.number()) {
       return false;
     }
+    Assignment before = assignment;
     assignment = heard;
     Map<Address, RemoteHost> next = new LinkedHashMap<>();
     heard.members().forEach(member -> next.put(member.address(), host(member.address())));
     hosts = next;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      if (before.number() > 0 && !Objects.equals(before.owner(shard), heard.owner(shard))) {
+        movedNewsAtMs = Math.min(movedNewsAtMs, newsAtMs(shard));
+      }
       owners[shard] = next.get(heard.ownerAddress(shard));
     }
     return true;
@@ -129,5 +156,11 @@ final class RemoteRegion {
         .values()
         .forEach(host -> host.setPinged(next.contains(host), cutOff ? echoedAtMs : nowMs));
     pinged = next;
+    if (movedNewsAtMs != Long.MAX_VALUE) {
+      pinged.forEach(host -> host.inheritNews(movedNewsAtMs));
+      unownedNewsAtMs = anyUnowned ? Math.min(unownedNewsAtMs, movedNewsAtMs) : movedNewsAtMs;
+      movedNewsAtMs = Long.MAX_VALUE;
+    }
+    anyUnowned = Arrays.asList(owners).contains(null);
   }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class RemoteRegions {
   private final RegionClock clock;
   private final Runnable ownersChanged;
   private final BooleanSupplier retired;
+  private final IntSupplier newsHeld;
   private final BitSet ownShards = new BitSet();
 
   /** By id, less one. This host's own region has an entry that is never used. */
@@ -44,6 +46,11 @@ final class RemoteRegions {
   private long scoutedAtMs = MembershipTimeouts.NEVER;
   private int scouts;
 
+  /** It takes a look at every shard, so all the pings of one moment share it. */
+  private int newsHeldMs;
+
+  private long newsHeldAtMs = MembershipTimeouts.NEVER;
+
   RemoteRegions(
       Loop loop,
       Network network,
@@ -51,7 +58,9 @@ final class RemoteRegions {
       ClusterView chart,
       RegionClock clock,
       Runnable ownersChanged,
-      BooleanSupplier retired) {
+      BooleanSupplier retired,
+      IntSupplier newsHeld) {
+    this.newsHeld = newsHeld;
     this.retired = retired;
     this.clock = clock;
     this.loop = loop;
@@ -184,9 +193,15 @@ final class RemoteRegions {
 
   /** An old site falls silent, or the others would not go looking for its successor. */
   private void ping(RemoteRegion far, RemoteHost host, boolean answer) {
-    if (!retired.getAsBoolean()) {
-      host.ping(self.address(), chart, known(far), answer, clock, loop.millis());
+    if (retired.getAsBoolean()) {
+      return;
     }
+    long nowMs = loop.millis();
+    if (nowMs != newsHeldAtMs) {
+      newsHeldAtMs = nowMs;
+      newsHeldMs = newsHeld.getAsInt();
+    }
+    host.ping(self.address(), chart, known(far), answer, clock, newsHeldMs, nowMs);
   }
 
   private ViewVersion known(RemoteRegion far) {

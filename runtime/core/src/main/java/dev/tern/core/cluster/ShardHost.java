@@ -7,6 +7,9 @@ import java.util.List;
 
 /** The shards of one host, as membership directs them. */
 public interface ShardHost {
+  /** A {@link #newsHeldMs} that has no known bound. */
+  int ANY_TIME = Integer.MAX_VALUE;
+
   /**
    * Takes the shard and keeps it, fencing again if need be. Called again, harmlessly, with each
    * later assignment that leaves the shard here. Only called once the region's id is known.
@@ -66,6 +69,11 @@ public interface ShardHost {
 
   /** A running count of the actors that were evicted because its memory was full. */
   default long evictionsForRoom() {
+    return 0;
+  }
+
+  /** For how long its store or standby may have kept confirmed news from the other regions. */
+  default int newsHeldMs() {
     return 0;
   }
 

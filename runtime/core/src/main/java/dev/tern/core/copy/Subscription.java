@@ -30,6 +30,9 @@ final class Subscription {
   /** How long the region's own shard has to find the sequencer, before a copy may ask them all. */
   private static final int OWN_SEARCH_MS = 300;
 
+  /** How long a sequencer that is well may hold news back, or take to repeat what was lost. */
+  private static final int NEWS_HELD_MS = 1000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private static final int GAP_REPORT_EVERY_MS = 300;
@@ -178,6 +181,11 @@ final class Subscription {
     return shard.lapses().unsaved().mayInclude(id);
   }
 
+  /** Whether the region's last view may be an earlier host's, and beyond what the store had. */
+  boolean mayFollowUnsavedView() {
+    return !served && mayBeUnsaved();
+  }
+
   /** Notes that a call is let through, so the region's view is now this copy's. */
   void served() {
     if (!served) {
@@ -275,8 +283,25 @@ final class Subscription {
    */
   private long receivedStaleMs() {
     return current && !inDoubt() && shard.site().cluster().heardFrom(region())
-        ? shard.site().links().outageMs(region(), shard.number())
+        ? lateNewsMs()
         : sinceMs(currentAtWallS);
+  }
+
+  private long lateNewsMs() {
+    long outageMs = shard.site().links().outageMs(region(), shard.number());
+    long ageMs = newsAgeMs();
+    return outageMs == 0 && ageMs < Cluster.LATE_NEWS_MS
+        ? 0
+        : Math.max(outageMs, ageMs) + NEWS_HELD_MS;
+  }
+
+  private long newsAgeMs() {
+    return shard.site().cluster().newsAgeMs(region(), shard.number());
+  }
+
+  /** How long ago news that comes now may have been confirmed, though all is well. */
+  long underWayMs() {
+    return newsAgeMs() + NEWS_HELD_MS;
   }
 
   private long sinceMs(long wallS) {
@@ -301,7 +326,9 @@ final class Subscription {
   }
 
   long currentAtWallS() {
-    return receivedStaleMs() == 0 ? shard.site().loop().wallMs() / 1000 : currentAtWallS;
+    return receivedStaleMs() == 0
+        ? (shard.site().loop().wallMs() - underWayMs()) / 1000
+        : currentAtWallS;
   }
 
   void pursue(long nowMs, long version) {

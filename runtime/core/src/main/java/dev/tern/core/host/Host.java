@@ -362,6 +362,12 @@ public final class Host implements ShardHost {
   }
 
   @Override
+  public int newsHeldMs() {
+    long heldMs = Math.max(slots.unansweredMs(), site.standby().gate().heldMs());
+    return (int) Math.min(heldMs, ANY_TIME);
+  }
+
+  @Override
   public Headroom headroom() {
     return strain.headroom();
   }

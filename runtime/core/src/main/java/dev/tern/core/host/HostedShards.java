@@ -84,6 +84,11 @@ final class HostedShards {
         || anyStalled(nowMs);
   }
 
+  /** How long the oldest commit in flight has taken so far. */
+  long unansweredMs() {
+    return Arrays.stream(lanes).mapToLong(CommitPipeline::unansweredMs).max().orElse(0);
+  }
+
   private boolean anyStalled(long nowMs) {
     for (ShardLifecycle slot : slots) {
       if (slot != null && slot.stalled(nowMs)) {

@@ -8,6 +8,7 @@ import dev.tern.core.link.ShardMessage.Push;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a sequencer knows of one region's copy. The position and the subscription are durable. */
@@ -93,7 +94,12 @@ final class CopyProgress {
   /** Whether its last acknowledgement said that it is idle. */
   boolean idle;
 
-  /** When news that waits for an idle copy's acknowledgement leaves all the same. */
+  /** The version of the last push that has left. */
+  long sentVersion = UNKNOWN;
+
+  /** Confirmed news that waits for an idle copy's acknowledgement, and until when at most. */
+  private @Nullable Push heldNews;
+
   long heldUntilMs = Long.MAX_VALUE;
 
   /** The answer to its last glance, if that waits for the header to be saved. */
@@ -159,11 +165,39 @@ final class CopyProgress {
 
   /** Whether news with no verdicts waits, to go with whatever else comes in this round trip. */
   boolean holdsNews() {
-    return idle && !catchingUp && cachedVersion < baseVersion;
+    return idle && cachedVersion < sentVersion;
   }
 
-  void holdNewsFrom(long nowMs) {
-    heldUntilMs = Math.min(heldUntilMs, nowMs + NEWS_HELD_MS);
+  void hold(Push confirmed, long nowMs) {
+    long untilMs = Math.min(heldUntilMs, nowMs + NEWS_HELD_MS);
+    heldNews = withHeldNews(confirmed);
+    heldUntilMs = untilMs;
+  }
+
+  @Nullable Push takeHeldNews() {
+    Push held = heldNews;
+    heldNews = null;
+    heldUntilMs = Long.MAX_VALUE;
+    return held;
+  }
+
+  /** The push that follows the held news, with the steps of that if it needs them. */
+  Push withHeldNews(Push next) {
+    if (!(takeHeldNews() instanceof Push held)
+        || (!next.steps().isEmpty() && next.steps().getFirst().baseVersion() != held.version())) {
+      return next;
+    }
+    return new Push(
+        next.actor(),
+        next.sequencer(),
+        next.subscription(),
+        next.version(),
+        next.checksum(),
+        Stream.concat(held.steps().stream(), next.steps().stream()).toList(),
+        next.position(),
+        next.verdicts(),
+        next.heavy(),
+        next.storeLagMs());
   }
 
   /** Notes a push that is about to leave. */
@@ -174,7 +208,6 @@ final class CopyProgress {
     heavy = heavyPush;
     baseVersion = version;
     catchingUp = false;
-    heldUntilMs = Long.MAX_VALUE;
   }
 
   boolean saveIsDue() {

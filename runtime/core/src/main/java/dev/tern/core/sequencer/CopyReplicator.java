@@ -111,6 +111,10 @@ public final class CopyReplicator {
       if (!follower.behind(seat.savedVersion())) {
         continue;
       }
+      if (nowMs >= follower.heldUntilMs) {
+        follower.idle = false;
+        releaseNews(follower);
+      }
       if (topology.gone(follower.region)) {
         headerChanged |= follower.following;
         follower.following = false;
@@ -132,9 +136,6 @@ public final class CopyReplicator {
         follower.baseVersion = follower.cachedVersion;
         follower.catchingUp = true;
         pace.request();
-      } else if (nowMs >= follower.heldUntilMs) {
-        follower.idle = false;
-        releaseNews(follower);
       }
     }
     unmarkIfDone();
@@ -251,7 +252,7 @@ public final class CopyReplicator {
       follower.awaitFrom(shard.site().loop().millis());
     }
     follower.idle = message.idle();
-    if (follower.heldUntilMs != Long.MAX_VALUE && !follower.holdsNews()) {
+    if (!follower.holdsNews()) {
       releaseNews(follower);
     }
     if (!message.following()
@@ -342,11 +343,6 @@ public final class CopyReplicator {
       follower.catchingUp = true;
       return;
     }
-    if (fresh.isEmpty() && follower.holdsNews()) {
-      shard.site().stats().add(HostStats.Event.PUSH_HELD);
-      follower.holdNewsFrom(shard.site().loop().millis());
-      return;
-    }
     Collection<VerdictPage> pages = follower.catchingUp ? follower.untaken : fresh;
     List<Step> steps = follower.baseVersion == version ? List.of() : stepsSince(follower);
     long verdicts = 0;
@@ -387,6 +383,7 @@ public final class CopyReplicator {
             && shard.offer(push);
     long repeatedBytes =
         follower.catchingUp ? pages.stream().mapToLong(it -> it.bytes().length).sum() : 0;
+    boolean mayWait = !heavy && verdicts == 0 && !follower.catchingUp;
     follower.pushing(version, heavy);
     if (taken) {
       shard.site().stats().add(HostStats.Event.PUSH_TAKEN_AT_ONCE);
@@ -394,7 +391,8 @@ public final class CopyReplicator {
       follower.unwritten.forEach(_ -> follower.takeFirst());
       follower.unwritten.clear();
     } else {
-      send(follower, push, lastBytes + stepBytes);
+      int bytes = lastBytes + stepBytes;
+      shard.afterCommit(() -> confirmed(follower, push, bytes, mayWait));
       probeIfLarge(follower, stepBytes + repeatedBytes);
     }
   }
@@ -408,9 +406,21 @@ public final class CopyReplicator {
     }
   }
 
+  /** News is held only once it is confirmed, so that it can leave without the store. */
+  private void confirmed(CopyProgress follower, Push push, int bytes, boolean mayWait) {
+    if (mayWait && follower.holdsNews() && !shard.tenure().ending()) {
+      shard.site().stats().add(HostStats.Event.PUSH_HELD);
+      follower.hold(push, shard.site().loop().millis());
+    } else {
+      follower.sentVersion = push.version();
+      sendConfirmed(follower, follower.withHeldNews(push), bytes);
+    }
+  }
+
   private void releaseNews(CopyProgress follower) {
-    follower.heldUntilMs = Long.MAX_VALUE;
-    pace.request();
+    if (follower.takeHeldNews() instanceof Push held) {
+      confirmed(follower, held, 0, false);
+    }
   }
 
   /** Whether it is this region's copy, and has taken all but the save that has just been made. */
@@ -423,9 +433,15 @@ public final class CopyReplicator {
   }
 
   private void send(CopyProgress follower, ShardMessage message, int bytes) {
-    Runnable send = () -> shard.send(follower.region, message);
-    boolean here = follower.region == shard.site().cluster().region();
-    shard.afterCommit(here ? send : () -> conveyor.add(bytes, send));
+    shard.afterCommit(() -> sendConfirmed(follower, message, bytes));
+  }
+
+  private void sendConfirmed(CopyProgress follower, ShardMessage message, int bytes) {
+    if (follower.region == shard.site().cluster().region()) {
+      shard.send(follower.region, message);
+    } else {
+      conveyor.add(bytes, () -> shard.send(follower.region, message));
+    }
   }
 
   private List<Step> stepsSince(CopyProgress follower) {

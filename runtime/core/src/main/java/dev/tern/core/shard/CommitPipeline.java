@@ -86,11 +86,20 @@ public final class CommitPipeline {
         || (oldest != null && site.loop().nanos() - oldest.sealedNanos > 10 * SLOW_NANOS);
   }
 
+  /** Whether it is {@link #slow}, or a commit that starts now must wait for one that is overdue. */
+  public boolean late() {
+    return slow() || unansweredMs() > SLOW_MS;
+  }
+
   /** How long the last commit took, or the oldest has taken so far if that is longer. */
   public long lagMs() {
+    return Math.max(lastTookNanos / 1_000_000, unansweredMs());
+  }
+
+  /** How long the oldest commit in flight has taken so far. */
+  public long unansweredMs() {
     Flight oldest = flights.peek();
-    long soFarNanos = oldest == null ? 0 : site.loop().nanos() - oldest.sealedNanos;
-    return Math.max(lastTookNanos, soFarNanos) / 1_000_000;
+    return oldest == null ? 0 : (site.loop().nanos() - oldest.sealedNanos) / 1_000_000;
   }
 
   /** Says that a {@link WitnessWait} may be over. */

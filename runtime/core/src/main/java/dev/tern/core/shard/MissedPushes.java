@@ -31,9 +31,9 @@ public final class MissedPushes {
     return unsaved;
   }
 
-  /** A ticket above all those of earlier epochs, and of before a region was last out of reach. */
+  /** A ticket above all those of earlier epochs, and of before a region's news last resumed. */
   public long lastOutage(int region) {
-    long endedAtMs = shard.site().cluster().outageEndedAtMs(region, shard.number());
+    long endedAtMs = shard.site().cluster().newsResumedAtMs(region, shard.number());
     Outage last = outages.isEmpty() ? null : outages.get(region);
     if (endedAtMs > (last == null ? openedAtMs : last.endedAtMs())) {
       last = new Outage(endedAtMs, shard.nextTicket());

@@ -107,6 +107,15 @@ public final class StandbyGate {
     return !isSafe(oldestWanted) && loop.millis() - oldestWantedAtMs > STALLED_AFTER_MS;
   }
 
+  /**
+   * For how long something may have been kept from the other regions. Once the gate is near to
+   * dropping it, that has no bound.
+   */
+  public long heldMs() {
+    long heldMs = leaving.peek() instanceof Held oldest ? loop.millis() - oldest.sinceMs() : 0;
+    return heldMs > LONGEST_WAIT_MS / 2 || stalled() ? Long.MAX_VALUE : heldMs;
+  }
+
   /** The bytes that wait. Other threads may read it loosely, as they may the next. */
   public long heldBytes() {
     return heldBytes;
