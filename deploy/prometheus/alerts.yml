@@ -63,17 +63,29 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} is behind in group {{ $labels.group }}" }
 
+      # A partition has its own alert.
       - alert: TernStandbyBehind
-        expr: max by (region) (tern_standby_lag_seconds) > 5
+        expr: >-
+          max by (region) (tern_standby_lag_seconds) > 5
+          unless on (region) min by (region, peer_region) (tern_link_silence_seconds) > 2
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "The standby of {{ $labels.region }} is over 5 s behind" }
 
       - alert: TernStandbyNotReady
-        expr: max by (name) (tern_standby_phase{phase="filling"}) == 1
+        expr: max by (name) (tern_standby_phase{phase=~"filling|promoting"}) == 1
         for: 30m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.name }} has had no standby to promote for 30 minutes" }
+
+      # Drop it if you mean to have no standbys.
+      - alert: TernStandbyOff
+        expr: >-
+          max by (name) (tern_standby_phase{phase="off"}) == 1
+          and on () count(count by (name) (tern_standby_phase)) >= 3
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.name }} has no standby, and would go back to its last backup" }
 
       - alert: TernCallsRefused
         expr: >-

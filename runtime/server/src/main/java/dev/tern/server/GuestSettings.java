@@ -23,7 +23,6 @@ import java.util.stream.Stream;
  * @param fitToHost whether this process could run the actors. If not, it still keeps the replicas.
  */
 record GuestSettings(GuestId id, Topology.Region region, NodeConfig holder, boolean fitToHost) {
-  private static final long LEAST_STORE_BYTES = 32 << 20;
   private static final long LEAST_HOST_BYTES = 16 << 20;
 
   /** Of what the holder's actors may take. With that, a fifth of the heap is still free. */
@@ -79,8 +78,7 @@ record GuestSettings(GuestId id, Topology.Region region, NodeConfig holder, bool
                 .distinct()
                 .toList()),
         hostsBeside(holder),
-        store.ofGuest(
-            founders, seeds, groups, Math.max(LEAST_STORE_BYTES, store.memoryBytes() / 2)),
+        store.ofGuest(founders, seeds, groups),
         holder.sight(),
         holder.limits(),
         holder.fence(),

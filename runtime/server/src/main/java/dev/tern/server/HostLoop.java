@@ -4,6 +4,7 @@ import dev.tern.core.Catalog;
 import dev.tern.core.cluster.Membership;
 import dev.tern.core.cluster.MembershipSettings;
 import dev.tern.core.cluster.NodeBuild;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.host.Host;
 import dev.tern.core.host.HostSettings;
 import dev.tern.core.store.Store;
@@ -100,6 +101,11 @@ record HostLoop(
 
   void traceWith(SpanSender spans) {
     endpoint.execute(() -> host.meters().traceWith(spans.tracer(endpoint)));
+  }
+
+  /** Offers the directory a topology, once. */
+  void propose(Topology next) {
+    endpoint.execute(() -> stores.directory().propose(next, _ -> {}));
   }
 
   Gateway gateway() {

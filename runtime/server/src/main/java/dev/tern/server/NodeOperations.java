@@ -87,7 +87,8 @@ final class NodeOperations implements OperatorApi {
             transport,
             subject,
             this::stopWaitingFor,
-            new NodePurge(config, parts, guests)::advance);
+            new NodePurge(config, parts, guests)::advance,
+            next -> parts.hosts().getFirst().propose(next));
     first.endpoint().execute(warmUp::begin);
   }
 

@@ -1,9 +1,10 @@
 package dev.tern.server;
 
 import dev.tern.core.cluster.Membership;
-import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Result;
+import dev.tern.core.standby.StandbyGate;
+import dev.tern.core.store.Commit;
 import dev.tern.core.store.Shipping;
 import dev.tern.server.http.OperatorApi.Progress;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +19,7 @@ final class Vouching {
   private static final String MAY_BE_LOST =
       "waiting for the directory to say whether this region has been declared lost. If it has, it would confirm updates of actors that live elsewhere. If the directory stays out of reach, make sure that nobody has run 'tern lose' for this region, as by 'tern status' in another, and add --not-lost";
   private static final String MAY_BE_PROMOTED =
-      "waiting for the directory to say whether this region has been promoted. It has a standby, which may be serving its actors by now, so --not-lost is not enough. Mend its links to the other regions, or run 'tern promote' through one of them";
+      "waiting for the directory to say whether this region has been promoted. Neither its standby nor its spare takes its log, and one may be serving its actors by now, so --not-lost is not enough. Mend its links to the other regions, or run 'tern promote' through one of them";
 
   /** The request itself must be answered within 1.5 s. */
   private static final int PATIENCE_MS = 1200;
@@ -26,6 +27,7 @@ final class Vouching {
   private final HostLoop loop;
   private final Membership host;
   private final boolean notLost;
+  private boolean notPromoted;
 
   /**
    * @param notLost whether the operator also says that the region has not been declared lost
@@ -58,12 +60,13 @@ final class Vouching {
       loop.endpoint()
           .scheduleMs(PATIENCE_MS, () -> latest.complete(new Result.Failed<>("no answer")));
     }
+    probeHolders();
     return latest.thenApply(this::finish);
   }
 
   private Progress finish(Result<Topology> latest) {
     refuseIfEnded(latest instanceof Result.Ok<Topology>(Topology it) ? it : host.topology());
-    if (latest instanceof Result.Failed && mayHaveStandby()) {
+    if (latest instanceof Result.Failed && !notPromoted) {
       return new Progress(false, MAY_BE_PROMOTED);
     }
     if (latest instanceof Result.Failed && !notLost) {
@@ -76,11 +79,22 @@ final class Vouching {
         : new Progress(true, "the shards that were waiting confirm again");
   }
 
-  /** The log has met every term that became ready, even if this host's topology is older. */
-  private boolean mayHaveStandby() {
-    Standby plan = host.topology().standby(host.region());
-    return loop.stores().store().shipping() instanceof Shipping own
-        && (plan.phase() != Standby.Phase.OFF || own.seen().term() > plan.term());
+  /** A promotion seals the standby and the spare, and no later commit is ever safe. */
+  private void probeHolders() {
+    StandbyGate gate = loop.host().standbyGate();
+    notPromoted = gate.seen().term() == 0;
+    if (!notPromoted) {
+      loop.stores()
+          .store()
+          .commit(
+              0,
+              Commit.empty(),
+              result -> {
+                if (result instanceof Result.Ok) {
+                  gate.whenSafe(() -> notPromoted = true, () -> {});
+                }
+              });
+    }
   }
 
   private void refuseIfEnded(Topology topology) {

@@ -87,7 +87,8 @@ final class StatusCommand implements Callable<Integer> {
     String place = where.dir == null ? " --url " + where.url : " --dir " + where.dir;
     String entrance = where.dir == null ? " --config FILE" : place;
     return line.replace("tern gone ", "tern gone" + place + " ")
-        .replace("tern standby on", "tern standby" + entrance + " on");
+        .replace("tern standby on", "tern standby" + entrance + " on")
+        .replace("tern standby off", "tern standby" + entrance + " off");
   }
 
   static byte[] fetch(NodeHttp http, String path) throws InterruptedException {

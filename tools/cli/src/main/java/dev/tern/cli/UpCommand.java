@@ -90,11 +90,11 @@ final class UpCommand extends ClusterCommand implements Runnable {
       description = "Allow faults of power, disk, clock and isolation. Needs Linux and gcc.")
   boolean faultShim;
 
-  // StandbyConfig says what it gains, and why it is off. See journal/standby-shipping.md.
   @Option(
       names = "--standby",
       negatable = true,
-      description = "Keep a standby of each region in another, for 'tern promote'.")
+      description =
+          "Keep a standby of each region in another, for 'tern promote' (default: with three regions or more).")
   @Nullable Boolean standby;
 
   @Mixin SecureOptions security = new SecureOptions();

@@ -67,6 +67,7 @@ public final class ClusterResizer {
       cluster.awaitReady(node.name());
       progress.accept(node.name() + " serves");
     }
+    cluster.awaitStandbys(nodes.getFirst().name());
   }
 
   private static void requireNoGuest(ClusterState ledger, String region) {

@@ -2,7 +2,6 @@ package dev.tern.local;
 
 import dev.tern.core.port.Address;
 import dev.tern.local.ClusterState.Seat;
-import dev.tern.server.config.StandbyConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -100,15 +99,13 @@ public final class LocalCluster {
         });
     foundNewRegions(regions());
     awaitServing();
-    Map<String, Object> settings = spec().settings();
-    if (settings
-            .getOrDefault("standby.at_founding", StandbyConfig.isUsualFor(regions().size()))
-            .equals(true)
-        && !settings.containsKey("store.postgres_url")
-        && regions().size() > 1) {
-      // A large one takes longer, and the cluster serves meanwhile.
-      Polling.until(
-          STANDBYS_LIMIT, new NodeAdmin(node(expectedToRun().getFirst()))::seesStandbysSettled);
+    awaitStandbys(expectedToRun().getFirst());
+  }
+
+  /** Large ones take longer than it waits, and the cluster serves meanwhile. */
+  void awaitStandbys(String seenFrom) {
+    if (regions().size() > 1 && !spec().settings().containsKey("store.postgres_url")) {
+      Polling.until(STANDBYS_LIMIT, new NodeAdmin(node(seenFrom))::seesStandbysSettled);
     }
   }
 

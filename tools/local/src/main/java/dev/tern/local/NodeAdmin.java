@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tern.core.access.Role;
 import dev.tern.core.directory.Standby;
 import dev.tern.server.sight.ClusterOverview;
+import dev.tern.server.sight.StandbySummary;
 import dev.tern.server.sight.StatusJson;
 import java.io.IOException;
 import java.io.InputStream;
@@ -60,12 +61,19 @@ record NodeAdmin(LocalNode node) {
   boolean seesStandbysSettled() {
     return fetch("/v1/cluster")
         .map(json -> StatusJson.read(json, ClusterOverview.class))
-        .filter(cluster -> cluster.regions().stream().allMatch(NodeAdmin::isSettled))
+        .filter(NodeAdmin::isSettled)
         .isPresent();
+  }
+
+  private static boolean isSettled(ClusterOverview cluster) {
+    return cluster.problems().stream()
+            .noneMatch(it -> it.runbook().equals(StandbySummary.NOT_READY))
+        && cluster.regions().stream().allMatch(NodeAdmin::isSettled);
   }
 
   private static boolean isSettled(ClusterOverview.Region region) {
     return region.standing().gone()
+        || region.standby().phase() == Standby.Phase.OFF
         || (region.standby().phase() != Standby.Phase.FILLING
             && region.report() instanceof ClusterOverview.Report report
             && report.nodes().stream().allMatch(it -> it.waitingFor().isEmpty()));

@@ -212,10 +212,7 @@ final class TopologyUpdater {
       }
       problem = "";
       return new Region(topology.regions().size() + 1, name, Standing.ACTIVE, 0, seeds(), token)
-          .with(
-              wantsStandby(topology)
-                  ? Standby.NEVER.wanted().with(usualLease(topology))
-                  : Standby.NEVER);
+          .with(firstStandby(topology));
     }
     report(
         "A region named "
@@ -225,11 +222,14 @@ final class TopologyUpdater {
     return null;
   }
 
-  private boolean wantsStandby(Topology topology) {
+  private Standby firstStandby(Topology topology) {
     List<Region> members = topology.regions().stream().filter(it -> !it.standing().gone()).toList();
-    return members.isEmpty()
+    if (members.isEmpty()
         ? settings.standby()
-        : members.stream().anyMatch(it -> it.standby().phase() != Standby.Phase.OFF);
+        : members.stream().anyMatch(it -> it.standby().phase() != Standby.Phase.OFF)) {
+      return Standby.NEVER.wanted().with(usualLease(topology));
+    }
+    return topology.standbysChosen() ? Standby.NEVER.off() : Standby.NEVER;
   }
 
   /** It is bound from the start, since no topology has the region without it. */

@@ -307,14 +307,18 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
     return regions.stream().mapToInt(it -> it.standby().siteTerm()).sum();
   }
 
-  /**
-   * The next version, in which every region wants a standby or none does; or this, if that is so.
-   */
+  /** Whether standbys have ever been turned on or off, by an operator or by default. */
+  public boolean standbysChosen() {
+    return regions.stream().anyMatch(it -> it.standby().term() > 0);
+  }
+
+  /** The next version, in which standbys are turned on or off; or this, if they have been. */
   public Topology withStandbys(boolean wanted) {
     List<Region> next = new ArrayList<>();
     for (Region region : regions) {
       Standby standby = region.standby();
-      boolean stays = region.standing().gone() || wanted == (standby.phase() != Standby.Phase.OFF);
+      boolean asWanted = standby.term() > 0 && wanted == (standby.phase() != Standby.Phase.OFF);
+      boolean stays = region.standing().gone() || asWanted;
       next.add(
           stays || standby.phase() == Standby.Phase.PROMOTING
               ? region

@@ -10,15 +10,11 @@ import java.util.Set;
 /**
  * The {@code [standby]} table.
  *
- * @param atFounding whether this node's region asks for a standby as it joins its cluster
+ * @param atFounding whether a cluster that this node's region founds has standbys from its start
+ * @param declined whether the operator has said that the cluster is not to get them by default
  * @param httpPorts by region, where that answers HTTP on this machine once it is promoted here
  */
-public record StandbyConfig(boolean atFounding, Map<String, Integer> httpPorts) {
-  // Lets 'tern promote' bring a destroyed region back with all but its last moment. Off, since it
-  // doubles the disks and costs CPU, and the workloads have not been seen to pass with it. Turn it
-  // on where a region must not go back to its last backup. See journal/standby-shipping.md.
-  private static final boolean AT_FOUNDING_BY_DEFAULT = false;
-
+public record StandbyConfig(boolean atFounding, boolean declined, Map<String, Integer> httpPorts) {
   /** A promotion needs most of the directory's members. */
   public static final int LEAST_REGIONS = 3;
 
@@ -34,13 +30,11 @@ public record StandbyConfig(boolean atFounding, Map<String, Integer> httpPorts) 
         throw new BadConfig("standby.http_ports must give each region one port of its own");
       }
     }
+    boolean usual = regions >= LEAST_REGIONS && store.postgresUrl() == null;
     return new StandbyConfig(
-        settings.flag("standby.at_founding", isUsualFor(regions)), Map.copyOf(ports));
-  }
-
-  /** Whether a cluster that so many regions found has standbys, unless it is told otherwise. */
-  public static boolean isUsualFor(long regions) {
-    return AT_FOUNDING_BY_DEFAULT && regions >= LEAST_REGIONS;
+        settings.flag("standby.at_founding", usual),
+        !settings.flag("standby.at_founding", true),
+        Map.copyOf(ports));
   }
 
   private static Map.Entry<String, Integer> port(Object value) {

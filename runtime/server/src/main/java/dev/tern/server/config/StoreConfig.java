@@ -104,15 +104,19 @@ public record StoreConfig(
         .toList();
   }
 
+  /** What each guest store on this node may take beside {@link #memoryBytes}. */
+  public long guestMemoryBytes() {
+    return Math.max(32 << 20, memoryBytes / 2);
+  }
+
   /** Those of a guest store on this node, which finds the directory through this region. */
-  public StoreConfig ofGuest(
-      List<Node> itsFounders, List<Address> itsSeeds, int itsGroups, long itsMemoryBytes) {
+  public StoreConfig ofGuest(List<Node> itsFounders, List<Address> itsSeeds, int itsGroups) {
     return new StoreConfig(
         itsFounders,
         itsSeeds,
         itsGroups,
         nodes(),
-        itsMemoryBytes,
+        guestMemoryBytes(),
         replaceAfterMs,
         snapshotLogBytes,
         WritePath.FOLDED,

@@ -3,6 +3,7 @@ package dev.tern.server.sight;
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.sight.ActorInspection;
 import dev.tern.server.config.NodeConfig;
@@ -19,6 +20,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Gathers what the console and {@code tern status} show, and answers other nodes that do. */
 public final class ClusterStatusService {
@@ -45,22 +47,26 @@ public final class ClusterStatusService {
   private final RegionPoller neighbours;
   private final GoneBroadcast gone;
   private final PurgeBroadcast purges;
+  private final StandbyDefault standbys;
   private final Semaphore seats = new Semaphore(MOST_LOOKING);
 
   public static ClusterStatusService start(
       Transport transport,
       ObservedNode subject,
       Consumer<Address> declareGone,
-      Function<PurgeOrder, CompletableFuture<PurgeReport>> purge) {
+      Function<PurgeOrder, CompletableFuture<PurgeReport>> purge,
+      Consumer<Topology> propose) {
     Endpoint loop = transport.endpoint(StatusRpc.ENDPOINT);
-    return loop.submit(() -> new ClusterStatusService(loop, subject, declareGone, purge)).join();
+    return loop.submit(() -> new ClusterStatusService(loop, subject, declareGone, purge, propose))
+        .join();
   }
 
   private ClusterStatusService(
       Endpoint loop,
       ObservedNode subject,
       Consumer<Address> declareGone,
-      Function<PurgeOrder, CompletableFuture<PurgeReport>> purge) {
+      Function<PurgeOrder, CompletableFuture<PurgeReport>> purge,
+      Consumer<Topology> propose) {
     this.loop = loop;
     this.subject = subject;
     this.intercom = new StatusRpc(loop);
@@ -70,6 +76,7 @@ public final class ClusterStatusService {
     this.neighbours = new RegionPoller(loop, intercom, subject);
     this.gone = new GoneBroadcast(loop, intercom, neighbours, envoys, subject, declareGone);
     this.purges = new PurgeBroadcast(loop, intercom, neighbours, envoys, subject, purge);
+    this.standbys = new StandbyDefault(loop, intercom, neighbours, envoys, subject, propose);
     intercom.serve(REGION, neighbours::take);
     intercom.serve(ACTOR, this::askHost);
     intercom.serve(ACTOR_HERE, this::inspectHere);
@@ -78,7 +85,9 @@ public final class ClusterStatusService {
   /** An {@link ClusterOverview} as JSON, with so many seconds of history. Any thread may ask. */
   public CompletableFuture<byte[]> overview(int historyS) {
     int periods = Math.clamp(historyS * 1000L / MetricsInterval.MS, 2, MetricsInterval.KEPT);
-    return render(() -> envoys.askAllThatRun(REGION, periods).thenApply(this::overview));
+    return render(
+        () ->
+            envoys.askAllThatRun(REGION, periods).thenCombine(standbys.problem(), this::overview));
   }
 
   /** See {@link GoneBroadcast#tell}. */
@@ -146,7 +155,9 @@ public final class ClusterStatusService {
         .whenComplete((_, _) -> seats.release());
   }
 
-  private ClusterOverview overview(List<RemoteRegionPoller.Word<ClusterOverview.Report>> words) {
+  private ClusterOverview overview(
+      List<RemoteRegionPoller.Word<ClusterOverview.Report>> words,
+      Optional<ClusterOverview.Problem> ofStandbys) {
     NodeConfig config = subject.config();
     List<ClusterOverview.Region> regions =
         words.stream()
@@ -161,7 +172,8 @@ public final class ClusterStatusService {
         config.region(),
         loop.wallMs(),
         typeNames(),
-        ClusterDiagnosis.of(config.region(), regions),
+        Stream.concat(ClusterDiagnosis.of(config.region(), regions).stream(), ofStandbys.stream())
+            .toList(),
         regions);
   }
 

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record StandbySummary(
     Standby.Phase phase, @Nullable String region, @Nullable String spare, @Nullable String site) {
+  /** The runbook of the problems that pass once every standby is filled. */
+  public static final String NOT_READY = "TernStandbyNotReady";
+
   static final StandbySummary OFF = new StandbySummary(Standby.Phase.OFF, null, null, null);
 
   private static final long ALARMING_LAG_MS = 5000;
@@ -95,7 +98,7 @@ public record StandbySummary(
       return problem(
           Severity.WARNING,
           "%s cannot be promoted until its standby in %s has caught up".formatted(name, region),
-          "TernStandbyNotReady");
+          NOT_READY);
     }
     if (lag != null && lag.standbyLagMs() > ALARMING_LAG_MS) {
       String rest = lag.unshippedMs() > ALARMING_LAG_MS ? "" : "; its spare holds the rest";

@@ -1,0 +1,95 @@
+package dev.tern.server.sight;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Judges whether a cluster's store nodes have the disk and the memory for standbys. */
+record ClusterRoom(List<OfRegion> regions) {
+  private static final int REPLICAS = 3;
+
+  /** A guest's log grows to this much before it is folded, at a spare too. */
+  private static final long GUEST_LOG_BYTES = 256 << 20;
+
+  /** What a JVM takes beside its heap. */
+  private static final long JVM_BYTES = 256 << 20;
+
+  /**
+   * @param nearest the region that it would choose, or null if it cannot tell
+   * @param whole whether all its nodes answered
+   */
+  record OfRegion(String name, @Nullable String nearest, boolean whole, List<NodeRoom> nodes) {
+    static OfRegion silent(String name) {
+      return new OfRegion(name, null, false, List.of());
+    }
+
+    private Stream<NodeRoom> stores() {
+      return nodes.stream().filter(NodeRoom::stores);
+    }
+
+    private boolean ships() {
+      return nodes.stream().noneMatch(NodeRoom::inDatabase);
+    }
+
+    /** What each store node holds of so much data. */
+    private long shareOf(long bytes) {
+      return bytes * REPLICAS / Math.max(REPLICAS, stores().count());
+    }
+
+    private long dataBytes() {
+      return stores().mapToLong(NodeRoom::storedBytes).sum()
+          / Math.clamp(stores().count(), 1, REPLICAS);
+    }
+  }
+
+  boolean declined() {
+    return regions.stream().flatMap(it -> it.nodes().stream()).anyMatch(NodeRoom::declines);
+  }
+
+  /** Whether any region that answers has a log to ship. */
+  boolean ships() {
+    return regions.stream().anyMatch(it -> !it.nodes().isEmpty() && it.ships());
+  }
+
+  /** Why standbys cannot be turned on unasked. */
+  Optional<String> obstacle() {
+    return regions.stream()
+        .filter(it -> !it.whole())
+        .map(it -> "a node of " + it.name() + " has not said whether it has room")
+        .findFirst()
+        .or(() -> regions.stream().flatMap(this::shortagesOf).findFirst());
+  }
+
+  /** Any other region may choose it as its spare. */
+  private Stream<String> shortagesOf(OfRegion holder) {
+    List<OfRegion> others =
+        regions.stream().filter(it -> !it.equals(holder) && it.ships()).toList();
+    long copiedBytes =
+        others.stream()
+            .filter(it -> it.nearest() == null || holder.name().equals(it.nearest()))
+            .mapToLong(OfRegion::dataBytes)
+            .sum();
+    // A quarter of the free disk may go to the log that the node keeps for its own standby.
+    long diskBytes = (holder.shareOf(copiedBytes) + others.size() * GUEST_LOG_BYTES) * 4 / 3;
+    return holder
+        .stores()
+        .flatMap(
+            node ->
+                Stream.concat(
+                    shortage(node, "disk", diskBytes - node.freeDiskBytes()),
+                    shortage(
+                        node,
+                        "memory",
+                        JVM_BYTES
+                            + others.size() * node.guestMemoryBytes()
+                            - node.spareMemoryBytes())));
+  }
+
+  private static Stream<String> shortage(NodeRoom node, String what, long bytes) {
+    return bytes <= 0
+        ? Stream.empty()
+        : Stream.of(
+            "%s lacks %d MiB of %s".formatted(node.name(), Math.ceilDiv(bytes, 1 << 20), what));
+  }
+}

@@ -1,0 +1,44 @@
+package dev.tern.server.sight;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.server.sight.ClusterRoom.OfRegion;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** East and south each store 30 GiB on three nodes, and have the west as their nearest. */
+class ClusterRoomTest {
+  private static final long GIB = 1L << 30;
+
+  @Test
+  void onlyARegionThatIsNearestToOthersNeedsTheDiskForThem() {
+    assertThat(with(region("west", "east", 81, 2)).obstacle()).isEmpty();
+    assertThat(with(region("west", "east", 80, 2)).obstacle())
+        .contains("west-1 lacks 683 MiB of disk");
+  }
+
+  @Test
+  void eachGuestStoreNeedsItsMemory() {
+    assertThat(with(region("west", "east", 81, 1)).obstacle())
+        .contains("west-1 lacks 256 MiB of memory");
+  }
+
+  @Test
+  void aSilentRegionIsNotTakenToHaveRoom() {
+    assertThat(with(OfRegion.silent("west")).obstacle())
+        .contains("a node of west has not said whether it has room");
+  }
+
+  private static ClusterRoom with(OfRegion west) {
+    return new ClusterRoom(
+        List.of(region("east", "west", 41, 2), west, region("south", "west", 1, 2)));
+  }
+
+  private static OfRegion region(String name, String nearest, long diskGib, long memoryGib) {
+    NodeRoom node =
+        new NodeRoom(
+            name + "-1", false, true, false, 30 * GIB, diskGib * GIB, memoryGib * GIB, GIB / 2);
+    return new OfRegion(name, nearest, true, Collections.nCopies(3, node));
+  }
+}

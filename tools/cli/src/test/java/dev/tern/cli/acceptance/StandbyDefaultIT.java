@@ -1,0 +1,80 @@
+package dev.tern.cli.acceptance;
+
+import static dev.tern.cli.acceptance.Patience.until;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.cli.MachineResources;
+import dev.tern.lanternfall.Player;
+import dev.tern.local.ClusterSpec;
+import dev.tern.local.LocalCluster;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Clusters of two regions, which have no standbys, grow to three. */
+class StandbyDefaultIT {
+  private final TestCluster cluster = new TestCluster(StandbyDefaultIT.class);
+
+  @AfterEach
+  void destroy() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aRegionCanBePromotedThoughNobodyAskedForStandbys() {
+    growToThree(Map.of("store.memory_mib", 64));
+    HttpEntrance oregon = cluster.http("oregon").getFirst();
+    until(
+        "a marked append",
+        () -> oregon.update("SingleLog/log/appendSurviving", "bought"),
+        Reply::served);
+
+    cluster.run("fault kill oregon-1");
+    cluster.run("promote oregon --accept-data-loss");
+
+    HttpEntrance frankfurt = cluster.http("frankfurt").getFirst();
+    assertThat(until("a read", () -> frankfurt.entries("log"), Reply::served).entries())
+        .contains("bought");
+  }
+
+  @Test
+  void withoutRoomTheClusterIsNotWellUntilItsOperatorChooses() {
+    growToThree(Map.of("store.memory_mib", (int) MachineResources.here().memoryMib()));
+
+    until(
+        "the lack of room",
+        () -> cluster.attempt("status").output(),
+        it -> it.contains("MiB of memory. Make room") && !it.contains("All is well"));
+    cluster.run("standby off");
+
+    awaitWellWithoutStandbys();
+  }
+
+  @Test
+  void aClusterWhoseConfigurationDeclinesThemGetsNone() {
+    growToThree(Map.of("store.memory_mib", 64, "standby.at_founding", false));
+
+    awaitWellWithoutStandbys();
+  }
+
+  private void awaitWellWithoutStandbys() {
+    until(
+        "all to be well",
+        () -> cluster.attempt("status").output(),
+        it -> it.contains("All is well") && it.contains("No region has a standby"));
+  }
+
+  private void growToThree(Map<String, Object> settings) {
+    ClusterSpec spec =
+        ClusterSpec.builder()
+            .regions(2, 1, 1, 384)
+            .basePort(ClusterSpec.freeBasePort())
+            .apps(List.of(ClusterSpec.appOf(Player.class)))
+            .settings(settings)
+            .build();
+    LocalCluster.create(cluster.dir(), spec).up();
+    cluster.run("region join frankfurt");
+  }
+}
