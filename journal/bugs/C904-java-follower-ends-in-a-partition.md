@@ -1,17 +1,13 @@
-# C904. A Java follower of events ends for good in a partition of about 15 s
+# C904. A Java follower of events ended for good in a partition of about 15 s
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of the clients from outside. The cause is from reading.
+**Found by** A test of the clients from outside.
 
-**Class** other promise. One ordinary fault. `ended()` does fail, so it is not silent.
+**Showed** A follower began while the actor's region was cut off, and had to ask for earlier events. It ended as refused after 13 s.
 
-**Promise** docs/watching.md: "The listener gets each event once and in order, through failovers, moves and partitions." A refusal is not among the listed ways in which a watch ends.
+**Cause** `EventFollower` gave up after 30 refusals, and across a cut each takes under half a second.
 
-**Takes** a follower that has to ask for missed events while the actor's region is cut off. Here it begins in the cut, and is pushed the region's last value.
+**Fix** It asks without end, as the other clients do, at the pace of its client's retries. Only refusals that come before the query returns are still counted, since those would recurse. A pause of its own would need a thread, which the test kit's virtual time forbids.
 
-**Expected** a, b, c and d after the heal. **Got** nothing; it ended with `Refused` after 13 s.
-
-**Cause** sdk/api/src/main/java/dev/tern/api/EventFollower.java gives up after 30 refusals, with no pause between them, and across a cut a refusal comes at once. By reading, the TypeScript and C# followers try for ever.
-
-**Test** `./tern bugs C904` is expected to fail.
+**Test** `EventFollowerTest#itAsksForMissedEventsHoweverOftenThatIsRefused`.

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Watches the recent events of a log, and asks for those that a push has skipped. */
 final class EventFollower<E> implements Watch {
-  /** The client has tried each of them again until its deadline. */
+  /**
+   * Of those in a row that came before the query had returned, as from a client that is closed. Any
+   * other has taken its time, and is tried again without end.
+   */
   private static final int MOST_REFUSALS = 30;
 
   private final LongFunction<CompletableFuture<Events<E>>> query;
@@ -65,8 +68,9 @@ final class EventFollower<E> implements Watch {
 
   private void ask(int refusals) {
     asking = true;
-    var _ =
-        query.apply(seen).whenComplete((missed, failure) -> answered(missed, failure, refusals));
+    CompletableFuture<Events<E>> answer = query.apply(seen);
+    int inARow = answer.isDone() ? refusals : 0;
+    var _ = answer.whenComplete((missed, failure) -> answered(missed, failure, inARow));
   }
 
   private synchronized void answered(

@@ -2,16 +2,19 @@ package dev.tern.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.spi.Answer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A follower has been given three events, and then its log goes back and grows again. */
+/** A follower of three events, whose log goes back and grows again, or cannot be reached. */
 final class EventFollowerTest {
   private record Turn(String key, Instant now, RandomGenerator random) implements Context {}
 
@@ -19,6 +22,8 @@ final class EventFollowerTest {
     @Override
     public void close() {}
   }
+
+  private final Refused cut = new Refused(Answer.Cause.REGION_UNREACHABLE, "cut off");
 
   private final List<Integer> heard = new ArrayList<>();
   private EventLog<Integer> log = new EventLog<>();
@@ -43,16 +48,48 @@ final class EventFollowerTest {
     assertThat(heard).hasSize(3 + publishedSince).isSorted();
   }
 
+  @Test
+  void itAsksForMissedEventsHoweverOftenThatIsRefused() {
+    List<CompletableFuture<Events<Integer>>> asked = new ArrayList<>();
+    follow(
+        0,
+        _ -> {
+          asked.add(new CompletableFuture<>());
+          return asked.getLast();
+        });
+    publish(1, 3);
+    push();
+
+    for (int i = 0; i < 1000; i++) {
+      asked.getLast().completeExceptionally(cut);
+    }
+    asked.getLast().complete(log.after(0));
+
+    assertThat(heard).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void unlessItsClientTakesNoCallsAtAll() {
+    Watch follower = follow(0, _ -> CompletableFuture.failedFuture(cut));
+    publish(1, 3);
+    push();
+
+    assertThat(follower.ended().exceptionNow()).isEqualTo(cut);
+  }
+
+  private Watch follow(long after, LongFunction<CompletableFuture<Events<Integer>>> query) {
+    return Events.follow(
+        query,
+        (_, listener) -> {
+          watcher = listener;
+          return new OpenWatch(new CompletableFuture<>());
+        },
+        after,
+        (event, _) -> heard.add(event));
+  }
+
   private Watch followAndGoBackTo(int kept, int publishedSince) {
-    Watch follower =
-        Events.<Integer>follow(
-            after -> CompletableFuture.completedFuture(log.after(after)),
-            (_, listener) -> {
-              watcher = listener;
-              return new OpenWatch(new CompletableFuture<>());
-            },
-            0,
-            (event, _) -> heard.add(event));
+    Watch follower = follow(0, after -> CompletableFuture.completedFuture(log.after(after)));
     publish(1, 3);
     push();
     log = new EventLog<>();

@@ -402,6 +402,9 @@ public final class ActorEffects {
       trades.retire(moving);
     }
     timers.clear();
+    if (isHosted) {
+      expiry.retire();
+    }
     agenda.clearAlarm();
     room.release();
     mailbag.retire();

@@ -4,12 +4,14 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.shard.ExpiryTerms;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.ClientOutcomes;
 import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.RecordedUpdate;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The reminders that the runtime itself sets at the end of one actor's life. A deletion cannot be
@@ -33,11 +35,17 @@ final class ActorExpiry {
    *
    * @param beganMs on the shard's clock
    * @param version of the actor then, if a later update voids the term
+   * @param change how many {@link ExpiryTerms#changes} there had been then
    */
-  private record Term(long beganMs, long lengthMs, long version) {
+  private record Term(long beganMs, long lengthMs, long version, int change) {
     static Term of(Reminder reminder) {
       Input in = new Input(reminder.letter().arguments());
-      return new Term(in.readLong(), in.readVarLong(), in.readVarLong());
+      return new Term(
+          in.readLong(),
+          in.readVarLong(),
+          in.readVarLong(),
+          // Disk format 6 ends here.
+          in.remaining() > 0 ? in.readVarInt() : 0);
     }
 
     byte[] toBytes() {
@@ -45,6 +53,7 @@ final class ActorExpiry {
           .writeLong(beganMs)
           .writeVarLong(lengthMs)
           .writeVarLong(version)
+          .writeVarLong(change)
           .toBytes();
     }
   }
@@ -72,6 +81,13 @@ final class ActorExpiry {
     begin(REQUEST, delayMs, 0);
   }
 
+  /** The same, of an actor that may have been deleted so once before a restore. */
+  void deleteAgainAfter(long delayMs) {
+    deleteAfter(delayMs);
+    Reminder set = Objects.requireNonNull(agenda.find(REQUEST));
+    agenda.add(new Reminder(REQUEST, set.dueMs(), set.letter().with(Send.Doubt.REPEATED)));
+  }
+
   /** Has the actor saved once more, when the outcomes of its last calls can be dropped. */
   void deleted() {
     begin(TIDYING, TIDY_AFTER_MS, 0);
@@ -83,17 +99,17 @@ final class ActorExpiry {
   }
 
   /**
-   * Whether a reminder that was taken as due may delete the actor. One that is early is put back.
-   * The running build may have given the type a longer term or none, and one that had none may have
+   * Whether a reminder that was taken as due may delete the actor. One that is early is put back. A
+   * later build may have given the type a longer term or none, and one that had none may have
    * updated the actor since.
    */
   boolean ripe(Reminder due, long version) {
     Term term = Term.of(due);
     boolean idleness = due.name().equals(IDLENESS);
-    if (idleness && (type.expiryMs() == 0 || version != term.version())) {
+    long lengthMs = idleness ? longestMs(term) : term.lengthMs();
+    if (idleness && (lengthMs == ExpiryTerms.FOR_EVER || version != term.version())) {
       return false;
     }
-    long lengthMs = idleness ? type.expiryMs() : term.lengthMs();
     long leftMs = term.beganMs() + lengthMs - shard.clock().nowMs();
     if (leftMs > 0) {
       putOff(due, leftMs);
@@ -118,13 +134,30 @@ final class ActorExpiry {
       if (agenda.find(name) instanceof Reminder set) {
         Term term = Term.of(set);
         long beganMs = term.beganMs() + 1000 * (byS + 1);
-        set(name, set.dueMs(), new Term(beganMs, term.lengthMs(), term.version()));
+        set(name, set.dueMs(), new Term(beganMs, term.lengthMs(), term.version(), changes()));
       }
     }
   }
 
+  /** For an actor that is handed over, to a shard that has not had the same builds. */
+  void retire() {
+    if (agenda.find(IDLENESS) instanceof Reminder set) {
+      Term term = Term.of(set);
+      set(IDLENESS, set.dueMs(), new Term(term.beganMs(), longestMs(term), term.version(), 0));
+    }
+  }
+
+  private long longestMs(Term term) {
+    long sinceMs = shard.meta().expiryTerms().longestSinceMs(type.id(), term.change());
+    return Math.max(term.lengthMs(), sinceMs);
+  }
+
+  private int changes() {
+    return shard.meta().expiryTerms().changes();
+  }
+
   private void begin(String name, long lengthMs, long version) {
-    set(name, wallMs() + lengthMs, new Term(shard.clock().nowMs(), lengthMs, version));
+    set(name, wallMs() + lengthMs, new Term(shard.clock().nowMs(), lengthMs, version, changes()));
   }
 
   /** A new term does not change that the actor may have been deleted once before a restore. */

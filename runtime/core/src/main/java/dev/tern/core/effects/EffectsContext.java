@@ -11,8 +11,10 @@ import dev.tern.core.state.Effect.Send;
 /** What the {@link ActorEffects} of all the actors of one shard share. */
 public record EffectsContext(
     Shard shard, Catalog catalog, Tern caller, ReminderIndex alarms, DeadLetterIndex deadLetters) {
+  /** For a shard that this host has just opened. */
   public EffectsContext(Shard shard, Catalog catalog, Tern caller, ReminderIndex alarms) {
     this(shard, catalog, caller, alarms, new DeadLetterIndex());
+    shard.meta().noteExpiryTerms(catalog.types());
   }
 
   String describe(ActorId actor) {

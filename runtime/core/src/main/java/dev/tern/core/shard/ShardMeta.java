@@ -1,5 +1,6 @@
 package dev.tern.core.shard;
 
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.cluster.Cluster;
@@ -9,6 +10,7 @@ import dev.tern.core.state.ClientOutcomes;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 
 /** What a shard stores about itself, as of its open batch. Every change saves the clock too. */
@@ -79,7 +81,8 @@ public final class ShardMeta {
       long keysForgottenThroughMs,
       long dateMs,
       DateLeaps leaps,
-      DateLeaps seenLeaps) {
+      DateLeaps seenLeaps,
+      ExpiryTerms expiryTerms) {
     static final Stored FRESH =
         new Stored(
             1,
@@ -102,7 +105,8 @@ public final class ShardMeta {
             0,
             0,
             DateLeaps.NONE,
-            DateLeaps.NONE);
+            DateLeaps.NONE,
+            ExpiryTerms.UNKNOWN);
 
     static Stored read(Input in) {
       long clockS = in.readVarLong();
@@ -130,7 +134,9 @@ public final class ShardMeta {
           in.remaining() > 0 ? in.readVarLong() : 0,
           in.remaining() > 0 ? in.readVarLong() : 0,
           in.remaining() > 0 ? DateLeaps.read(in) : DateLeaps.NONE,
-          in.remaining() > 0 ? DateLeaps.read(in) : DateLeaps.NONE);
+          in.remaining() > 0 ? DateLeaps.read(in) : DateLeaps.NONE,
+          // And format 6 here.
+          in.remaining() > 0 ? ExpiryTerms.read(in) : ExpiryTerms.UNKNOWN);
     }
 
     byte[] toBytes() {
@@ -156,6 +162,7 @@ public final class ShardMeta {
           .writeVarLong(dateMs)
           .writeRaw(leaps.write(new Output()).toBytes())
           .writeRaw(seenLeaps.write(new Output()).toBytes())
+          .writeRaw(expiryTerms.toBytes())
           .toBytes();
     }
   }
@@ -174,6 +181,7 @@ public final class ShardMeta {
   private long keysForgottenThroughMs;
   private DateLeaps leaps = DateLeaps.NONE;
   private DateLeaps seenLeaps = DateLeaps.NONE;
+  private ExpiryTerms expiryTerms = ExpiryTerms.UNKNOWN;
   private boolean savedInEpoch;
   private boolean copiesHeld;
 
@@ -297,6 +305,19 @@ public final class ShardMeta {
     if (id != coldStart) {
       coldStart = id;
       save(stored.hasMemories(), stored.heir(), stored.topologyVersion());
+    }
+  }
+
+  public ExpiryTerms expiryTerms() {
+    return expiryTerms;
+  }
+
+  /** Takes this host's terms of expiry. If no stored actor can mind, they wait for any batch. */
+  public void noteExpiryTerms(Collection<ActorType<?>> types) {
+    List<ExpiryTerms.TermOfType> before = expiryTerms.terms();
+    expiryTerms = expiryTerms.under(types);
+    if (!expiryTerms.terms().equals(before) && !stored.equals(Stored.FRESH)) {
+      shard.schedule(0, () -> save(stored.hasMemories(), stored.heir(), stored.topologyVersion()));
     }
   }
 
@@ -441,6 +462,7 @@ public final class ShardMeta {
     writtenOffS = found.writtenOffS();
     forgottenDays = found.forgottenDays();
     coldStart = found.coldStart();
+    expiryTerms = found.expiryTerms();
     forgottenThroughMs = found.forgottenThroughMs();
     keysForgottenThroughMs = found.keysForgottenThroughMs();
     long dateMs = shard.forgotten().dateMs();
@@ -527,7 +549,8 @@ public final class ShardMeta {
             keysForgottenThroughMs,
             shard.forgotten().dateMs(),
             leaps,
-            seenLeaps);
+            seenLeaps,
+            expiryTerms);
     savedInEpoch = true;
     stored = next;
     shard.put(StoreKeys.META, next.toBytes());

@@ -89,6 +89,30 @@ final class AlarmsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0, 5000, false", "0, 30000, true", "100000, 5000, false", "100000, 30000, true"})
+  void aShorterTermDoesNotUndoALongerOneThatTheActorSleptThrough(
+      long secondMs, long thirdMs, boolean moves) {
+    Scenario scenario = new Scenario(Wiring.DIRECT);
+    scenario.deploy(new Catalog(List.of(mayflyOf(30_000), ARCHIVE)));
+    scenario.call(scenario.inWest, MayflyRef.Requests.touch("asleep"));
+    scenario.call(scenario.inWest, MayflyRef.Requests.touch("awake"));
+
+    scenario.deploy(new Catalog(List.of(mayflyOf(secondMs), ARCHIVE)));
+    scenario.deploy(new Catalog(List.of(mayflyOf(thirdMs), ARCHIVE)));
+    scenario.call(scenario.inWest, MayflyRef.Requests.touch("awake"));
+    for (String key : moves ? List.of("asleep", "awake") : List.<String>of()) {
+      scenario.call(scenario.inEast, MayflyRef.Requests.books(key).withMoveHere());
+    }
+
+    scenario.world.runForMs(70_000);
+    assertThat(scenario.cluster.count(Event.ACTOR_DELETED)).isOne();
+    assertThat(scenario.call(scenario.inWest, MayflyRef.Requests.books("asleep")))
+        .hasExactlyElementsOfTypes(Answer.Confirmed.class);
+    scenario.world.runForMs(70_000);
+    assertThat(scenario.cluster.count(Event.ACTOR_DELETED)).isEqualTo(secondMs == 0 ? 1 : 2);
+  }
+
+  @ParameterizedTest
   @CsvSource({"true, false", "false, false", "true, true", "false, true"})
   void aClockThatStepsAheadDeletesNothingEarlyHereOrAfterAMove(boolean byExpiry, boolean believed) {
     long settleMs = believed ? RegionClock.SETTLES_MS : 0;

@@ -1,0 +1,17 @@
+# U2009. An expiry that was added again, or shortened again, deleted actors that had had no update
+
+**Fixed.**
+
+**Found by** A test of deploys from outside.
+
+**Showed** Three builds had terms of 90 s, none and 30 s. An actor whose only update came under the first was deleted after 90 s. So it was with a day in place of none.
+
+**Cause** When the first term's reminder came due, `ActorExpiry` went by the running build alone. Nothing recorded the build between.
+
+**Fix** Each shard keeps the `ExpiryTerms` of the builds that have hosted it, and an actor has the longest since its last update. It takes that along when it moves. To wake every actor at a deploy would cost too much, and to record terms in the topology would make going back to a build wait for the directory.
+
+**Left** Builds that ran before disk format 7 are not on record. Nor does a backup hold the record, so a restored actor has the longer of the term at its last update and that of the running build.
+
+**Cost** A shard writes once when its terms change. Disk format 7 adds them to a shard's own row, and a number to an expiry's reminder.
+
+**Test** `AlarmsTest#aShorterTermDoesNotUndoALongerOneThatTheActorSleptThrough`.
