@@ -56,7 +56,8 @@ final class OldRecordsTest {
                 0,
                 0,
                 DateLeaps.NONE,
-                DateLeaps.NONE));
+                DateLeaps.NONE,
+                ExpiryTerms.UNKNOWN));
   }
 
   @Test
