@@ -4,7 +4,7 @@ tests:
   - interval: 1m
     input_series:
       - { series: 'up{job="tern"}', values: 0x70 }
-      - { series: 'tern_standby_lag_seconds{region="a"}', values: 6x70 }
+      - { series: 'tern_standby_lag_seconds{region="c"}', values: 6x70 }
       - { series: 'tern_standby_phase{name="a",phase="filling"}', values: 1x70 }
       - { series: 'tern_standby_phase{name="b",phase="off"}', values: 1x70 }
       - { series: 'tern_standby_phase{name="c",phase="ready"}', values: 1x70 }
