@@ -1,17 +1,16 @@
-# K902. In a cut-off region, a player's Java client uses up his rate with its own questions, and all his calls fail
+# K902. In a cut-off region, a player's Java client used up his rate with its own questions
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of a secured cluster from outside. The cause is from reading.
+**Found by** A test of a secured cluster from outside.
 
-**Class** other promise (promise 5), lasting as long as the cut.
+**Showed** With some 200 keyed updates awaiting their verdicts, 95% of the player's further calls failed for as long as the cut lasted.
 
-**Promise** promises.md 5: "A region cut off from storage keeps serving tentative reads and updates". client.md: "It follows a tentative update to its verdict, through failovers and partitions, with no limit of time", and "give the call an idempotency key". security.md: a player may call "60 times a second".
+**Cause** The client asks after each such update every 4 s, and `ClientPeer` charged each question as a call. A reset of the connection then made them all due at once.
 
-**Takes** a secured cluster with default limits, one cut, and a Java client with a player's token that gives its updates of a multi-instance actor idempotency keys. About 200 pending ones are enough: 25 s at ten a second, or some four minutes at one a second.
+**Fix** What a client asks by itself (`ClientUpkeep`) has buckets of its own, and only what overflows them counts as calls. A node tells a player's client that it is limited, and `UpkeepPacer` then keeps it to two thirds of each bound, in turns.
+We rejected making such questions free: one about a made-up receipt costs a write. We also rejected pacing every client, since a service with 100,000 open updates would wait for 17 minutes after a failover.
 
-**Expected** 12 calls a second are served. **Got** from 30 s on, 95% or more of the tentative updates end `InDoubt`, tentative reads are `Refused`, and updates of his own single-instance account in the same region are `InDoubt` (482 of 840 calls). The node logs "Slowing subject ana".
+**Cost** One new message in wire version 7. A hostile player may now send 150 questions a second beside his 60 calls. After a failover, an honest one takes up 100 receipts a second.
 
-**Cause** runtime/core/.../caller/WatchedUpdates.java asks after each keyed update by itself, every 4 s. transport/ClientPeer.java charges each question as a call, and ClientThrottle.java pauses and then resets the connection. A reset makes every question due at once (`WatchedUpdates.disconnected`).
-
-**Test** `./tern bugs K902` is expected to fail.
+**Test** `PacedClientTest`, and `ClientThrottleTest#upkeepHasABoundOfItsOwn`.

@@ -1,15 +1,14 @@
-# K903. One reconnection in a cut stalls a C# game that has many tentative updates
+# K903. One reconnection in a cut stalled a game that had many tentative updates
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of a secured cluster from outside. The cause is from reading.
+**Found by** A test of a secured cluster from outside.
 
-**Class** other promise (promise 5: a cut-off region "keeps serving tentative reads and updates"). It mends itself.
+**Showed** A C# game with 900 pending updates lost its connection. The calls of the next 5 s ran out of time, also at the player's own account.
 
-**Takes** a secured cluster, a cut, 900 or more pending updates made within the rate, and one lost connection. With 600 no call failed.
+**Cause** The client follows all its receipts on the new socket, and `SocketThrottle` charged each as a call. So it was with resumed watches, and with the TypeScript client.
 
-**Expected** two calls a second are served. **Got** those of the next 5 or 6 s run out their 10 s and end `InDoubtException`, also at the player's own account.
+**Fix** Both count against the bound of [K902](K902-a-java-player-is-throttled-by-his-own-receipts.md), which has room at once for all that a socket may have open. That mends released clients too.
+If a connection keeps breaking, both clients take up 100 a second.
 
-**Cause** clients/csharp/src/Wire/Session.cs follows all receipts at once, ahead of new calls, and server/http/SocketThrottle.java charges each against the 60 a second.
-
-**Test** `./tern bugs K903` is expected to fail.
+**Test** `RateLimitsIT#norAreTheReceiptsThatASocketTakesUpWithinABoundOfTheirOwn`, and "a connection that keeps breaking…" in each client.

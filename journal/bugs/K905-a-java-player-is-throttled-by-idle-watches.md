@@ -1,17 +1,16 @@
-# K905. With 400 idle watches, a player's Java client can make no call
+# K905. With 400 idle watches, a player's Java client could make no call
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of a secured cluster from outside. The cause is from reading.
+**Found by** A test of a secured cluster from outside.
 
-**Class** other promise, in plain use with no fault.
+**Showed** With no fault, 29 of 30 calls ended in doubt, and 20 watches never got a value.
 
-**Promise** watching.md: "watches of one player's Java clients, on one loop: about 2,000", and beyond that "refused". security.md counts only that "each value of a watch takes one" of his 60 calls a second.
+**Cause** The client renews each watch every few seconds, and `ClientPeer` charged each renewal as a call.
 
-**Takes** a secured cluster with default limits, and a Java client with a player's token that opens 400 watches, ten a second. Nothing changes in the watched actors.
+**Fix** Requests for a watch's value have a bound of their own, which the client keeps to, as in [K902](K902-a-java-player-is-throttled-by-his-own-receipts.md). So busy watches no longer use up a player's calls either.
+The first request of a watch counts there too, since after a failover a node cannot tell it from a renewal.
 
-**Expected** each watch gets its value, and one call a second is confirmed. **Got** 29 of 30 calls end `InDoubt`, and 20 watches never get a first value.
+**Cost** A hostile player may send 1,000 such requests a second, for the 2,000 watches that he may have on a loop. An honest client gets about 660 values a second, and skips ahead beyond that.
 
-**Cause** runtime/core/.../call/CallMessage.java has every watch renewed each 5 s, and many at once by design (`ClientWatches.Shared.await`). transport/ClientPeer.java charges each renewal as a call, so 300 watches use the whole rate.
-
-**Test** `./tern bugs K905` is expected to fail.
+**Test** `RateLimitsIT#aJavaClientsWatchesAreNotCountedAsItsPlayersCalls`.

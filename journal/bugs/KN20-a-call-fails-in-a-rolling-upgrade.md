@@ -22,10 +22,12 @@ In four runs, the slowest call after a node's return then took 654, under 400, 7
 
 **Cost** About 2 s of one core at each start, most of which the first calls used to pay. Each step of a rolling upgrade takes about 3 s longer on busy cores.
 
+A stopping node also refused the calls that came on a WebSocket while that socket's earlier ones were being answered. It now serves them, and tells the client by a heartbeat to keep new calls for its next socket.
+The TypeScript and C# clients do. Only a client that keeps its socket busy for 2 s more is refused, or the socket could never close.
+
 **Left**
 
-- A stopping node refuses the calls that come on a WebSocket while that socket's earlier calls are being answered. The refusal says to connect to another node. To serve them, it needs a way to tell the client to stop sending.
 - When a drained node exits, shards that are still on their way wait up to 750 ms for a lease that it no longer uses, and 300 ms for its answer about journals. Those were the two slow calls above.
 - On cores that are starved, any call can still run out of time ([L9](L9-late-answers-at-a-restart-and-in-a-flood.md)). `UpgradeIT` failed twice in two runs, before this fix, on two cores that it shared with two spinning processes.
 
-**Test** `UpgradeIT`, unchanged, and `CallRehearsalTest`. `ManySocketsTest#andItServesACallThatComesBeforeItHasSaidSo` is expected to fail.
+**Test** `UpgradeIT`, unchanged, and `CallRehearsalTest`. For sockets, `ManySocketsTest#andItServesACallThatComesBeforeItHasSaidSo`, the case after it, and "a call waits for the next node…" in each client.

@@ -1,5 +1,7 @@
 # M121. A receipt was invalid once its region had left and joined twice
 
+**Fixed.**
+
 **Showed** Within 15 minutes of its verdict, a receipt got "another region issued this receipt" in the region of that very name. The heir still answered.
 
 **Found by** a tester, on real processes.
@@ -17,7 +19,9 @@ Now every issuer's clock comes with the last page, is kept under that issuer's i
 **Attacked, by reading** The first version read the clocks after the last page. A bequest that reached the heir during the scan could then have its clock vouch for records that the scan had passed, and an applied update be called lost.
 Now a clock counts only if the heir had it before and after every page. That race needs overlapping leaves and joins, and has no test of its own.
 
-**Not changed** A receipt that has expired is still *invalid* (404), and now says that its update may have been applied. *In doubt* would be the truer word, but released programs ask again after a doubt, and would do so for ever. Both clients already report it as a doubt.
+**An expired receipt** was *invalid* too, the word for a request that changed nothing. It is now *in doubt*, over HTTP and in all three clients, with `"final": true` so that nobody asks for ever. The code stays 404.
+A released socket client would ask for ever all the same, so a socket gets that answer only if its `hello` asks for it. Between nodes it is still `UpdateReceipt.EXPIRED`, which no caller retries.
+`ManySocketsTest#anExpiredReceiptIsAFinalDoubtForAClientThatTakesSuch` holds that, with "a receipt that has expired…" in each client.
 
 **Cost** A region that joins for the third time or more may fetch more before it is ready. A clock that disk format 5 had fetched under the old key is not read, so for the 17 minutes that it would have vouched, such a receipt is *invalid* as before.
 

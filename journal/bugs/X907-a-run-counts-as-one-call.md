@@ -1,17 +1,15 @@
-# X907. A run of up to 256 updates counts as one call against a player's rate
+# X907. A run of up to 256 updates counted as one call against a player's rate
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of limits and tokens from outside. The cause is from reading.
+**Found by** A test of limits and tokens from outside.
 
-**Class** security (a stated limit).
+**Showed** The unchanged Java client, with a player's token, had 75,500 updates of a multi-instance actor confirmed in 11 s. The limit was 60 a second.
 
-**Promise** security.md, threat model: a player can "call what is allowed 60 times a second on each node". (The table of limits says "messages of the Java client".)
+**Cause** `ClientPeer` charged for each message, and a run is one.
 
-**Takes** the unchanged Java client with a player's token, and a multi-instance actor.
+**Fix** Each call of a run is charged as if it had come alone. If the client is dropped in the middle of a run, the calls that it has paid for still run. To drop the run whole would starve a client that retries it.
 
-**Expected** about 60 a second. **Got** 75,500 confirmed updates in 11 s, and 48,500 in 14 s.
+**Cost** A player's messages are decoded once more, before they are charged.
 
-**Cause** runtime/transport/.../ClientPeer.java charges 1 for a message, and a `CallMessage.Run` holds 256 calls. AuthorizedConnection.java `screenRun` charges no rate.
-
-**Test** `./tern bugs X907` is expected to fail.
+**Test** `RateLimitsIT#alsoWhenItsUpdatesTravelAsRuns`.

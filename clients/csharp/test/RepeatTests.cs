@@ -29,7 +29,45 @@ internal static class RepeatTests
         string? key = (await Fails<InDoubtException>(first)).IdempotencyKey;
 
         await Fails<InDoubtException>(script.Single.WithIdempotencyKey(key).Append("a"));
-        await Fails<RefusedException>(script.Single.WithIdempotencyKey("another").Append("a"));
+        await Fails<InDoubtException>(script.Single.WithIdempotencyKey("sent by another").Append("a"));
+        await Fails<RefusedException>(script.Single.Append("a"));
+    }
+
+    public static async Task AReceiptThatHasExpiredLeavesItsUpdateInDoubt()
+    {
+        using var script = new Script();
+        Task verdict = script.Client.Verdict("a");
+
+        script.Asked().Answer(""" "status":"in_doubt","final":true """);
+        script.RunFor(1000);
+
+        Same(script.Asked().Requests.Count, 1);
+        await Fails<InDoubtException>(verdict);
+    }
+
+    public static void ACallWaitsForTheNextNodeOnceThisOneSaysThatItIsStopping()
+    {
+        using var script = new Script();
+        _ = script.Single.Append("open");
+        ScriptedSocket stopping = script.Asked();
+        stopping.Say("""{"id":-2,"status":"ok","stopping":true}""");
+
+        _ = script.Single.Append("next");
+        stopping.Answer(Confirmed, 0);
+        stopping.Break();
+
+        Same((stopping.Requests.Count, script.Asked().All("fresh")), (1, new[] { true }));
+    }
+
+    public static void AConnectionThatKeepsBreakingTakesUpItsReceiptsNoFasterThanANodeAllows()
+    {
+        using var script = new Script(it => it.Silence = TimeSpan.FromHours(1));
+        _ = Enumerable.Range(0, 1000).Select(it => script.Client.Verdict($"r{it}")).ToList();
+
+        script.Asked(1000).Break();
+
+        Holds(script.Asked().Requests.Count < 50, "it asked after them all at once");
+        script.Asked(1000);
     }
 
     public static async Task AndWhenItsRepeatIsTurnedAwayForItsToken()
@@ -160,7 +198,7 @@ internal static class RepeatTests
         _ = script.Single.WithIdempotencyKey("given").Append("new");
 
         Same(script.Asked().All("keyDate"), new[] { LongAgoMs - (15 * 60_000) });
-        await Fails<RefusedException>(repeat);
+        await Fails<InDoubtException>(repeat);
     }
 
     public static void AfterItsClockIsSetADeviceAsksTheTimeAndThenSendsInOrder()

@@ -105,6 +105,8 @@ export class Connection {
   current?: Endpoint;
   /** Whether that node knows numbered keys. */
   numbers = false;
+  /** Whether that node is stopping, so that new calls should wait for the next. */
+  stopping = false;
 
   private readonly Socket: new (url: string) => Socket;
   private socket?: Socket;
@@ -168,6 +170,7 @@ export class Connection {
     const socket = this.socket;
     this.socket = this.current = this.time = undefined;
     this.unanswered = [];
+    this.stopping = false;
     socket?.close();
   }
 
@@ -198,7 +201,7 @@ export class Connection {
     }
     this.subject = subject;
     this.unanswered.push(new Asking());
-    socket.send(own({ op: "hello", token, heartbeat: HEARTBEAT_ID }));
+    socket.send(own({ op: "hello", token, heartbeat: HEARTBEAT_ID, finalDoubts: true }));
   }
 
   private async token(): Promise<string | undefined> {
@@ -209,6 +212,7 @@ export class Connection {
   private receive(node: string, reply: Reply): void {
     this.heard();
     if (reply.id === HEARTBEAT_ID) {
+      this.stopping ||= reply.stopping === true;
       this.failures = 0;
       return;
     }

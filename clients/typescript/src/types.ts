@@ -16,7 +16,7 @@ export interface Reading<T> extends Confirmed<T> {
 
 /** The first answer to an update of a multi-instance actor: what the region's copy expects. */
 export interface Tentative<T> {
-  /** Null if the update failed on the copy's view, or a repeat found it already queued. */
+  /** Null if the update failed on the copy's view, or a repeat found it already queued. It may throw as a `Confirmed` does. */
   result: T | null;
   version: number;
   /** Why it failed on that view. The sequencer still has the last word. */

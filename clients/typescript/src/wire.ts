@@ -14,6 +14,10 @@ export interface Reply {
   objection?: string;
   reason?: string;
   lost?: boolean;
+  /** For a doubt: whether asking again is in vain. */
+  final?: boolean;
+  /** In a heartbeat: the node will close the socket once its open calls are answered. */
+  stopping?: boolean;
   /** For a query that threw: whether its view had tentative updates. */
   tentative?: boolean;
   mark?: string;

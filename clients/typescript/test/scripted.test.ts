@@ -56,7 +56,8 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
     script.client.close();
 
     await assert.rejects(log.withIdempotencyKey(String(await first)).append("a"), InDoubt);
-    await assert.rejects(log.withIdempotencyKey("another").append("a"), Refused);
+    await assert.rejects(log.withIdempotencyKey("sent by another").append("a"), InDoubt);
+    await assert.rejects(log.append("a"), Refused);
   });
 
   test("and when its repeat is turned away for its token", async (t) => {
@@ -113,6 +114,46 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
     const confirmed = await verdict;
     assert.equal(confirmed.version, 7);
     assert.throws(() => confirmed.result, { name: "ResultDropped" });
+
+    const repeat = script.client.actor(MultiLog, "k").tentatively().append("a");
+    (await script.asked(3)).answer(dropped);
+    const first = await repeat;
+    assert.throws(() => first.result, { name: "ResultDropped" });
+  });
+
+  test("a receipt that has expired leaves its update in doubt", { timeout: 20_000 }, async (t) => {
+    const script = new Script(t);
+    const verdict = script.client.verdict("a");
+
+    (await script.asked()).answer('"status":"in_doubt","final":true');
+
+    await assert.rejects(verdict, InDoubt);
+  });
+
+  test("a call waits for the next node once this one says that it is stopping", async (t) => {
+    const script = new Script(t);
+    const log = script.client.actor(SingleLog, "k");
+    log.append("open").catch(() => {});
+    const stopping = await script.asked();
+    stopping.emit("message", '{"id":-2,"status":"ok","stopping":true}');
+
+    log.append("next").catch(() => {});
+
+    assert.equal(stopping.requests.length, 1);
+    stopping.answer(CONFIRMED);
+    stopping.emit("close");
+    assert.match(String((await script.asked()).requests), /"fresh":true.*"next"/);
+  });
+
+  test("a connection that keeps breaking takes up its receipts no faster than a node allows", async (t) => {
+    const script = new Script(t);
+    const nowMs = performance.now();
+    t.mock.method(performance, "now", () => nowMs);
+    for (let i = 0; i < 1000; i++) script.client.verdict(`r${i}`).catch(() => {});
+
+    (await script.asked(1000)).emit("close");
+
+    assert.ok((await script.asked()).requests.length < 50);
   });
 
   test("a key that is null is no key, so the client makes one", async (t) => {
@@ -254,7 +295,7 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
       (await script.asked()).requests.map((it) => JSON.parse(it).args),
       [["new"]],
     );
-    await assert.rejects(repeat, Refused);
+    await assert.rejects(repeat, InDoubt);
   });
 
   test("a repeat that was made before the first call ended shares its doubt", async (t) => {

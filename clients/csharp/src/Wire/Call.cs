@@ -49,11 +49,15 @@ namespace Tern.Wire
         public override void Attempt()
         {
             _awaitsTime = Session.Connection.AwaitsTime();
-            if (Session.Connection.Current is not ConnectedNode node || _awaitsTime)
+            if (Session.Connection.Current is not ConnectedNode node || Session.Connection.IsStopping || _awaitsTime)
             {
                 return;
             }
-            if (Receipt != null)
+            if (Receipt != null && !Session.MayResume())
+            {
+                AttemptLater();
+            }
+            else if (Receipt != null)
             {
                 SendInstead(new JsonWriter().Member("op", "follow").Member("receipt", Receipt));
             }
@@ -80,7 +84,12 @@ namespace Tern.Wire
         {
             _inFlight = false;
             _floor?.Hear(reply);
-            if (reply.Status is "refused" or "in_doubt")
+            if (reply.IsFinal)
+            {
+                _doubtful = true;
+                Fail(new RefusedException(reply.Reason ?? reply.Status));
+            }
+            else if (reply.Status is "refused" or "in_doubt")
             {
                 _doubtful |= reply.Status == "in_doubt";
                 _trouble = reply.Reason ?? reply.Status;
@@ -145,14 +154,17 @@ namespace Tern.Wire
 
         /// <summary>
         /// Only a rejection says anything of the attempts that went unanswered. A failure is answered if a node said it of the request
-        /// itself, as of a receipt that has expired.
+        /// itself, as of a receipt that is damaged.
         /// </summary>
         private void Fail(TernException failure, bool answered)
         {
             bool mayBeApplied = _key != null ? _doubtful || _inFlight || _key.EndedInDoubtBefore : Receipt != null && !answered;
             bool unknown = mayBeApplied && failure is RefusedException or InvalidCallException;
             End(unknown);
-            _last.SetException(unknown ? new InDoubtException(failure.Message, _key?.Text) : failure);
+
+            // Another client may have sent a key that was given, such as this game before a restart.
+            bool mayBeRepeat = _key is { IsGiven: true } && failure is RefusedException;
+            _last.SetException(unknown || mayBeRepeat ? new InDoubtException(failure.Message, _key?.Text) : failure);
         }
 
         private void End(bool inDoubt)

@@ -37,6 +37,8 @@ namespace Tern.Wire
         /// <summary>Unless the application gave it, it is made for the first attempt.</summary>
         public string? Text { get; private set; }
 
+        public bool IsGiven => _given;
+
         public bool EndedInDoubtBefore => EarlierDoubt != null;
 
         private Doubt? EarlierDoubt => _given ? _session.Doubted.Find(Name) : null;

@@ -70,6 +70,9 @@ namespace Tern.Wire
 
         public bool TakesNumberedKeys { get; private set; }
 
+        /// <summary>Whether that node is stopping, so that new calls should wait for the next.</summary>
+        public bool IsStopping { get; private set; }
+
         public long? RegionTimeMs => _time.NowMs;
 
         /// <summary>Why a call has had no answer, for one that gives up.</summary>
@@ -111,6 +114,7 @@ namespace Tern.Wire
             _timer?.Dispose();
             _renewal?.Dispose();
             _socket?.Dispose();
+            IsStopping = false;
             (_socket, Current, _time, _doubted) = (null, null, new RegionTime(), false);
         }
 
@@ -132,6 +136,7 @@ namespace Tern.Wire
                 return;
             }
             _failures = 0;
+            IsStopping |= reply.NodeIsStopping;
             if (reply.Id == OwnId)
             {
                 _listener.TimeTold();
@@ -250,6 +255,11 @@ namespace Tern.Wire
         {
             _time.Asked(new Moment(_platform));
             JsonWriter frame = new JsonWriter().Member("op", op).Member("token", token).Member("heartbeat", op == "hello" ? HeartbeatId : null);
+            if (op == "hello")
+            {
+                frame.Name("finalDoubts").WriteRaw("true");
+            }
+
             _socket?.Send(Frame(OwnId, frame.ToString()));
         }
 

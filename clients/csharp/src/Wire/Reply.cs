@@ -34,6 +34,12 @@ namespace Tern.Wire
         public string? Objection { get; private set; }
         public string? Reason { get; private set; }
         public bool Lost { get; private set; }
+        /// <summary>For a doubt: whether asking again is in vain.</summary>
+        public bool IsFinal { get; private set; }
+
+        /// <summary>In a heartbeat: the node will close the socket once its open calls are answered.</summary>
+        public bool NodeIsStopping { get; private set; }
+
         public string? Mark { get; private set; }
         public string? Region { get; private set; }
         public long RegionId { get; private set; }
@@ -95,6 +101,8 @@ namespace Tern.Wire
                 case "reason": Reason = json.ReadString(); break;
                 case "resultDropped": ResultDropped = json.ReadBoolean(); break;
                 case "lost": Lost = json.ReadBoolean(); break;
+                case "final": IsFinal = json.ReadBoolean(); break;
+                case "stopping": NodeIsStopping = json.ReadBoolean(); break;
                 case "tentative": ThrewOnTentative = json.ReadBoolean(); break;
                 case "mark": Mark = json.ReadString(); break;
                 case "region": Region = json.ReadString(); break;

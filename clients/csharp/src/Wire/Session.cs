@@ -9,10 +9,12 @@ namespace Tern.Wire
     internal sealed class Session : IConnectionListener
     {
         private const int MostOpen = 1024;
+        private const long ResumptionGapMs = 10;
 
         /// <summary>In the order in which they were made, which is that in which they are sent again.</summary>
         private readonly SortedDictionary<long, Request> _open = new();
         private long _lastId;
+        private long _resumptionsPaidUpAtMs;
         private bool _closed;
 
         public Session(TernOptions options, IPlatform platform)
@@ -59,6 +61,18 @@ namespace Tern.Wire
                 }
             }
             return request;
+        }
+
+        /// <summary>Counts a receipt or a watch that is taken up, unless that must wait: a node allows a player only so many.</summary>
+        public bool MayResume()
+        {
+            bool may = _resumptionsPaidUpAtMs - Platform.SteadyMs < MostOpen * ResumptionGapMs;
+            if (may)
+            {
+                _resumptionsPaidUpAtMs = Math.Max(_resumptionsPaidUpAtMs, Platform.SteadyMs) + ResumptionGapMs;
+            }
+
+            return may;
         }
 
         public void Forget(long id) => _open.Remove(id);

@@ -29,6 +29,12 @@ namespace Tern.Wire
 
         public override void Attempt()
         {
+            if (_mark != null && !Session.MayResume())
+            {
+                AttemptLater();
+                return;
+            }
+
             _sent = true;
             SendWith(new JsonWriter().Member("after", _mark));
         }

@@ -126,7 +126,7 @@ internal sealed class ScriptedSocket : ISocket
 
     public void Dispose() => Closed = true;
 
-    private void Say(string json)
+    public void Say(string json)
     {
         if (!Closed)
         {

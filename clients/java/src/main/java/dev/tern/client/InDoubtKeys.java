@@ -24,7 +24,7 @@ final class InDoubtKeys {
   /** The region's time of each key's first call, until an answer settles that. */
   private final SequencedMap<Name, Long> oldestFirst = new LinkedHashMap<>();
 
-  /** The listener to give a call, which is told no refusal while the call's key is in doubt. */
+  /** The listener to give a call, which is told no refusal if the call has a key. */
   Consumer<Answer> observing(Request request, Consumer<Answer> listener) {
     return observing(request, NO_DATE, listener);
   }
@@ -64,14 +64,17 @@ final class InDoubtKeys {
     } else if (answer instanceof Answer.Confirmed || answer instanceof Answer.Rejected) {
       oldestFirst.replace(name, NO_DATE);
     }
-    String why =
-        switch (answer) {
-          case Answer.Refused it -> it.reason();
-          case Answer.Invalid it when AnswerCodec.turnedAway(it) -> it.reason();
-          default -> null;
-        };
-    return why != null && oldestFirst.containsKey(name)
-        ? new Answer.InDoubt("an earlier call with this key may have been applied; " + why)
-        : answer;
+    return switch (answer) {
+      // Another client may have sent the key, such as this program before it crashed.
+      case Answer.Refused it -> doubtOfEarlierCall(it.reason());
+      case Answer.Invalid it when AnswerCodec.turnedAway(it) && oldestFirst.containsKey(name) ->
+          doubtOfEarlierCall(it.reason());
+      default -> answer;
+    };
+  }
+
+  private static Answer doubtOfEarlierCall(String why) {
+    return new Answer.InDoubt(
+        "this call did not run, but an earlier one with its key may have; " + why);
   }
 }

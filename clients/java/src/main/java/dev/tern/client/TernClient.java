@@ -10,6 +10,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.access.SubjectCallIds;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.cluster.RemoteRoutes;
@@ -56,6 +57,9 @@ import org.jspecify.annotations.Nullable;
  * }
  */
 public final class TernClient implements Tern, AutoCloseable {
+  /** The answer for a receipt whose verdict is no longer kept. Asking again will not change it. */
+  public static final Answer RECEIPT_EXPIRED = new Answer.InDoubt(UpdateReceipt.EXPIRED.reason());
+
   private static final int MAX_HANDED_OVER = 1 << 20;
   private static final SecureRandom KEYS = new SecureRandom();
   private static final Answer CLOSED =
@@ -94,7 +98,7 @@ public final class TernClient implements Tern, AutoCloseable {
     this.deadlocks = new DeadlockBreaker(endpoint::execute, Duration.ofSeconds(1));
     this.caller = new Caller(endpoint, endpoint, routes, settings);
     this.states = new StateReader(this::callForStates);
-    endpoint.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
+    endpoint.listen(Protocol.CALL, (_, message) -> receive(CallMessage.read(message)));
     routes.onChange(this::routesChanged);
   }
 
@@ -136,11 +140,15 @@ public final class TernClient implements Tern, AutoCloseable {
   private void askAfter(
       String receipt, Consumer<Answer> given, BiConsumer<String, Consumer<Answer>> asking) {
     Objects.requireNonNull(receipt, "a receipt cannot be null");
-    // That the question was refused says nothing of the update, which may well be applied.
+    // That the question was refused, or came too late, says nothing of the update.
     Consumer<Answer> listener =
         answer ->
             given.accept(
-                answer instanceof Answer.Refused it ? new Answer.InDoubt(it.reason()) : answer);
+                switch (answer) {
+                  case Answer.Refused it -> new Answer.InDoubt(it.reason());
+                  case Answer.Invalid it when it.equals(UpdateReceipt.EXPIRED) -> RECEIPT_EXPIRED;
+                  default -> answer;
+                });
     handOver(
         () -> {
           try {
@@ -263,6 +271,14 @@ public final class TernClient implements Tern, AutoCloseable {
     CompletableFuture<Answer> answer = newFuture();
     var _ = answer.exceptionally(it -> new Answer.InDoubt(ClientFuture.WAITED)).thenAccept(then);
     handOver(() -> caller.callOnce(call, false, answer::complete), answer::complete);
+  }
+
+  private void receive(CallMessage message) {
+    if (message instanceof CallMessage.Limited) {
+      caller.paceUpkeep();
+    } else {
+      caller.receive(message);
+    }
   }
 
   private void routesChanged() {

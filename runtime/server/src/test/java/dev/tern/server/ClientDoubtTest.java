@@ -58,7 +58,9 @@ class ClientDoubtTest {
         assertThat(answers.take()).isInstanceOf(Answer.InDoubt.class);
         client.inquire(receiptOf("sent"), answers::add);
         assertThat(answers.take()).isInstanceOf(Answer.InDoubt.class);
-        client.call(APPEND.withIdempotencyKey("never sent"), answers::add);
+        client.call(APPEND.withIdempotencyKey("sent by another"), answers::add);
+        assertThat(answers.take()).isInstanceOf(Answer.InDoubt.class);
+        client.call(APPEND, answers::add);
         assertThat(answers.take()).isInstanceOf(Answer.Refused.class);
       }
     }

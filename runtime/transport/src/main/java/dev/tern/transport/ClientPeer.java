@@ -4,9 +4,13 @@ import dev.tern.api.Identity;
 import dev.tern.api.Invalid;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import dev.tern.core.access.AuthorizedConnection;
+import dev.tern.core.access.Role;
 import dev.tern.core.access.VerifiedToken;
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.ClientUpkeep;
 import dev.tern.core.port.Protocol;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,7 @@ final class ClientPeer extends PackingPeer implements Connection.Owner {
   private final Identity caller;
   private final @Nullable ClientThrottle throttle;
   private final Runnable pace;
+  private boolean toldOfLimits;
   private long lapsedMs;
   private long countingSinceNanos = System.nanoTime();
   private int reads;
@@ -78,8 +83,12 @@ final class ClientPeer extends PackingPeer implements Connection.Owner {
   }
 
   @Override
-  public void receive(Endpoint receiver, Protocol protocol, Input message) {
-    if (throttle != null && !throttle.spend(caller, 1, 0, pace)) {
+  public void receive(Endpoint receiver, Protocol protocol, Input sent) {
+    Input message =
+        throttle == null || Role.SERVICE.isHeldBy(caller)
+            ? sent
+            : paidFor(throttle, protocol, sent);
+    if (message == null) {
       return;
     }
     if (protocol == Protocol.TOKEN) {
@@ -87,6 +96,46 @@ final class ClientPeer extends PackingPeer implements Connection.Owner {
     } else if (visit.screen(protocol, message) instanceof Input screened) {
       receiver.deliver(visit, protocol, screened);
     }
+  }
+
+  /** Charges for a message, and returns as much of it as came before the client was dropped. */
+  private @Nullable Input paidFor(ClientThrottle by, Protocol protocol, Input sent) {
+    if (!connection.isOpen()) {
+      return null;
+    }
+    if (!toldOfLimits) {
+      toldOfLimits = send(new CallMessage.Limited());
+    }
+    CallMessage read =
+        protocol == Protocol.CALL
+            ? CallMessage.read(new Input(sent.array(), sent.position(), sent.remaining()))
+            : null;
+    if (read instanceof CallMessage.Run run) {
+      return paidPartOf(by, run, sent);
+    }
+    ClientUpkeep kind =
+        switch (read) {
+          case CallMessage.Inquiry _, CallMessage.Track _ -> ClientUpkeep.QUESTIONS;
+          case CallMessage.Await _ -> ClientUpkeep.RENEWALS;
+          case null, default -> protocol == Protocol.CLUSTER ? ClientUpkeep.QUESTIONS : null;
+        };
+    boolean paid =
+        (kind != null && by.isUpkeep(caller, kind, sent.remaining()))
+            || by.spend(caller, 1, 0, pace);
+    return paid ? sent : null;
+  }
+
+  private @Nullable Input paidPartOf(ClientThrottle by, CallMessage.Run run, Input whole) {
+    int paid = 0;
+    while (paid < run.calls().size() && by.spend(caller, 1, 0, pace)) {
+      paid++;
+    }
+    if (paid == 0 || paid == run.calls().size()) {
+      return paid == 0 ? null : whole;
+    }
+    Output part = new Output();
+    new CallMessage.Run(run.calls().subList(0, paid)).write(part);
+    return new Input(part.toBytes());
   }
 
   private void renew(String token) {

@@ -2,6 +2,7 @@ package dev.tern.transport;
 
 import dev.tern.api.Identity;
 import dev.tern.core.access.Role;
+import dev.tern.core.call.ClientUpkeep;
 import dev.tern.transport.RateLimiter.Limit;
 import io.netty.channel.Channel;
 import java.util.concurrent.TimeUnit;
@@ -10,6 +11,9 @@ import java.util.concurrent.TimeUnit;
 public final class ClientThrottle {
   /** So many bytes cost as much as one more request. */
   private static final int UNIT_BYTES = 4096;
+
+  /** So much of a message of upkeep costs its subject nothing. */
+  private static final int UPKEEP_BYTES = 512;
 
   /** A stream is dropped if what was read before it could be paused runs up this much debt. */
   private static final long MOST_DEBT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -104,8 +108,9 @@ public final class ClientThrottle {
    * @return false if the channel is closed, and the messages must be ignored
    */
   public boolean spend(Identity caller, int messages, int bytes, Runnable pace) {
-    int units = messages + (unpaidBytes + bytes) / UNIT_BYTES;
-    unpaidBytes = (unpaidBytes + bytes) % UNIT_BYTES;
+    int unitsOfBytes = Math.max(0, unpaidBytes + bytes) / UNIT_BYTES;
+    int units = messages + unitsOfBytes;
+    unpaidBytes += bytes - unitsOfBytes * UNIT_BYTES;
     if (units == 0 || Role.SERVICE.isHeldBy(caller) || !channel.isOpen()) {
       return channel.isOpen();
     }
@@ -122,6 +127,23 @@ public final class ClientThrottle {
       pauseWhileInDebt(bucket, pace);
     }
     return true;
+  }
+
+  /**
+   * Whether a message is within its subject's bound for upkeep. If not, it counts as a call. Its
+   * bytes are still to be {@linkplain #spend spent}.
+   */
+  public boolean isUpkeep(Identity caller, ClientUpkeep kind, int bytes) {
+    boolean within = limiter.takeUpkeep(kind, caller);
+    unpaidBytes -= within ? Math.min(bytes, UPKEEP_BYTES) : 0;
+    return within;
+  }
+
+  /** The same, for a message that was spent as a call before it could be read. */
+  public void refundUpkeep(Identity caller, ClientUpkeep kind, int bytes) {
+    if (!Role.SERVICE.isHeldBy(caller) && isUpkeep(caller, kind, bytes)) {
+      limiter.subjects.charge(bucketOf(caller), -1);
+    }
   }
 
   public boolean paused() {

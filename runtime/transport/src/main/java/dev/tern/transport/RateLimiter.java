@@ -2,9 +2,13 @@ package dev.tern.transport;
 
 import dev.tern.api.Identity;
 import dev.tern.core.access.Role;
+import dev.tern.core.call.ClientUpkeep;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +40,9 @@ public final class RateLimiter {
   /** A subject pays this many times what its address is given back, since it is only one client. */
   private static final int SUBJECT_CONNECTION_UNITS = 4;
 
+  /** Above this rate of calls, the bounds on upkeep grow with it. */
+  private static final int USUAL_SUBJECT_CALLS = 60;
+
   private static final int SUBJECT_BURST_CALLS = 50;
   private static final long TRY_EVERY_MS = 50;
 
@@ -47,6 +54,7 @@ public final class RateLimiter {
   final RateTable subjects;
   final RateTable strangers;
   private final RateTable connections;
+  private final Map<ClientUpkeep, RateTable> upkeep = new EnumMap<>(ClientUpkeep.class);
   private final RateLimits rates;
   private final int mostWaiting;
   private final TrafficCounters traffic;
@@ -65,6 +73,17 @@ public final class RateLimiter {
     this.strangers = new RateTable(rates.strangerRequests(), BURST_S, System::nanoTime);
     this.connections =
         new RateTable(rates.strangerConnections(), CONNECTION_BURST_S, System::nanoTime);
+    long scale = Math.max(rates.subjectCalls(), USUAL_SUBJECT_CALLS);
+    for (ClientUpkeep kind : ClientUpkeep.values()) {
+      int aSecond = Math.clamp(kind.aSecond() * scale / USUAL_SUBJECT_CALLS, 1, Integer.MAX_VALUE);
+      upkeep.put(kind, new RateTable(aSecond, kind.burstS(), System::nanoTime));
+    }
+  }
+
+  /** Counts one message of a subject's upkeep, unless that is used up. */
+  boolean takeUpkeep(ClientUpkeep kind, Identity caller) {
+    RateTable table = Objects.requireNonNull(upkeep.get(kind));
+    return table.take(table.bucketOf(caller.subject()), 1);
   }
 
   /** A burst runs ahead of others' calls, so at a high rate it is less than a second's worth. */

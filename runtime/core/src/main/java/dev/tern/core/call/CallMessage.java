@@ -402,6 +402,9 @@ public sealed interface CallMessage extends Message {
     }
   }
 
+  /** Tells a client that its subject is limited, so that it must pace its {@link ClientUpkeep}. */
+  record Limited() implements CallMessage {}
+
   /** The messages that this one stands for. */
   default List<? extends CallMessage> unpacked() {
     return switch (this) {
@@ -444,6 +447,7 @@ public sealed interface CallMessage extends Message {
         AnswerCodec.writeForCaller(it.answer(), out.writeByte(21).writeLong(it.watch()));
         it.mark().write(out);
       }
+      case Limited _ -> out.writeByte(8);
       case Run it -> RunCodec.writeCalls(it.calls(), out.writeByte(6));
       case Replies it -> RunCodec.writeReplies(it.replies(), out.writeByte(7));
       case Inquiry it -> it.receipt().write(out.writeByte(4).writeVarLong(it.ticket()));
@@ -473,6 +477,7 @@ public sealed interface CallMessage extends Message {
       case 5 -> new Verdicts(ActorId.read(in), VerdictRun.read(in));
       case 6 -> new Run(RunCodec.readCalls(in));
       case 7 -> new Replies(RunCodec.readReplies(in));
+      case 8 -> new Limited();
       case 20 ->
           new Await(in.readLong(), WatchKey.read(in), WatchCursor.read(in), Audience.read(in));
       case 21 -> new Change(in.readLong(), AnswerCodec.read(in), WatchCursor.read(in));

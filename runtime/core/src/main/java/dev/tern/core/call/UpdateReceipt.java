@@ -1,6 +1,7 @@
 package dev.tern.core.call;
 
 import dev.tern.api.Receipt;
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
@@ -16,6 +17,12 @@ import java.util.zip.CRC32C;
  */
 public record UpdateReceipt(int region, ActorId actor, int method, CallId id, long issuedAtS)
     implements Receipt {
+  /** What a host says of a receipt that it cannot decide. Applications are told it as a doubt. */
+  public static final Answer.Invalid EXPIRED =
+      new Answer.Invalid(
+          Answer.Flaw.NOT_FOUND,
+          "this receipt has expired or was not issued here, and its update may have been applied; ask the region that issued it, within 15 minutes of the verdict");
+
   /** In place of a time of issue. No shard's clock gets so far. */
   private static final long OF_REPEAT = 1L << 40;
 

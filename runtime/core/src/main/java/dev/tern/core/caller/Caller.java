@@ -256,6 +256,12 @@ public final class Caller implements Tern {
     return () -> {};
   }
 
+  /** From here on, asks after receipts and watches no faster than a node allows a player. */
+  public void paceUpkeep() {
+    courier.questions.limit();
+    courier.renewals.limit();
+  }
+
   /** Bounds the latest values of all watches together. Past that, one whose value grows ends. */
   public void limitWatchedValues(long mostBytes) {
     watches.limitValues(mostBytes);
@@ -290,6 +296,7 @@ public final class Caller implements Tern {
           it.run()
               .forEach((id, end) -> watched.receive(new CallMessage.Verdict(it.actor(), id, end)));
       case CallMessage.Change change -> watches.receive(change);
+
       default -> {}
     }
   }

@@ -144,7 +144,7 @@ final class ClientWatches {
     }
   }
 
-  private final class Shared {
+  private final class Shared implements UpkeepPacer.Asker {
     final long id = loop.random().nextLong();
     final WatchKey question;
     final Request query;
@@ -279,12 +279,19 @@ final class ClientWatches {
     }
 
     void await() {
-      if (!audience.isEmpty()) {
+      courier.renewals.submit(this);
+    }
+
+    @Override
+    public boolean ask() {
+      boolean wanted = !audience.isEmpty();
+      if (wanted) {
         awaitedAtMs = loop.millis();
         host = courier.send(shard(), new Await(id, question, seen, describeAudience()));
         awaitAfter(host == null ? RETRY_MS * 1_000_000 : Await.untilRenewalNanos(loop.nanos()));
         checkThoseAhead();
       }
+      return wanted;
     }
 
     /**

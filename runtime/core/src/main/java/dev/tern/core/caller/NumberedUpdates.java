@@ -213,7 +213,7 @@ final class NumberedUpdates {
   /**
    * One actor's open updates. A slot holds an update until it is tentative, then just its listener.
    */
-  private final class Lane {
+  private final class Lane implements UpkeepPacer.Asker {
     final ActorId actor;
     final SequenceRing<Consumer<Answer>> window;
 
@@ -325,6 +325,15 @@ final class NumberedUpdates {
     }
 
     void track(long thenQuietMs) {
+      expectProgressWithin(thenQuietMs);
+      courier.questions.submit(this);
+    }
+
+    @Override
+    public boolean ask() {
+      if (tentative == 0) {
+        return false;
+      }
       List<Long> retried = new ArrayList<>();
       long number = Math.max(retriedFrom, window.first());
       for (; number <= highestTentative; number++) {
@@ -347,7 +356,7 @@ final class NumberedUpdates {
                   retried,
                   issued.earliest(),
                   issued.laterFrom()));
-      expectProgressWithin(thenQuietMs);
+      return true;
     }
 
     private void expectProgressWithin(long ms) {

@@ -7,6 +7,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.ClientUpkeep;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
@@ -60,6 +61,14 @@ final class RequestTracker {
     }
   }
 
+  private static final int QUESTIONS_AT_ONCE = 50;
+
+  /** All the watches that a player may have on one loop. */
+  private static final int RENEWALS_AT_ONCE = 2048;
+
+  final UpkeepPacer questions;
+  final UpkeepPacer renewals;
+
   private final Loop loop;
   private final Network network;
   private final Routes routes;
@@ -93,6 +102,8 @@ final class RequestTracker {
     this.routes = routes;
     this.settings = settings;
     this.runs = new OpenRuns(loop, this::takeBack);
+    this.questions = new UpkeepPacer(loop, ClientUpkeep.QUESTIONS, QUESTIONS_AT_ONCE);
+    this.renewals = new UpkeepPacer(loop, ClientUpkeep.RENEWALS, RENEWALS_AT_ONCE);
   }
 
   int outstanding() {
@@ -269,6 +280,9 @@ final class RequestTracker {
     if (link == null || !isDated(exchange, toMs(nanos)) || !sendOrGather(exchange, link)) {
       couldNotSend(exchange);
       return false;
+    }
+    if (exchange instanceof PendingReceiptLookup && exchange.attempts > 1) {
+      questions.charge();
     }
     exchange.inFlight = true;
     exchange.sentNanos = nanos;

@@ -185,7 +185,7 @@ final class WatchedUpdates {
     }
   }
 
-  private final class Watch {
+  private final class Watch implements UpkeepPacer.Asker {
     final Key key;
     final int method;
     final Interest interest;
@@ -235,12 +235,21 @@ final class WatchedUpdates {
       if (tentative != null && nowMs >= untilMs) {
         end(tentative);
       } else if (nowMs >= inquireAtMs && !inquiring && !courier.full()) {
-        inquiring = true;
-        host = routes.owner(key.actor().shard());
-        quietMs = Math.min(MAX_QUIET_MS, quietMs * 2);
-        inquireAtMs = nowMs + quietMs;
-        courier.open(new PendingReceiptLookup(receipt, this::heard));
+        courier.questions.submit(this);
       }
+    }
+
+    @Override
+    public boolean ask() {
+      if (ended || receipt == null || courier.full()) {
+        return false;
+      }
+      inquiring = true;
+      host = routes.owner(key.actor().shard());
+      quietMs = Math.min(MAX_QUIET_MS, quietMs * 2);
+      inquireAtMs = loop.millis() + quietMs;
+      courier.open(new PendingReceiptLookup(receipt, this::heard));
+      return true;
     }
 
     private void heard(Answer answer) {

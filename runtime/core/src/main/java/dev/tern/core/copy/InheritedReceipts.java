@@ -35,10 +35,7 @@ import org.jspecify.annotations.Nullable;
  * the rest is still there. Only then is an update that left no trace called lost.
  */
 public final class InheritedReceipts {
-  static final Answer FORGOTTEN =
-      new Answer.Invalid(
-          Answer.Flaw.NOT_FOUND,
-          "this receipt has expired or was not issued here, and its update may have been applied; ask the region that issued it, within 15 minutes of the verdict");
+  static final Answer FORGOTTEN = UpdateReceipt.EXPIRED;
 
   /** Less than outcomes are kept, by more than a crash can set a shard's clock back. */
   static final long RECENT_S = ClientOutcomes.KEPT_S - ShardClock.SLACK_S - 5;

@@ -5,6 +5,8 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.codec.Shape;
+import dev.tern.core.call.CallDates;
+import dev.tern.core.call.UpdateReceipt;
 import dev.tern.server.json.JsonCalls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -60,9 +62,22 @@ final class AnswerJson {
           it.cause() == Answer.Cause.OVERLOADED
               ? Response.overloaded(it.reason())
               : Response.unavailable(it.reason());
+      case Answer.InDoubt it when it.equals(CallDates.TOO_OLD) -> finalDoubt(504, it.reason());
+      case Answer.Invalid it when it.equals(UpdateReceipt.EXPIRED) -> finalDoubt(404, it.reason());
       case Answer.InDoubt it -> Response.failure(504, "in_doubt", it.reason());
       case Answer.Invalid it -> BadRequest.of(it).response();
     };
+  }
+
+  /** A doubt that asking again will not settle. */
+  private static Response finalDoubt(int code, String reason) {
+    return Response.json(
+        code,
+        json -> {
+          json.writeStringField("status", "in_doubt");
+          json.writeStringField("reason", reason);
+          json.writeBooleanField("final", true);
+        });
   }
 
   private static void confirmed(ActorMethod method, Answer.Confirmed answer, JsonGenerator json)

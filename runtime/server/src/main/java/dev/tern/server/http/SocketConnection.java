@@ -50,6 +50,18 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
    */
   private static final long CLOSE_WITHIN_MS = 500;
 
+  private static final byte[] STOPPING =
+      Response.json(
+              200,
+              json -> {
+                json.writeStringField("status", "ok");
+                json.writeBooleanField("stopping", true);
+              })
+          .body();
+
+  /** For so long a stopping node serves a client that goes on calling. */
+  private static final long SERVE_ON_MS = 2000;
+
   /** These are counted one by one, because a turn could bring more of them than memory holds. */
   private static final int LARGE_ANSWER_BYTES = 16 << 10;
 
@@ -93,7 +105,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     SocketToken token = new SocketToken(channel, loop, door.doorman());
     reads.onStranger(token::finishNow);
     this.pulse = new SocketPulse(channel, loop);
-    this.session = new SocketSession(this, door, token, pulse, admits, reads::identify);
+    this.session = new SocketSession(this, door, token, pulse, admits, reads);
     this.among = door.open();
     this.unparsed = unparsed;
     share.countInstead(() -> session.heldBytes() + unparsed.count());
@@ -183,6 +195,12 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
             close(
                 WebSocketCloseStatus.ENDPOINT_UNAVAILABLE,
                 "this node is stopping; connect to another"));
+    if (!closing) {
+      loop.scheduleMs(SERVE_ON_MS, session::refuseMore);
+      if (heartbeatId != null) {
+        send(heartbeatId, STOPPING);
+      }
+    }
   }
 
   void closeAsFull() {

@@ -1,6 +1,5 @@
 package dev.tern.server.http;
 
-import dev.tern.api.Identity;
 import dev.tern.api.Invalid;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
@@ -9,6 +8,7 @@ import dev.tern.api.spi.Trace;
 import dev.tern.core.access.GuardedCaller;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.CallMessage.Change;
+import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.WatchCursor;
 import dev.tern.core.caller.OpenWatch;
 import dev.tern.core.caller.UpdateStream;
@@ -50,7 +50,7 @@ final class SocketSession {
   private final SocketToken token;
   private final SocketPulse pulse;
   private final Predicate<VerifiedToken> admits;
-  private final Consumer<Identity> identified;
+  private final SocketThrottle reads;
 
   private final UpdateStream stream;
   private final Map<Long, Watch> watches = new HashMap<>(2);
@@ -66,9 +66,13 @@ final class SocketSession {
   /** Once the node is stopping, what to do when there are none. */
   private @Nullable Runnable whenAnswered;
 
+  private boolean refusing;
+
+  /** Whether the client stops asking once it is told that a doubt is final. */
+  private boolean takesFinalDoubts;
+
   /**
    * @param admits says, once, whether the node has room for the socket
-   * @param identified hears of each token that is taken
    */
   SocketSession(
       SocketConnection socket,
@@ -76,13 +80,13 @@ final class SocketSession {
       SocketToken token,
       SocketPulse pulse,
       Predicate<VerifiedToken> admits,
-      Consumer<Identity> identified) {
+      SocketThrottle reads) {
     this.socket = socket;
     this.door = door;
     this.token = token;
     this.pulse = pulse;
     this.admits = admits;
-    this.identified = identified;
+    this.reads = reads;
     this.stream = door.gateway().caller().newStream();
   }
 
@@ -114,7 +118,11 @@ final class SocketSession {
     List.copyOf(watches.keySet()).forEach(this::unwatch);
   }
 
-  /** Refuses whatever comes from here on, and acts once every call has its first answer. */
+  void refuseMore() {
+    refusing = true;
+  }
+
+  /** Acts once every call has its first answer. */
   void finish(Runnable then) {
     whenAnswered = then;
     if (unanswered == 0) {
@@ -125,7 +133,7 @@ final class SocketSession {
   private void dispatch(SocketMessage message, int bytes) {
     long id = message.id();
     String op = message.text("op");
-    if (whenAnswered != null && !op.equals("ping")) {
+    if (refusing && !op.equals("ping")) {
       send(id, STOPPING);
       return;
     }
@@ -152,6 +160,7 @@ final class SocketSession {
         }
       }
       case "follow" -> {
+        reads.refundResumption(bytes);
         String receipt = message.text("receipt");
         ActorMethod method = door.actors().methodOf(caller.own(receipt));
         Reply reply = new Reply(id);
@@ -160,6 +169,9 @@ final class SocketSession {
       case "watch" -> {
         if (message.fields().has("minVersion")) {
           throw BadRequest.malformed("a watch resumes \"after\" a mark; leave minVersion out");
+        }
+        if (message.fields().hasNonNull("after")) {
+          reads.refundResumption(bytes);
         }
         watch(id, caller, request(message), message.after());
       }
@@ -180,6 +192,7 @@ final class SocketSession {
       throw BadRequest.malformed("the first message must have the op \"hello\", and any token");
     }
     OptionalLong heartbeatId = message.number("heartbeat");
+    takesFinalDoubts = message.flag("finalDoubts");
     check(id, message.textOrNull("token"), it -> welcome(id, it, heartbeatId));
   }
 
@@ -258,7 +271,7 @@ final class SocketSession {
     pass = good;
     GuardedCaller caller = door.actors().callerFor(good, 0);
     guarded = caller;
-    identified.accept(good.identity());
+    reads.identify(good.identity());
     send(
         id,
         Response.json(
@@ -326,7 +339,10 @@ final class SocketSession {
           openCalls -= verdictFollows ? 0 : 1;
           if (isFirst) {
             reply.givenUp = reply.answered;
-            first.accept(AnswerJson.placed(method, answer));
+            first.accept(
+                takesFinalDoubts || !answer.equals(UpdateReceipt.EXPIRED)
+                    ? AnswerJson.placed(method, answer)
+                    : BadRequest.of(UpdateReceipt.EXPIRED).response());
             if (--unanswered == 0 && whenAnswered != null) {
               whenAnswered.run();
             }

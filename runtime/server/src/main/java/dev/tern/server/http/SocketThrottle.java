@@ -1,6 +1,7 @@
 package dev.tern.server.http;
 
 import dev.tern.api.Identity;
+import dev.tern.core.call.ClientUpkeep;
 import dev.tern.transport.ClientThrottle;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -32,6 +33,13 @@ final class SocketThrottle extends ChannelInboundHandlerAdapter {
 
   void identify(Identity known) {
     caller = known;
+  }
+
+  /** Says that the frame just read was one that a client sends by itself on a new socket. */
+  void refundResumption(int bytes) {
+    if (throttle != null && caller != null) {
+      throttle.refundUpkeep(caller, ClientUpkeep.QUESTIONS, bytes);
+    }
   }
 
   @Override

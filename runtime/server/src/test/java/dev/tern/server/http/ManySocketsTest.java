@@ -3,6 +3,10 @@ package dev.tern.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.UpdateReceipt;
+import dev.tern.lanternfall.probe.MultiLogType;
 import dev.tern.server.Loopback;
 import dev.tern.transport.SlowClientBuffers;
 import io.netty.buffer.Unpooled;
@@ -17,7 +21,6 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The bound on WebSockets, which is apart from that on HTTP connections. */
 @Timeout(120)
@@ -88,7 +91,6 @@ class ManySocketsTest {
   }
 
   @Test
-  @ExpectedToFail("KN20")
   void andItServesACallThatComesBeforeItHasSaidSo() throws Exception {
     Socket player = knock();
     answers(player, "hello");
@@ -103,6 +105,38 @@ class ManySocketsTest {
     player.getOutputStream().write(Frames.text(call.formatted(2, "log").getBytes(ISO_8859_1)));
 
     assertThat(readTo(player, "}\n")).contains("\"id\":2").doesNotContain("is stopping");
+  }
+
+  @Test
+  void andTellsAClientThatTakesHeartbeatsToStopCalling() throws Exception {
+    Socket player = knock();
+    say(player, "{'id':0,'op':'hello','heartbeat':-2}");
+    readTo(player, "}\n");
+    say(player, "{'id':1,'op':'call','actor':'SingleLog','key':'silent','method':'entries'}");
+    node.calls.take();
+
+    var _ = node.server.sendPlayersAway();
+
+    assertThat(readTo(player, "}\n")).contains("\"id\":-2", "\"stopping\":true");
+  }
+
+  @Test
+  void anExpiredReceiptIsAFinalDoubtForAClientThatTakesSuch() throws Exception {
+    node.answer = UpdateReceipt.EXPIRED;
+    ActorId log = ActorId.of(MultiLogType.INSTANCE.id(), "k");
+    String receipt =
+        new UpdateReceipt(1, log, MultiLogType.APPEND.id(), CallId.named("k"), 1).token();
+    assertThat(Loopback.get(node.port, "/v1/receipts/" + receipt).outcome())
+        .isEqualTo("404 in_doubt");
+
+    for (boolean takesSuch : new boolean[] {true, false}) {
+      Socket player = knock();
+      say(player, "{'id':0,'op':'hello','finalDoubts':" + takesSuch + "}");
+      readTo(player, "}\n");
+      say(player, "{'id':1,'op':'follow','receipt':'" + receipt + "'}");
+
+      assertThat(readTo(player, "}\n")).contains(takesSuch ? "\"final\":true" : "invalid");
+    }
   }
 
   @Test
@@ -127,6 +161,10 @@ class ManySocketsTest {
 
     unparsed.parsed(new TextWebSocketFrame("{}"));
     assertThat(unparsed.count()).isZero();
+  }
+
+  private static void say(Socket player, String json) throws IOException {
+    player.getOutputStream().write(Frames.text(json.replace('\'', '"').getBytes(ISO_8859_1)));
   }
 
   private Socket knock() throws IOException {

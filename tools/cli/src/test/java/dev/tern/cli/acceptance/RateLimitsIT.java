@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.tern.api.Identity;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
 import dev.tern.client.TernClient;
+import dev.tern.lanternfall.FestivalRef;
 import dev.tern.lanternfall.Player;
 import dev.tern.lanternfall.PlayerRef;
 import dev.tern.local.ClusterSpec;
@@ -27,9 +29,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -257,23 +261,81 @@ class RateLimitsIT {
   void aJavaClientThatFloodsGetsOnlyItsShare() {
     long startNanos = System.nanoTime();
     List<CompletableFuture<Answer>> answers = new ArrayList<>();
-    try (TernClient client =
-        TernClient.builder()
-            .seeds(List.of(node.address()))
-            .credentials(credentials.authority(), token("hasty"))
-            .connect()) {
+    try (TernClient client = clientOf("hasty")) {
       for (int i = 0; i < 1000; i++) {
         answers.add(new CompletableFuture<>());
         client.call(PlayerRef.Requests.gold("hasty"), answers.getLast()::complete);
       }
-      long judged =
-          answers.stream()
-              .map(CompletableFuture::join)
-              .filter(it -> !(it instanceof Answer.Refused || it instanceof Answer.InDoubt))
-              .count();
-      assertThat(judged).isLessThan(2 + CALLS_A_SECOND * (6 + secondsSince(startNanos)));
+      assertThat(judged(answers)).isLessThan(2 + CALLS_A_SECOND * (6 + secondsSince(startNanos)));
     }
     assertThat(http("127.0.0.1", mint(token("calm")), 1)).contains(" 200 ");
+  }
+
+  @Test
+  void alsoWhenItsUpdatesTravelAsRuns() {
+    long startNanos = System.nanoTime();
+    List<CompletableFuture<Answer>> answers =
+        Stream.generate(CompletableFuture<Answer>::new).limit(1000).toList();
+    try (TernClient client = clientOf("runner")) {
+      Request update = FestivalRef.Requests.catchLantern("runs", "runner");
+      client.loop().execute(() -> answers.forEach(it -> client.call(update, it::complete)));
+
+      assertThat(judged(answers)).isLessThan(2 + CALLS_A_SECOND * (6 + secondsSince(startNanos)));
+    }
+  }
+
+  @Test
+  void aJavaClientsWatchesAreNotCountedAsItsPlayersCalls() {
+    String before = callsThrottled();
+    try (TernClient client = clientOf("watcher")) {
+      List<CompletableFuture<Answer>> firstAnswers = new ArrayList<>();
+      for (int i = 0; i < 400; i++) {
+        firstAnswers.add(new CompletableFuture<Answer>().orTimeout(60, TimeUnit.SECONDS));
+        client.watch(FestivalRef.Requests.scores("sky" + i), firstAnswers.getLast()::complete);
+      }
+      firstAnswers.forEach(CompletableFuture::join);
+    }
+
+    assertThat(callsThrottled()).isEqualTo(before);
+  }
+
+  @Test
+  void norAreTheReceiptsThatASocketTakesUpWithinABoundOfTheirOwn() {
+    String hello = "{\"id\":1,\"op\":\"hello\",\"token\":\"%s\"}";
+    String follow = frame("{\"id\":2,\"op\":\"follow\",\"receipt\":\"x\"}");
+    String before = callsThrottled();
+
+    String got =
+        exchange(
+            "127.0.0.14",
+            KNOCK,
+            frame(hello.formatted(token("returner"))),
+            follow.repeat(1000) + CLOSE_FRAME);
+
+    assertThat(got).contains("as it was issued");
+    assertThat(callsThrottled()).isEqualTo(before);
+  }
+
+  private String callsThrottled() {
+    return http("127.0.0.1", "GET /metrics HTTP/1.1\r\n" + bearer(token("ops", "admin")), 1)
+        .lines()
+        .filter(it -> it.startsWith("tern_throttled_total{limit=\"subject_calls\"}"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private TernClient clientOf(String subject) {
+    return TernClient.builder()
+        .seeds(List.of(node.address()))
+        .credentials(credentials.authority(), token(subject))
+        .connect();
+  }
+
+  private static long judged(List<CompletableFuture<Answer>> answers) {
+    return answers.stream()
+        .map(CompletableFuture::join)
+        .filter(it -> !(it instanceof Answer.Refused || it instanceof Answer.InDoubt))
+        .count();
   }
 
   /** Returns what the abuser got. A new player and a probe at its address must not be limited. */
