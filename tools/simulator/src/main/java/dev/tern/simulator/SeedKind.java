@@ -5,6 +5,7 @@ import dev.tern.simulator.rollback.RollbackSimulation;
 import dev.tern.simulator.standby.MixedSimulation;
 import dev.tern.simulator.standby.StandbySimulation;
 import dev.tern.simulator.store.StoreSimulation;
+import dev.tern.testkit.rooms.RoomSimulation;
 import dev.tern.testkit.simulation.ReceiptSimulation;
 import dev.tern.testkit.simulation.SeedReport;
 import dev.tern.testkit.simulation.Simulation;
@@ -37,7 +38,10 @@ public enum SeedKind {
    * Promotions, leaves, backups and restores amid trades. Its seeds are slow, so it has only those
    * asked for.
    */
-  MIXED(0, MixedSimulation::run);
+  MIXED(0, MixedSimulation::run),
+
+  /** Presence, events, ticks and the calendar, through long faults. It too must be asked for. */
+  ROOMS(0, RoomSimulation::run);
 
   /** A prime, so that a kind may still choose by whether its seed is even, or a multiple of 3. */
   private static final int CYCLE = 23;
