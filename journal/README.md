@@ -38,6 +38,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Finding actors and taking backups while a region is away](absent-regions.md)
 - [Trades](trades.md)
 - [The standby's protocol](standby.md)
+- [Replacing a standby without giving up the old one](standby-succession.md)
 - [A record for each player, and not for each update](numbered-keys.md)
 
 ## Storage

@@ -45,7 +45,7 @@ The price is that a promotion waits for a spare that is down, and cannot be made
 
 To have no spare at all, and open the gate whenever the standby is late, is simpler. But one slow disk and one destroyed region would then lose purchases. Always shipping to both doubles the bytes between regions.
 
-If both are silent for 3 s, the term is raised. At first it was if both were 3 s late, but a saturated machine then left regions unprotected for 8 to 50 s at a time. So holders that still advance are given 30 s, and a term can become ready through the spare.
+If both are silent for 3 s, the term is raised, [unless a method is marked](standby-succession.md). At first it was if both were 3 s late, but a saturated machine then left regions unprotected for 8 to 50 s at a time. So holders that still advance are given 30 s, and a term can become ready through the spare.
 To raise the term and to promote are each a compare-and-set of the topology, so only one wins. Two rules keep a region from giving up its standby just when it needs it:
 a leader that is silent is no reason, and nor is lag that the region could not have reported 1.5 s earlier.
 

@@ -307,7 +307,7 @@ final class GuestStores implements GuestDesk, AutoCloseable {
       } else if (GuestId.parse(folder.getFileName().toString()).orElse(null) instanceof GuestId id
           && !guests.containsKey(id)
           && now.region(id.region()) instanceof Topology.Region of
-          && of.standby().term() >= id.since()) {
+          && of.standby().revision() >= id.since()) {
         if (GuestNode.hasServed(folder) && of.standing() != Topology.Standing.LEFT) {
           lastCopies.add(folder.toString());
         } else if (isSuperseded(id, of)) {

@@ -75,6 +75,7 @@ record NodeAdmin(LocalNode node) {
     return region.standing().gone()
         || region.standby().phase() == Standby.Phase.OFF
         || (region.standby().phase() != Standby.Phase.FILLING
+            && region.standby().successor() == null
             && region.report() instanceof ClusterOverview.Report report
             && report.nodes().stream().allMatch(it -> it.waitingFor().isEmpty()));
   }

@@ -77,10 +77,10 @@ public record SiteDuties(Topology topology, Region site) {
     return "%s is the %s of %s, %s"
         .formatted(
             site.name(),
-            ward.standby().region() == site.id() ? "standby" : "spare",
+            ward.standby().spare() == site.id() ? "spare" : "standby",
             ward.name(),
             ward.standing().lost()
                 ? "which is lost; restore it"
-                : "which has not chosen another yet; if it is down, bring it back or promote it");
+                : "which has no other that is ready yet; if it is down, bring it back or promote it");
   }
 }

@@ -1,33 +1,47 @@
 package dev.tern.core.directory;
 
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.core.Check;
+import dev.tern.core.store.LogVector;
 
 /**
  * Where a region's logs are shipped, and on whose machines the region runs. Each of those regions
- * keeps a guest store for it, which is told from an earlier one by the term since which it is kept.
+ * keeps a guest store for it, which is told from an earlier one by the revision since which it is
+ * kept.
  *
- * @param term rises whenever the holders change, or are excused from what they lack. Nothing need
- *     wait for an earlier term, since no promotion can rest on one.
+ * @param term rises whenever the holders are given up, or are excused from what they lack. Nothing
+ *     need wait for an earlier term, since no promotion can rest on one.
+ * @param revision the same number as a term begins, and then rises whenever holders are added or
+ *     succeeded, which excuses nothing
  * @param groups of the region's store, or 0 before it has had a standby
  * @param region the standby, which keeps a whole copy, or 0
  * @param spare the region that keeps what the standby is late to take, or 0
+ * @param successor the region that is to be the standby once it holds all that the two do, or 0. If
+ *     it is the standby, only the spare is to go.
  * @param siteTerm how often the region has been promoted
  * @param site the region on whose machines it has run since, or 0 if it is at home
  */
 public record Standby(
     Phase phase,
     long term,
+    long revision,
     int groups,
     int region,
     long regionSince,
     int spare,
     long spareSince,
+    int successor,
     int siteTerm,
     int site,
     long siteSince,
     Lease lease) {
-  public static final Standby NEVER = new Standby(Phase.OFF, 0, 0, 0, 0, 0, 0, 0, 0, 0, Lease.NONE);
+  public static final Standby NEVER =
+      new Standby(Phase.OFF, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Lease.NONE);
+
+  /** Added to a stored phase that a revision and a successor follow. Disk format 6 had neither. */
+  private static final int REVISED = 64;
 
   /** Within a term it only moves forward. Ordinals are stored. */
   public enum Phase {
@@ -89,19 +103,67 @@ public record Standby(
 
   /** The next term, with these holders. A standby that becomes the spare drops its copy. */
   public Standby renewed(int nextRegion, int nextSpare, int storeGroups) {
-    long next = term + 1;
+    long next = revision + 1;
     return new Standby(
         Phase.FILLING,
+        next,
         next,
         storeGroups,
         nextRegion,
         nextRegion == 0 || since(nextRegion) != 0 ? since(nextRegion) : next,
         nextSpare,
         nextSpare == 0 || nextSpare == spare ? since(nextSpare) : next,
+        0,
         siteTerm,
         site,
         siteSince,
         lease);
+  }
+
+  /** The next revision, with another successor or none. One region keeps only one guest store. */
+  public Standby withSuccessor(int next) {
+    Check.that(next == 0 || next != spare, "the spare cannot be the successor");
+    return revised(region, spare, spareSince, next);
+  }
+
+  /** The next revision, in which the successor is the standby, beside a new spare or none. */
+  public Standby succeeded(int nextSpare) {
+    return revised(successor, nextSpare, nextSpare == 0 ? 0 : revision + 1, 0);
+  }
+
+  /** The next revision of a plan that has no spare and no successor. */
+  public Standby withSpare(int next) {
+    Check.that(spare == 0 && successor == 0, "a spare is replaced only by a succession");
+    return revised(region, next, revision + 1, 0);
+  }
+
+  private Standby revised(int nextRegion, int nextSpare, long nextSpareSince, int nextSuccessor) {
+    return new Standby(
+        phase,
+        term,
+        revision + 1,
+        groups,
+        nextRegion,
+        since(nextRegion),
+        nextSpare,
+        nextSpareSince,
+        nextSuccessor,
+        siteTerm,
+        site,
+        siteSince,
+        lease);
+  }
+
+  /**
+   * The vector that needs no entry, and only this revision. That has the place after the groups.
+   */
+  public LogVector start() {
+    return LogVector.startOf(term).raised(groups, revision > term ? revision : 0);
+  }
+
+  /** The latest revision that a vector has met. */
+  public long revisionOf(LogVector vector) {
+    return Math.max(vector.term(), vector.position(groups));
   }
 
   /** The next term, in which the region is to choose its holders. */
@@ -125,11 +187,13 @@ public record Standby(
     return new Standby(
         nextPhase,
         term,
+        revision,
         groups,
         region,
         regionSince,
         spare,
         spareSince,
+        successor,
         siteTerm,
         site,
         siteSince,
@@ -139,15 +203,30 @@ public record Standby(
   /** The region runs where its standby was, and will choose another. */
   public Standby promoted() {
     return new Standby(
-        Phase.FILLING, term + 1, groups, 0, 0, 0, 0, siteTerm + 1, region, regionSince, lease);
+        Phase.FILLING,
+        revision + 1,
+        revision + 1,
+        groups,
+        0,
+        0,
+        0,
+        0,
+        0,
+        siteTerm + 1,
+        region,
+        regionSince,
+        lease);
   }
 
-  /** Since which term a region has been the standby or the spare, or 0 if it is neither. */
+  /** Since which revision a region has been the standby, the spare or the successor, or else 0. */
   public long since(int holder) {
     if (holder == region) {
       return regionSince;
     }
-    return holder == spare ? spareSince : 0;
+    if (holder == spare) {
+      return spareSince;
+    }
+    return holder != 0 && holder == successor ? revision : 0;
   }
 
   /** Whether disks that have so many promotions behind them must serve no more. */
@@ -156,18 +235,28 @@ public record Standby(
   }
 
   boolean follows(Standby other) {
-    return term != other.term ? term > other.term : phase.compareTo(other.phase) > 0;
+    return revision != other.revision
+        ? revision > other.revision
+        : phase.compareTo(other.phase) > 0;
   }
 
   static Standby read(Input in) {
+    int tag = in.readByte();
+    int phase = tag & ~REVISED;
+    if (phase < 0 || phase >= Phase.values().length) {
+      throw new Malformed("unknown phase of a standby");
+    }
+    long term = in.readVarLong();
     return new Standby(
-        in.readEnum(Phase.values()),
-        in.readVarLong(),
+        Phase.values()[phase],
+        term,
+        tag == phase ? term : in.readVarLong(),
         in.readVarInt(),
         in.readVarInt(),
         in.readVarLong(),
         in.readVarInt(),
         in.readVarLong(),
+        tag == phase ? 0 : in.readVarInt(),
         in.readVarInt(),
         in.readVarInt(),
         in.readVarLong(),
@@ -175,8 +264,9 @@ public record Standby(
   }
 
   void write(Output out) {
-    out.writeByte(phase.ordinal()).writeVarLong(term).writeVarLong(groups);
-    out.writeVarLong(region).writeVarLong(regionSince).writeVarLong(spare).writeVarLong(spareSince);
+    out.writeByte(phase.ordinal() + REVISED).writeVarLong(term).writeVarLong(revision);
+    out.writeVarLong(groups).writeVarLong(region).writeVarLong(regionSince);
+    out.writeVarLong(spare).writeVarLong(spareSince).writeVarLong(successor);
     out.writeVarLong(siteTerm).writeVarLong(site).writeVarLong(siteSince);
     lease.write(out);
   }

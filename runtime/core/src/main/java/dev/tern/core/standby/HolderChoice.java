@@ -21,6 +21,9 @@ record HolderChoice(
 
   private static final long ANSWERING_MS = 1500;
 
+  /** No healthy link is silent for so long. */
+  private static final long SUSPECT_MS = 800;
+
   /** Whether a region may go on as a holder, however long it has been silent. */
   boolean eligible(int id) {
     return id != plan.site() && topology.region(id) instanceof Topology.Region it && it.canHold();
@@ -55,6 +58,34 @@ record HolderChoice(
         : nearestBut(standby);
   }
 
+  /** Whether a holder's machines may still be asked, even if it is leaving. */
+  boolean remains(int id) {
+    return topology.region(id) instanceof Topology.Region it && it.runsAtHome();
+  }
+
+  /** Whether a holder is eligible, and has not been silent for long. */
+  boolean willDo(int id) {
+    return eligible(id) && heardWithin(id, KEPT_THROUGH_MS);
+  }
+
+  boolean bothSilent() {
+    return !heardWithin(plan.region(), SUSPECT_MS) && !heardWithin(plan.spare(), SUSPECT_MS);
+  }
+
+  boolean isHeard(int id) {
+    return heardWithin(id, ANSWERING_MS);
+  }
+
+  /** Whether any region could succeed the standby, be it only later. */
+  boolean hasAlternative() {
+    return links.stream().anyMatch(it -> it.region() != plan.region() && eligible(it.region()));
+  }
+
+  /** The nearest that answers and is neither the standby nor the spare; or 0. */
+  int third() {
+    return nearestBut(plan.region(), plan.spare());
+  }
+
   private boolean heardWithin(int id, long ms) {
     return links.stream().anyMatch(it -> it.region() == id && it.silenceMs() < ms);
   }
@@ -69,8 +100,12 @@ record HolderChoice(
 
   /** The nearest that answers, leaving one out; or 0. */
   int nearestBut(int other) {
+    return nearestBut(other, other);
+  }
+
+  private int nearestBut(int one, int other) {
     return links.stream()
-        .filter(it -> it.region() != other && answers(it))
+        .filter(it -> it.region() != one && it.region() != other && answers(it))
         .min(
             Comparator.comparingLong(it -> roundTripMs.getOrDefault(it.region(), it.roundTripMs())))
         .map(MembershipStatus.Link::region)

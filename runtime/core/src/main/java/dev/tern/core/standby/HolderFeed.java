@@ -77,9 +77,12 @@ final class HolderFeed {
     return wentBack;
   }
 
+  long silentMs() {
+    return loop.millis() - heardAtMs - 2 * Shipper.BEAT_MS;
+  }
+
   long lagMs() {
-    long silentMs = loop.millis() - heardAtMs - 2 * Shipper.BEAT_MS;
-    return Math.max(silentMs, lag.read(log.end(), held().position()));
+    return Math.max(silentMs(), lag.read(log.end(), held().position()));
   }
 
   /** Sends what the holder lacks, as far as the window allows. */
@@ -93,6 +96,19 @@ final class HolderFeed {
       if (span == null) {
         return;
       }
+      sent = span.through().position();
+      send(span);
+    }
+  }
+
+  /** Whether it is out of log, and all that was sent has been answered. */
+  boolean stuck() {
+    return outOfLog && !probing && sent == held().position();
+  }
+
+  /** Sends entries that the log no longer has, if they are still the next. */
+  void relay(LogSpan span) {
+    if (stuck() && span.after() == sent) {
       sent = span.through().position();
       send(span);
     }
@@ -144,6 +160,7 @@ final class HolderFeed {
     }
     LogPoint through = reply.header().through();
     if (through.position() >= held().position()) {
+      outOfLog &= through.position() == held().position();
       held = through;
       sent = Math.max(sent, through.position());
     }

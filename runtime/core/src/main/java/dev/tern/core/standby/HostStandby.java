@@ -37,7 +37,11 @@ public final class HostStandby {
     this.gate = new StandbyGate(loop, store, cluster);
     this.lease = new RegionLease(loop, store, gate);
     cluster.onChange(lease::wake);
-    cluster.onChange(new StandbyKeeper(loop, store, directory, cluster, gate)::wake);
+    boolean anyMarked =
+        catalog.types().stream()
+            .flatMap(it -> it.methods().stream())
+            .anyMatch(ActorMethod::survivesRegion);
+    cluster.onChange(new StandbyKeeper(loop, store, directory, cluster, gate, anyMarked)::wake);
     for (ActorType<?> type : catalog.types()) {
       if (type.survivesRegionAsAWhole()) {
         markedWhole.add(type.id());

@@ -1,5 +1,6 @@
 package dev.tern.core.standby;
 
+import dev.tern.core.store.LogVector;
 import org.jspecify.annotations.Nullable;
 
 /** One group's committed log, as its leader shows it to the {@link Shipper}. */
@@ -7,8 +8,8 @@ public interface ShippedLog {
   /** The last position that is applied here. It is beyond all that earlier leaders committed. */
   long end();
 
-  /** The term of the group's vector, as of {@link #end}. */
-  long vectorTerm();
+  /** The group's vector, as of {@link #end} or later. */
+  LogVector vector();
 
   /** False if the log certainly never had this point: it ends before it, or has another stamp. */
   boolean mayHold(LogPoint point);

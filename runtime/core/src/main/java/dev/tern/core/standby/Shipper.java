@@ -7,12 +7,14 @@ import dev.tern.core.standby.StandbyHeader.Role;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.ShippingProgress;
 import dev.tern.core.store.ShippingProgress.State;
+import dev.tern.core.store.ShippingProgress.Successor;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Ships one group's log for as long as one replica leads it, under one term. Make another when the
- * topology names a later term.
+ * Ships one group's log for as long as one replica leads it, under one revision of the plan. Make
+ * another when the topology names a later one.
  *
  * <p>While the standby is late, the spare is sent all that follows what the standby is known to
  * hold. That needs nobody's consent, since every promotion asks both.
@@ -26,10 +28,10 @@ public final class Shipper {
   private static final int LONGEST_POLL_MS = 250;
 
   /** Above the longest round trip between regions, with a commit. */
-  private static final int LATE_MS = 500;
+  static final int LATE_MS = 500;
 
-  /** Well below the lag for which the holders would be excused again. */
-  private static final int CAUGHT_UP_MS = 1500;
+  /** The spare holds all that the standby lacks, and a promotion has to carry that over. */
+  static final long OVERDUE_MS = 10 * 60_000;
 
   /** So that a standby which is late now and then does not stall the gate each time. */
   private static final int SPARE_LINGERS_MS = 5000;
@@ -41,6 +43,8 @@ public final class Shipper {
   private final Standby plan;
   private final ShippedLog log;
   private final StandbyLink link;
+  private final StandbyFeed copy;
+  private final @Nullable GroupSuccession succession;
   private final HolderFeed standby;
   private final HolderFeed spare;
   private final LagGauge lag;
@@ -50,8 +54,14 @@ public final class Shipper {
   private long spareUntilMs = Long.MIN_VALUE;
   private boolean caughtUp;
   private boolean gated;
-  private boolean filling;
-  private boolean standbyEmpty;
+
+  /** How much the spare has been told that the standby holds. */
+  private long spareBase;
+
+  private boolean relaying;
+  private boolean foundGap;
+  private boolean sealed;
+  private boolean outrun;
   private boolean diverged;
   private boolean gathering;
   private boolean closed;
@@ -63,13 +73,26 @@ public final class Shipper {
     this.plan = plan;
     this.log = log;
     this.link = link;
-    this.stored = LogVector.startOf(plan.term());
-    this.standby = new HolderFeed(loop, log, this::ship, this::standbyCounts, this::advanced);
+    this.stored = plan.start();
+    ShippedGroup shipped = new ShippedGroup(loop, group, plan, log, link);
+    this.copy = feedOf(shipped, plan.region());
+    this.standby = copy.entries();
+    this.succession =
+        plan.successor() == 0
+            ? null
+            : new GroupSuccession(
+                shipped,
+                plan.successor() == plan.region() ? copy : feedOf(shipped, plan.successor()));
     this.spare =
         new HolderFeed(loop, log, this::keep, it -> counts(it, Role.SPARE), this::advanced);
     this.endAtStart = log.end();
     this.lag = new LagGauge(loop);
     loop.execute(this::tick);
+  }
+
+  private StandbyFeed feedOf(ShippedGroup shipped, int holder) {
+    return new StandbyFeed(
+        shipped, holder, () -> stored, it -> counts(it, Role.STANDBY), this::advanced);
   }
 
   /** Says that the log has grown. */
@@ -102,19 +125,33 @@ public final class Shipper {
 
   public ShippingProgress progress() {
     if (plan.region() == 0) {
-      return new ShippingProgress(State.OFF, stored, 0, 0);
+      return new ShippingProgress(State.OFF, stored, 0, 0, plan.revision(), Successor.BEHIND);
     }
     long lagMs = lag.read(log.end(), stored.position(group));
-    return new ShippingProgress(state(), stored, lagMs, standby.lagMs());
+    return new ShippingProgress(
+        state(),
+        stored,
+        lagMs,
+        standby.lagMs(),
+        plan.revision(),
+        succession == null ? Successor.BEHIND : succession.state());
   }
 
-  /** The standby needs the log beyond this position, or 0 if it has not said. */
-  public long neededAfter() {
-    return standby.held().position();
+  /**
+   * The holders need the log beyond this position, or 0 if one has not said.
+   *
+   * @param byFill how far a fill that is under way has taken the log, or 0
+   */
+  public long neededAfter(long byFill) {
+    long held = standby.held().position();
+    return succession == null
+        ? Math.max(held, byFill)
+        : Math.min(held, Math.max(succession.held(), byFill));
   }
 
   public void close() {
     closed = true;
+    copy.close();
     answerPolls(Long.MAX_VALUE);
   }
 
@@ -122,33 +159,47 @@ public final class Shipper {
     if (diverged) {
       return State.DIVERGED;
     }
-    if (holderWentBack() || (needsFill() && !mayFill())) {
+    if (holderWentBack() || (copy.empty() && (gated() || standby.known()))) {
       return State.BROKEN;
+    }
+    if (outrun) {
+      return State.OUTRUN;
     }
     if (!caughtUp && !gated()) {
       return State.FILLING;
     }
-    return loop.millis() < spareUntilMs ? State.TO_SPARE : State.TO_STANDBY;
+    return loop.millis() < spareUntilMs || !copy.hasCaughtUp() ? State.TO_SPARE : State.TO_STANDBY;
   }
 
   /** Whether hosts wait for this term's holders. It begins once all groups have caught up. */
   private boolean gated() {
-    gated = gated || log.vectorTerm() >= plan.term();
+    gated = gated || log.vector().term() >= plan.term();
     return gated;
   }
 
   /** The two may then have a gap between them, so nothing more is stored under this term. */
   private boolean holderWentBack() {
-    return standby.wentBack() || spare.wentBack();
+    return standby.wentBack()
+        || spare.wentBack()
+        || foundGap
+        || (succession != null && succession.foundGap());
   }
 
-  private boolean needsFill() {
-    return standbyEmpty || standby.outOfLog();
+  /** One that is silent is judged only once it is overdue, since that reads an old entry. */
+  private boolean isOutrun() {
+    if (standby.outOfLog() && (plan.spare() == 0 || spare.known()) && !spareHoldsMore()) {
+      return true;
+    }
+    long held = Math.max(standby.held().position(), spareBase);
+    return sealed
+        || (standby.silentMs() > OVERDUE_MS
+            && held > 0
+            && held < log.end()
+            && log.read(held, 1) == null);
   }
 
-  /** A snapshot shows entries whose needs may not be held, so it must precede the term's first. */
-  private boolean mayFill() {
-    return !gated() && !standby.known();
+  private boolean spareHoldsMore() {
+    return spare.held().position() > standby.held().position();
   }
 
   private void tick() {
@@ -163,62 +214,48 @@ public final class Shipper {
     if (closed || diverged || plan.region() == 0) {
       return;
     }
-    if (needsFill() && mayFill() && !filling) {
-      filling = true;
-      log.fill(plan.region(), plan.term(), this::filled);
-    }
-    if (!filling) {
-      standby.feed();
-      standby.beat(BEAT_MS);
-    }
+    // A snapshot shows entries whose needs may not be held, so it must precede the term's first.
+    copy.pump(!gated());
     boolean late = standby.lagMs() > LATE_MS;
     long held = stored.position(group);
-    caughtUp |= lag.read(log.end(), held) < CAUGHT_UP_MS && held >= endAtStart && standby.known();
+    caughtUp |=
+        lag.read(log.end(), held) < StandbyFeed.CAUGHT_UP_MS
+            && held >= endAtStart
+            && standby.known();
+    if (late && (standby.known() || gated())) {
+      spareUntilMs = loop.millis() + SPARE_LINGERS_MS;
+    }
     if (plan.spare() != 0) {
-      if (late && (standby.known() || gated())) {
-        spareUntilMs = loop.millis() + SPARE_LINGERS_MS;
-      }
       if (loop.millis() < spareUntilMs) {
         spare.feed();
       }
       spare.beat(BEAT_MS);
+      relay();
+    }
+    outrun = isOutrun();
+    if (succession != null) {
+      succession.pump(outrun && (sealed || standby.outOfLog()));
     }
   }
 
-  private void filled() {
-    filling = false;
-    standbyEmpty = false;
-  }
-
-  /** A standby takes a term only once the log is seen to follow on. Until then it can be filled. */
-  private void ship(LogSpan span, Consumer<Result<StandbyReply>> done) {
-    // An entry's needs in its own group are met by the order of the log, and must not hold it.
-    StandbyRequest ship =
-        new StandbyRequest.Ship(stored.raised(group, span.through().position()), span);
-    if (standby.known()) {
-      link.request(plan.region(), group, ship, done);
+  /** What the log no longer has, the standby is given from the spare. */
+  private void relay() {
+    if (relaying || !standby.stuck() || !spareHoldsMore()) {
       return;
     }
+    relaying = true;
     link.request(
-        plan.region(),
+        plan.spare(),
         group,
-        new StandbyRequest.Ask(),
+        new StandbyRequest.ReadTail(standby.held().position()),
         result -> {
-          if (result instanceof Result.Ok<StandbyReply> ok && resumable(ok.value().header())) {
-            link.request(plan.region(), group, ship, done);
-          } else {
-            done.accept(result);
+          relaying = false;
+          if (result instanceof Result.Ok<StandbyReply>(StandbyReply it)
+              && counts(it.header(), Role.SPARE)) {
+            foundGap |= it.tail().after() > standby.held().position();
+            standby.relay(it.tail());
           }
         });
-  }
-
-  private boolean resumable(StandbyHeader header) {
-    long end = header.through().position();
-    return !closed
-        && header.role() == Role.STANDBY
-        && header.term() < plan.term()
-        && log.mayHold(header.through())
-        && (end == log.end() || log.read(end, 1) != null);
   }
 
   private void keep(LogSpan span, Consumer<Result<StandbyReply>> done) {
@@ -226,25 +263,29 @@ public final class Shipper {
         plan.spare(), group, new StandbyRequest.Keep(plan.term(), standby.held(), span), done);
   }
 
-  private boolean standbyCounts(StandbyHeader header) {
-    standbyEmpty =
-        !header.sealed()
-            && (header.term() < plan.term()
-                || (header.term() == plan.term() && header.role() != Role.STANDBY));
-    return counts(header, Role.STANDBY);
-  }
-
   private boolean counts(StandbyHeader header, Role role) {
+    sealed |= header.sealed();
     if (closed || header.sealed() || header.role() != role || header.term() != plan.term()) {
       return false;
     }
-    diverged |= !log.mayHold(header.through());
+    spareBase = role == Role.SPARE ? header.settled() : spareBase;
+    LogPoint end = header.through();
+    // A page that was relayed from the spare may end with no stamp.
+    diverged |= end.stamp() == 0 ? end.position() > log.end() : !log.mayHold(end);
     return !diverged;
   }
 
   private void advanced() {
     long held = Math.max(standby.held().position(), spare.held().position());
-    if (held > stored.position(group) && !holderWentBack()) {
+    if (held <= stored.position(group) || holderWentBack()) {
+      return;
+    }
+    LogVector vector = log.vector();
+    if (plan.revisionOf(vector) > plan.revision()) {
+      return; // A promotion may rest on a holder that this plan does not name.
+    }
+    held = succession == null ? held : succession.storedOf(held, vector);
+    if (held > stored.position(group)) {
       stored = stored.raised(group, held);
       answerPolls(Long.MAX_VALUE);
     }

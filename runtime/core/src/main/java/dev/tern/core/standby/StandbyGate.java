@@ -185,7 +185,7 @@ public final class StandbyGate {
         && store.shipping() instanceof Shipping shipping
         && latest.siteTerm() == shipping.siteTerm()) {
       plan = latest;
-      stored = stored.merge(LogVector.startOf(latest.term()));
+      stored = stored.merge(latest.start());
       loop.execute(this::release);
     }
   }

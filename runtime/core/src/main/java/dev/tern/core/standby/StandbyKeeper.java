@@ -12,6 +12,7 @@ import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
 import dev.tern.core.store.ShippingProgress.State;
+import dev.tern.core.store.ShippingProgress.Successor;
 import dev.tern.core.store.Store;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -22,11 +23,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a region's entry in the topology true: it chooses the holders, says when they are ready,
- * and has them excused when both are late. The host of shard 0 does that. Each step is worked out
- * afresh and installed by the directory, so two that act at once do no harm.
+ * and replaces them. The host of shard 0 does that. Each step is worked out afresh and installed by
+ * the directory, so two that act at once do no harm.
  *
  * <p>A term is begun by an empty commit in every group, after which hosts wait at the gate. What
  * left before that is covered by a second round of them. Once that is stored, the term is ready.
+ *
+ * <p>Holders that are ready are replaced within their term, by a {@link GroupSuccession}, so that
+ * the region can be promoted throughout. A new term opens the gate and rules that out for a while.
+ * If any method is marked to survive, one is begun only when the holders have failed for good.
  */
 public final class StandbyKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyKeeper.class);
@@ -40,8 +45,8 @@ public final class StandbyKeeper {
   private static final long PROBE_AFTER_MS = 1000;
   private static final long IN_REACH_FOR_MS = 1500;
 
-  /** The spare holds all that the standby lacks, and a promotion has to carry that over. */
-  private static final long REPLACED_AFTER_MS = 10 * 60_000;
+  /** When a cut heals, one region may be heard so much sooner than another. */
+  private static final long HEALING_MS = 700;
 
   /** So that the nearest region has answered by then. */
   private static final long CHOOSE_AFTER_MS = 1000;
@@ -55,9 +60,10 @@ public final class StandbyKeeper {
   private final Directory directory;
   private final Cluster cluster;
   private final StandbyGate gate;
+  private final boolean anyMarked;
   private final BitSet polling = new BitSet();
 
-  /** The last word of each group's leader, if it answers and is in the present term. */
+  /** The last word of each group's leader, if it answers and knows the present revision. */
   private final Map<Integer, ShippingProgress> heard = new HashMap<>();
 
   private final Map<Integer, Long> advancedAtMs = new HashMap<>();
@@ -73,6 +79,8 @@ public final class StandbyKeeper {
   private int regionsAtChoice = Integer.MAX_VALUE;
 
   private long newUntilMs = Long.MIN_VALUE;
+  private long revision;
+  private long holderHeardAtMs;
   private long startedAtMs;
   private long inTimeAtMs;
   private boolean ticking;
@@ -81,8 +89,15 @@ public final class StandbyKeeper {
   private boolean probing;
   private long inReachSinceMs = Long.MAX_VALUE;
 
+  /** {@code anyMarked} says whether any method of the build is marked to survive its region. */
   public StandbyKeeper(
-      Loop loop, Store store, Directory directory, Cluster cluster, StandbyGate gate) {
+      Loop loop,
+      Store store,
+      Directory directory,
+      Cluster cluster,
+      StandbyGate gate,
+      boolean anyMarked) {
+    this.anyMarked = anyMarked;
     this.loop = loop;
     this.store = store;
     this.directory = directory;
@@ -96,6 +111,7 @@ public final class StandbyKeeper {
       ticking = true;
       startedAtMs = loop.millis();
       inTimeAtMs = startedAtMs;
+      holderHeardAtMs = startedAtMs;
       heard.clear();
       loop.execute(() -> tick(shipping));
     }
@@ -120,6 +136,9 @@ public final class StandbyKeeper {
     if (stored.term() != plan.term()) {
       stored = LogVector.startOf(plan.term());
       newUntilMs = plan.term() == 1 ? loop.millis() + FOUNDING_MS : newUntilMs;
+    }
+    if (revision != plan.revision()) {
+      revision = plan.revision();
       heard.clear();
     }
     for (int group = 0; plan.region() != 0 && group < store.groups(); group++) {
@@ -149,7 +168,7 @@ public final class StandbyKeeper {
           polling.clear(group);
           heard.remove(group);
           if (result instanceof Result.Ok<ShippingProgress>(ShippingProgress it)
-              && it.stored().term() == stored.term()) {
+              && it.revision() == revision) {
             heard.put(group, it);
             advance(stored.merge(it.stored()));
           }
@@ -176,26 +195,122 @@ public final class StandbyKeeper {
       return;
     }
     boolean ready = plan.phase() == Phase.READY;
-    boolean overdue =
-        (ready && any(it -> it.standbyLagMs() > REPLACED_AFTER_MS))
-            || (isNew(plan) && choice.nearestBut(0) > regionsAtChoice);
-    int standby = choice.standby(overdue ? plan.region() : 0);
+    boolean stalls = mustBeExcused(plan) && inReachSinceMs <= loop.millis() - IN_REACH_FOR_MS;
+    int standby =
+        choice.standby(any(StandbyKeeper::isOverdue) || isOutdone(choice) ? plan.region() : 0);
     int spare = choice.spareBeside(standby);
-    boolean stalls =
-        any(it -> it.state() == State.BROKEN)
-            || (mustBeExcused(plan) && inReachSinceMs <= loop.millis() - IN_REACH_FOR_MS);
-    boolean otherStandby =
-        standby != plan.region() && (!ready || overdue || !choice.eligible(plan.region()));
-    boolean otherSpare = spare != plan.spare() && !choice.eligible(plan.spare());
-    if (stalls || otherStandby || otherSpare) {
+    if (ready && !mustBeGivenUp(choice, stalls)) {
+      keepReady(shipping, choice, stalls);
+    } else if (outrun()) {
+      // They may have been sealed, so neither keeps its guest store.
+      propose(plan.wanted().renewed(standby, spare, store.groups()));
+    } else if (ready
+        || stalls
+        || broken()
+        || standby != plan.region()
+        || (spare != plan.spare() && !choice.eligible(plan.spare()))) {
       propose(plan.renewed(standby, spare, store.groups()));
-    } else if (!ready && floor.term() == plan.term()) {
+    } else if (hasBegun(plan)) {
       if (stored.covers(floor)) {
         propose(plan.in(Phase.READY));
       }
-    } else if (!ready && !beginning && caughtUp()) {
-      begin(shipping, plan.term());
+    } else if (all(it -> it.state() != State.FILLING)) {
+      begin(shipping, plan);
     }
+  }
+
+  /** Whether holders that were ready are left with no successor to take over from them. */
+  private boolean mustBeGivenUp(HolderChoice choice, boolean stalls) {
+    Standby plan = choice.plan();
+    if (broken() || !choice.remains(plan.region()) || (outrun() && !choice.hasAlternative())) {
+      return true;
+    }
+    // The spare's disks would fill with what the standby does not take.
+    boolean onlySpareLeft = choice.third() == 0 && !fillsAnother(plan);
+    if (anyMarked) {
+      return onlySpareLeft && any(it -> isOverdue(it) && it.state() == State.OUTRUN);
+    }
+    return stalls || (onlySpareLeft && (outrun() || any(StandbyKeeper::isOverdue)));
+  }
+
+  private void keepReady(Shipping shipping, HolderChoice choice, boolean stalls) {
+    Standby plan = choice.plan();
+    if (!choice.bothSilent() || choice.third() == 0) {
+      holderHeardAtMs = loop.millis();
+    }
+    boolean stranded = anyMarked && (stalls || loop.millis() - holderHeardAtMs > HEALING_MS);
+    int successor = wantedSuccessor(choice, stranded);
+    if (plan.successor() != 0
+        && all(it -> it.successor() == Successor.COMPLETE)
+        && choice.remains(plan.successor())) {
+      propose(succeeded(choice));
+    } else if (successor != plan.successor()) {
+      propose(plan.withSuccessor(successor));
+    } else if (successor != 0) {
+      // A standby that has come back keeps its place.
+      boolean needed =
+          !fillsAnother(plan) || mustGo(choice) || any(it -> it.standbyLagMs() > Shipper.LATE_MS);
+      if (needed && !hasBegun(plan) && all(it -> it.successor() != Successor.BEHIND)) {
+        begin(shipping, plan);
+      }
+    } else if (plan.spare() == 0 && choice.third() != 0) {
+      propose(plan.withSpare(choice.third()));
+    }
+  }
+
+  private int wantedSuccessor(HolderChoice choice, boolean stranded) {
+    Standby plan = choice.plan();
+    boolean keepsUp = all(it -> it.state() == State.TO_STANDBY);
+    if (any(it -> it.successor() == Successor.FAILED)) {
+      return 0;
+    }
+    if (fillsAnother(plan)) {
+      return choice.willDo(plan.successor()) && (!keepsUp || mustGo(choice)) ? plan.successor() : 0;
+    }
+    int nearest = choice.nearestBut(plan.region());
+    if (mustGo(choice) && nearest != 0) {
+      // The spare's region can be filled only once the standby does without it.
+      return nearest == plan.spare()
+              && (choice.third() == 0
+                  || (!stranded
+                      && !outrun()
+                      && choice.isHeard(plan.region())
+                      && !any(it -> it.standbyLagMs() > EXCUSED_AFTER_MS)))
+          ? plan.region()
+          : choice.third();
+    }
+    if ((stranded || any(StandbyKeeper::isOverdue)) && choice.third() != 0) {
+      return choice.third();
+    }
+    // A promotion needs the spare too.
+    boolean spareMustGo =
+        plan.spare() != 0
+            && (!choice.eligible(plan.spare())
+                || (!choice.willDo(plan.spare()) && choice.third() != 0 && keepsUp));
+    return spareMustGo || (plan.successor() != 0 && !keepsUp) ? plan.region() : 0;
+  }
+
+  private Standby succeeded(HolderChoice choice) {
+    Standby plan = choice.plan();
+    int nearest = choice.nearestBut(plan.successor());
+    return !fillsAnother(plan) && mustGo(choice)
+        ? plan.succeeded(0).withSuccessor(nearest)
+        : plan.succeeded(nearest);
+  }
+
+  private boolean mustGo(HolderChoice choice) {
+    return !choice.eligible(choice.plan().region()) || outrun() || isOutdone(choice);
+  }
+
+  private static boolean fillsAnother(Standby plan) {
+    return plan.successor() != 0 && plan.successor() != plan.region();
+  }
+
+  /** While the spare is late too, it is likelier that this region is cut off. */
+  private static boolean isOverdue(ShippingProgress group) {
+    return group.standbyLagMs() > Shipper.OVERDUE_MS
+        && group.lagMs() < EXCUSED_AFTER_MS
+        && group.state() != State.FILLING;
   }
 
   /** If both are only slow, the cause is likelier to lie here, and to pass. */
@@ -240,25 +355,42 @@ public final class StandbyKeeper {
   }
 
   /** Founding regions join some seconds apart, and the nearest may come last. */
-  private boolean isNew(Standby plan) {
-    return plan.siteTerm() == 0 && loop.millis() < newUntilMs;
+  private boolean isOutdone(HolderChoice choice) {
+    Standby plan = choice.plan();
+    int nearest = choice.nearestBut(0);
+    boolean isNew = plan.siteTerm() == 0 && loop.millis() < newUntilMs;
+    return isNew && nearest > regionsAtChoice && nearest != plan.region();
   }
 
-  private boolean caughtUp() {
-    return heard.size() == store.groups() && !any(it -> it.state() == State.FILLING);
+  private boolean broken() {
+    return any(it -> it.state() == State.BROKEN);
+  }
+
+  private boolean outrun() {
+    return any(it -> it.state() == State.OUTRUN);
+  }
+
+  private boolean all(Predicate<ShippingProgress> test) {
+    return heard.size() == store.groups() && !any(test.negate());
   }
 
   private boolean any(Predicate<ShippingProgress> test) {
     return heard.values().stream().anyMatch(test);
   }
 
-  private void begin(Shipping shipping, long term) {
-    shipping.see(LogVector.startOf(term));
-    commitInEachGroup(0, () -> commitInEachGroup(0, () -> begun(shipping.seen(), term)));
+  private void begin(Shipping shipping, Standby plan) {
+    if (!beginning) {
+      shipping.see(plan.start());
+      commitInEachGroup(0, () -> commitInEachGroup(0, () -> begun(shipping.seen(), plan)));
+    }
   }
 
-  private void begun(LogVector seen, long term) {
-    floor = seen.term() == term ? seen : floor;
+  private void begun(LogVector seen, Standby plan) {
+    floor = plan.revisionOf(seen) == plan.revision() ? seen : floor;
+  }
+
+  private boolean hasBegun(Standby plan) {
+    return plan.revisionOf(floor) == plan.revision();
   }
 
   /** If one fails, the next tick starts again. */
@@ -292,7 +424,9 @@ public final class StandbyKeeper {
           if (result instanceof Result.Ok<Topology>(Topology standing)) {
             if (standing.standby(own.id()).equals(next)) {
               regionsAtChoice =
-                  next.phase() == Phase.READY ? regionsAtChoice : standing.regions().size();
+                  next.phase() == Phase.READY && next.region() == own.standby().region()
+                      ? regionsAtChoice
+                      : standing.regions().size();
               LOG.info("the standby of {} is now {}", own.name(), next);
             }
             cluster.learn(standing);

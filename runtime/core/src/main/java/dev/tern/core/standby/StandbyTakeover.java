@@ -23,7 +23,7 @@ public final class StandbyTakeover {
     this.plan = plan;
     this.link = link;
     this.done = done;
-    this.ends = LogVector.startOf(plan.term());
+    this.ends = plan.start();
   }
 
   /**
@@ -59,6 +59,14 @@ public final class StandbyTakeover {
   /** The directory must say {@link Standby.Phase#PROMOTING} by now, since no seal is undone. */
   public void run() {
     inEachGroup(this::seal, () -> inEachGroup(this::takeOver, this::succeed));
+  }
+
+  /**
+   * Only seals one group, and gives the standby what the spare holds of it. A promotion can still
+   * follow, and then needs no spare.
+   */
+  void gather(int group) {
+    seal(group, this::succeed);
   }
 
   private void seal(int group, Runnable next) {

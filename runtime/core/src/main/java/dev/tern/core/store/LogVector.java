@@ -8,7 +8,8 @@ import java.util.Arrays;
 
 /**
  * A vector clock over the logs of a region's store groups, under one term of its standby. A later
- * term supersedes all of an earlier one. It is immutable.
+ * term supersedes all of an earlier one. A position after the last group holds the standby's
+ * revision. It is immutable.
  *
  * <p>Each group keeps one as replicated state, and {@linkplain #afterEntry advances} it with every
  * commit and fence. So the vector that answers an entry names that entry, and all that it or any
@@ -84,7 +85,7 @@ public final class LogVector {
       return NONE;
     }
     int groups = in.readCount();
-    if (groups > Limits.SHARDS) {
+    if (groups > Limits.SHARDS + 1) {
       throw new Malformed("a vector names " + groups + " store groups");
     }
     long[] positions = new long[groups];

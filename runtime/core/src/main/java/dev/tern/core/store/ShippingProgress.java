@@ -10,8 +10,15 @@ import dev.tern.api.spi.Output;
  *     as far as it has heard. Its term is the one that all of this is about.
  * @param lagMs how long an entry waits at present until either of them holds it
  * @param standbyLagMs the same of the standby alone, or how long that has been silent
+ * @param revision that of the plan by which it ships
  */
-public record ShippingProgress(State state, LogVector stored, long lagMs, long standbyLagMs) {
+public record ShippingProgress(
+    State state,
+    LogVector stored,
+    long lagMs,
+    long standbyLagMs,
+    long revision,
+    Successor successor) {
   /** Ordinals are on the wire. */
   public enum State {
     /** The topology names no standby. */
@@ -19,20 +26,38 @@ public record ShippingProgress(State state, LogVector stored, long lagMs, long s
     /** The standby has not yet caught up in this term. */
     FILLING,
     TO_STANDBY,
-    /** The standby is late, so the spare is sent what it lacks. */
+    /** The standby is late, so any spare is sent what it lacks. */
     TO_SPARE,
-    /** The standby must be filled again, which takes a new term. */
+    /** The standby has kept its copy, but the log no longer follows on from that. */
+    OUTRUN,
+    /** A holder has lost something that it held, so nothing more is stored in this term. */
     BROKEN,
     /** The standby or the spare holds entries that the group lacks. So the store has gone back. */
     DIVERGED
   }
 
+  /** How far the plan's successor has come. Ordinals are on the wire. */
+  public enum Successor {
+    /** There is none, or it has yet to catch up. */
+    BEHIND,
+    CAUGHT_UP,
+    /** It holds all that is stored of the group, and nothing more is stored without it. */
+    COMPLETE,
+    FAILED
+  }
+
   public static ShippingProgress read(Input in) {
     return new ShippingProgress(
-        in.readEnum(State.values()), LogVector.read(in), in.readVarLong(), in.readVarLong());
+        in.readEnum(State.values()),
+        LogVector.read(in),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readEnum(Successor.values()));
   }
 
   public void write(Output out) {
     stored.write(out.writeByte(state.ordinal())).writeVarLong(lagMs).writeVarLong(standbyLagMs);
+    out.writeVarLong(revision).writeByte(successor.ordinal());
   }
 }

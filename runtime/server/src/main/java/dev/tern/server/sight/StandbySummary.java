@@ -16,14 +16,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the topology says of a region's standby, with regions by name.
  *
+ * @param successor the region that is being filled to be the standby
  * @param site the region on whose machines it runs, once it has been promoted
  */
 public record StandbySummary(
-    Standby.Phase phase, @Nullable String region, @Nullable String spare, @Nullable String site) {
+    Standby.Phase phase,
+    @Nullable String region,
+    @Nullable String spare,
+    @Nullable String successor,
+    @Nullable String site) {
   /** The runbook of the problems that pass once every standby is filled. */
   public static final String NOT_READY = "TernStandbyNotReady";
 
-  static final StandbySummary OFF = new StandbySummary(Standby.Phase.OFF, null, null, null);
+  static final StandbySummary OFF = new StandbySummary(Standby.Phase.OFF, null, null, null, null);
 
   private static final long ALARMING_LAG_MS = 5000;
 
@@ -31,7 +36,11 @@ public record StandbySummary(
     IntFunction<@Nullable String> name =
         id -> topology.region(id) instanceof Topology.Region it ? it.name() : null;
     return new StandbySummary(
-        plan.phase(), name.apply(plan.region()), name.apply(plan.spare()), name.apply(plan.site()));
+        plan.phase(),
+        name.apply(plan.region()),
+        name.apply(plan.spare()),
+        name.apply(plan.successor()),
+        name.apply(plan.site()));
   }
 
   /** A line for each region, or one for all if none has a standby. */
@@ -62,7 +71,11 @@ public record StandbySummary(
       return who + " has no standby" + (phase == Standby.Phase.OFF ? "" : " yet");
     }
     String holders =
-        who + " has its standby in " + region + (spare == null ? "" : " (spare: " + spare + ")");
+        who
+            + " has its standby in "
+            + region
+            + (spare == null ? "" : " (spare: " + spare + ")")
+            + (successor == null || successor.equals(region) ? "" : " (next: " + successor + ")");
     return switch (phase) {
       case OFF, FILLING -> holders + ", which is being filled";
       case PROMOTING -> holders + ", which is being promoted";

@@ -64,6 +64,6 @@ class StandbySummaryTest {
         "east",
         Topology.Standing.ACTIVE,
         new Report(List.of(node), List.of(), List.of(), List.of(), List.of(), storeGroups, lag),
-        new StandbySummary(phase, "west", "south", null));
+        new StandbySummary(phase, "west", "south", null, null));
   }
 }

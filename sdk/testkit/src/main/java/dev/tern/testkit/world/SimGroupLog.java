@@ -35,6 +35,7 @@ public final class SimGroupLog {
   private LogVector vector = LogVector.NONE;
   private @Nullable Leader leader;
   private long delayNanos;
+  private long fillNanos;
 
   SimGroupLog(World world, SimStore store, int group) {
     this.world = world;
@@ -42,9 +43,11 @@ public final class SimGroupLog {
     this.group = group;
   }
 
-  /** Ships under this plan from now on, unless it already does under that term or a later one. */
+  /**
+   * Ships under this plan from now on, unless it already does under that revision or a later one.
+   */
   public void follow(Standby plan, Supplier<SimStandbyLink> link) {
-    if (plan.term() > (leader == null ? 0 : leader.plan().term())) {
+    if (plan.revision() > (leader == null ? 0 : leader.plan().revision())) {
       lead(plan, link.get());
     }
   }
@@ -60,6 +63,11 @@ public final class SimGroupLog {
   /** Has all that it ships from now on take so much longer. */
   public void delayShippingMs(long ms) {
     delayNanos = ms * World.MS;
+  }
+
+  /** Has each fill that begins from now on take so much longer. */
+  public void delayFillsMs(long ms) {
+    fillNanos = ms * World.MS;
   }
 
   /** Drops every entry, as a snapshot does once a holder is too far behind. */
@@ -126,8 +134,8 @@ public final class SimGroupLog {
     }
 
     @Override
-    public long vectorTerm() {
-      return vector.term();
+    public LogVector vector() {
+      return vector;
     }
 
     @Override
@@ -176,7 +184,7 @@ public final class SimGroupLog {
               store
                   .process()
                   .at(
-                      world.nanos() + world.random().nextLong(500 * World.MS),
+                      world.nanos() + fillNanos + world.random().nextLong(500 * World.MS),
                       begun.equals(new Result.Ok<>(true)) ? finish : ended));
     }
 

@@ -86,6 +86,7 @@ final class StandbyCluster {
   private boolean isProtected(SimRegion site) {
     Standby plan = planOf(site);
     return plan.phase() == Standby.Phase.READY
+        && plan.successor() == 0
         && isAtHome(plan.region())
         && (plan.spare() == 0 || isAtHome(plan.spare()));
   }

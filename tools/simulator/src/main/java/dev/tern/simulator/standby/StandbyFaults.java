@@ -18,6 +18,7 @@ final class StandbyFaults {
     STANDBY_IS_SLOW,
     STANDBY_IS_CUT_OFF,
     STANDBY_AND_SPARE_ARE_CUT_OFF,
+    STANDBY_IS_OUTRUN,
     NODE_CRASHES,
     NODE_PAUSES,
     POWER_IS_CUT,
@@ -92,6 +93,13 @@ final class StandbyFaults {
       case STANDBY_IS_SLOW -> slowDown(plan.region());
       case STANDBY_IS_CUT_OFF -> cut(site, List.of(plan.region()));
       case STANDBY_AND_SPARE_ARE_CUT_OFF -> cut(site, List.of(plan.region(), plan.spare()));
+      case STANDBY_IS_OUTRUN -> {
+        Runnable heal = cut(site, List.of(plan.region(), world.chance(0.6) ? plan.spare() : 0));
+        yield () -> {
+          log.truncate();
+          heal.run();
+        };
+      }
       case NODE_CRASHES -> {
         node.crash();
         yield node::start;

@@ -167,14 +167,7 @@ public final class StandbySimulation {
       doomed.forEach(site -> site.nodes().forEach(SimNode::losePower));
     }
     world.runForMs(world.random().nextLong(destroyed ? 1000 : 5000));
-    if (!staysProtected(doomed)) {
-      // No promise holds for a region whose standby is not ready, so this was only an outage.
-      world.count("standby: not ready when its region went down");
-      faults.troubledFor(0);
-      cluster.links().remove(cut);
-      doomed.forEach(site -> site.nodes().forEach(SimNode::start));
-      return;
-    }
+    requireProtected(doomed);
     doomed.forEach(site -> economy.mayLose(site.name(), lostFromMs));
     if (destroyed) {
       doomed.forEach(SimRegion::destroyServers);
@@ -193,9 +186,17 @@ public final class StandbySimulation {
   }
 
   /** A change that the region has asked for may still be on its way to the directory. */
-  private boolean staysProtected(List<SimRegion> doomed) {
+  private void requireProtected(List<SimRegion> doomed) {
     world.runForMs(Math.max(300, faults.landedByMs() - world.millis()));
-    return doomed.stream().allMatch(it -> sites.planOf(it).phase() == Standby.Phase.READY);
+    for (SimRegion site : doomed) {
+      Standby plan = sites.planOf(site);
+      if (plan.phase() != Standby.Phase.READY) {
+        throw new Violation("Durability", site.name() + " has given up its standby: " + plan);
+      }
+      if (plan.successor() != 0) {
+        world.count("standby: its region went down during a succession");
+      }
+    }
   }
 
   private void promote(SimRegion site) {

@@ -75,7 +75,8 @@ class StandbyTest {
     links.add((from, to) -> away.contains(from.region()) != away.contains(to.region()));
 
     assertThat(msToGive(third)).isLessThan(5000);
-    assertThat(ask(home, buy())).isInstanceOf(Answer.Refused.class);
+    assertThat(sites.planOf(home).phase()).isEqualTo(Phase.READY);
+
     world.runForMs(12_000);
     assertThat(standby().name()).isNotIn(away);
     assertThat(msToConfirm(home, buy())).isLessThan(400);

@@ -6,6 +6,7 @@ import dev.tern.core.standby.LogPoint;
 import dev.tern.core.standby.LogSpan;
 import dev.tern.core.standby.ShippedEntry;
 import dev.tern.core.standby.ShippedLog;
+import dev.tern.core.store.LogVector;
 import dev.tern.store.raft.group.CommittedLog;
 import dev.tern.store.raft.machine.StandbyEntries;
 import dev.tern.store.raft.machine.VectorRow;
@@ -40,13 +41,13 @@ final class LeadersLog implements ShippedLog {
     return group.log().lastIndex();
   }
 
-  /** A machine that cannot say is being closed. Until then, nothing may be done as if ungated. */
+  /** A machine that cannot say is being closed. Until then, no plan may pass for the latest. */
   @Override
-  public long vectorTerm() {
+  public LogVector vector() {
     try {
-      return VectorRow.of(group.machine()).term();
+      return VectorRow.of(group.machine());
     } catch (IOException e) {
-      return link.plan().term();
+      return LogVector.startOf(Long.MAX_VALUE);
     }
   }
 

@@ -38,7 +38,7 @@ public final class StandbyAgent implements AutoCloseable {
    */
   private static final long SPAN_GAP_MS = 40;
 
-  private record Shipment(LedGroup group, long term, LeadersLog log, Shipper shipper) {
+  private record Shipment(LedGroup group, long revision, LeadersLog log, Shipper shipper) {
     void close() {
       shipper.close();
       log.close();
@@ -158,7 +158,7 @@ public final class StandbyAgent implements AutoCloseable {
     shipments.clear();
     for (LedGroup group : plan.phase() == Standby.Phase.OFF ? List.<LedGroup>of() : led) {
       if (former.get(group.group()) instanceof Shipment it
-          && it.term() == plan.term()
+          && it.revision() == plan.revision()
           && it.group().log().term() == group.log().term()
           && it.group().machine().equals(group.machine())) {
         shipments.put(group.group(), it);
@@ -167,7 +167,7 @@ public final class StandbyAgent implements AutoCloseable {
         HolderLink link = holders.link(() -> topology, region);
         LeadersLog log = new LeadersLog(loop, group, link, reader);
         Shipper shipper = new Shipper(loop, group.group(), plan, log, link);
-        shipments.put(group.group(), new Shipment(group, plan.term(), log, shipper));
+        shipments.put(group.group(), new Shipment(group, plan.revision(), log, shipper));
       }
     }
     former.values().forEach(Shipment::close);
@@ -179,7 +179,7 @@ public final class StandbyAgent implements AutoCloseable {
     for (LedGroup group : led) {
       if (shipments.get(group.group()) instanceof Shipment it) {
         latest.put(group.group(), it.shipper().progress());
-        long needed = Math.max(it.log().neededByFill(), it.shipper().neededAfter());
+        long needed = it.shipper().neededAfter(it.log().neededByFill());
         if (needed > 0) {
           HolderMessage keep = new HolderMessage.KeepLog(group.group(), needed);
           group.members().forEach(member -> network.peer(member.withEndpoint(ENDPOINT)).send(keep));

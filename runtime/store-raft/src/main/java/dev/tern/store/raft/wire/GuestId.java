@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  *
  * @param region the id of the region that it stands by for
  * @param siteTerm that region's, once this store has been promoted
- * @param since the term in which its holder was chosen
+ * @param since the revision in which its holder was chosen
  */
 public record GuestId(int region, int siteTerm, long since) {
   private static final Pattern NAME =
