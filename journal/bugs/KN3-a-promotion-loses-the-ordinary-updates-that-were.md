@@ -1,13 +1,17 @@
 # KN3. A promotion loses the ordinary updates that were not yet shipped
 
-**Open.**
+**Partly fixed.** Nothing is lost unasked any more, which was WD9. The loss itself is a limit.
 
 **Found by** A reading of the project's own records.
 
-**Showed** A promotion loses the confirmed ordinary updates that were not yet shipped: under 0.5 s of them, or all since the links failed (0 to 6 in each run).
+**Showed** A promotion loses the confirmed ordinary updates that were not yet shipped: under 0.5 s of them, or all since the links failed. `tern promote` asked nothing if the region was silent, though it might have been confirming behind a cut for hours.
 
-**Takes** one region destroyed; by design. **Evidence** real.
+**Cause** An ordinary update is confirmed by its own region alone.
 
-**Left to try** None; `@Survives` avoids it.
+**Fix** Without `--accept-unshipped-loss`, the command makes all its checks, says what may be lost, and changes nothing. A region that others still hear takes `--accept-data-loss`, as before.
 
-**Test** `./tern promises destroyed` (allows it).
+To ask only when more than half a second is at stake is not possible. A region that is destroyed at noon, and one that is cut off at noon and destroyed at one, send the others the same messages.
+
+**Why the loss has no fix** The second of those confirms updates for an hour, as a cut-off region is promised to, and they are on no disk outside it. To keep them, it would have to confirm nothing that another region lacks. `@Survives` is that choice.
+
+**Test** `SitesTest#whatARegionConfirmedBehindACutIsNotGivenUpUnasked`. The standby seeds and `./tern promises destroyed` hold the loss to 0.5 s while links are healthy.

@@ -82,7 +82,7 @@ async function destroyAndPromote({ cluster, faults, recorder }, region, stakes, 
   await pressing;
   await Promise.all(region.nodes.map((node) => fs.promises.rm(node.dataDir, { recursive: true, force: true, maxRetries: 5 })));
   await meanwhile?.();
-  await Promise.all([cluster.tern("promote", region.name).then(() => cluster.follow(region)), stakes.served(cluster.regions)]);
+  await Promise.all([cluster.tern("promote", region.name, "--accept-unshipped-loss").then(() => cluster.follow(region)), stakes.served(cluster.regions)]);
   await loss.end();
 }
 
@@ -106,7 +106,7 @@ async function cutAndPromote(stage, { byLease }) {
   const probing = setInterval(() => stakes.probe(oldSite), 40);
   try {
     await pressing;
-    const promotion = cluster.tern("promote", region.name, ...(byLease ? ["--wait-out-lease"] : [])).then(() => cluster.follow(region));
+    const promotion = cluster.tern("promote", region.name, "--accept-unshipped-loss", ...(byLease ? ["--wait-out-lease"] : [])).then(() => cluster.follow(region));
     await Promise.all([promotion, stakes.served(cluster.regions.filter((it) => it !== region))]);
     await cut.end();
     if (byLease) await wait(3).then(() => cluster.tern("fault", "kill", ...nodes));

@@ -29,6 +29,16 @@ public final class Promotion {
   /** For clocks that run at different rates, and for reads that trust an earlier fence check. */
   private static final double LEASE_SLACK = 1.25;
 
+  /** What the operator has agreed to lose. */
+  public enum Consent {
+    /** Nothing, so only a promotion that has begun goes on. */
+    NONE,
+    /** What the region has confirmed since it fell silent. */
+    IF_SILENT,
+    /** Also what it confirmed last, if other regions still hear it. */
+    EVEN_IF_ALIVE
+  }
+
   private final RecoveryClient envoy;
   private final @Nullable RegionFence fence;
   private final StandbySites sites;
@@ -52,7 +62,7 @@ public final class Promotion {
   /** As the other, for a region that must not be one that still answers. */
   public static CompletableFuture<Topology> run(
       RecoveryClient envoy, String name, @Nullable RegionFence fence, StandbySites sites) {
-    return run(envoy, name, fence, sites, false);
+    return run(envoy, name, fence, sites, Consent.IF_SILENT);
   }
 
   /**
@@ -61,14 +71,13 @@ public final class Promotion {
    * unless all of them can be.
    *
    * @param fence null to wait out the region's lease instead
-   * @param evenIfAlive whether they are promoted although other regions still hear them
    */
   public static CompletableFuture<Topology> run(
       RecoveryClient envoy,
       String name,
       @Nullable RegionFence fence,
       StandbySites sites,
-      boolean evenIfAlive) {
+      Consent consent) {
     return latest(envoy)
         .thenCompose(before -> toMove(envoy, before, LostRegions.member(before, name)))
         .thenCompose(
@@ -76,7 +85,7 @@ public final class Promotion {
               List<Promotion> all =
                   moving.stream().map(it -> new Promotion(envoy, fence, sites, it)).toList();
               List<Integer> ids = moving.stream().map(Topology.Region::id).toList();
-              return ShardSweep.together(all, it -> it.check(ids, evenIfAlive))
+              return ShardSweep.together(all, it -> it.check(ids, consent))
                   .thenCompose(_ -> replaceSites(envoy, all))
                   .thenCompose(
                       _ ->
@@ -132,14 +141,14 @@ public final class Promotion {
     return true;
   }
 
-  private CompletableFuture<Void> check(List<Integer> moving, boolean evenIfAlive) {
+  private CompletableFuture<Void> check(List<Integer> moving, Consent consent) {
     return unlessReplaced(this::requireReady)
         .thenCompose(_ -> takeover("reach the standby", StandbyTakeover::rehearse))
         .thenCompose(
             _ ->
                 RetryPolicy.retry(
                     envoy.loop(), "reach the standby", () -> unlessReplaced(this::requireHosts)))
-        .thenCompose(_ -> unlessReplaced(it -> requireSilent(it, moving, evenIfAlive)));
+        .thenCompose(_ -> unlessReplaced(it -> requireSilent(it, moving, consent)));
   }
 
   /** All are given up by one change of the topology, so that none is left on the old machines. */
@@ -187,7 +196,7 @@ public final class Promotion {
   }
 
   private CompletableFuture<Void> requireSilent(
-      Topology topology, List<Integer> moving, boolean evenIfAlive) {
+      Topology topology, List<Integer> moving, Consent consent) {
     Topology.Region region = own(topology);
     List<Topology.Region> together = topology.runningOn(topology.siteOf(region).name());
     Function<List<Topology.Region>, CompletableFuture<Void>> judge =
@@ -197,10 +206,14 @@ public final class Promotion {
               throw SiteGuard.wouldStop(it, topology, region);
             }
           }
-          if (!alive.contains(region) || region.standby().phase() == Phase.PROMOTING) {
+          if (region.standby().phase() == Phase.PROMOTING) {
             return completedFuture(null);
           }
-          if (!evenIfAlive) {
+          if (!alive.contains(region)) {
+            requireConsent(region, consent);
+            return completedFuture(null);
+          }
+          if (consent != Consent.EVEN_IF_ALIVE) {
             throw new RecoveryFailed(
                 region.name()
                     + " answers the other regions, and a promotion would lose what it confirmed last. Have it leave, which loses nothing. To promote it all the same, stop its nodes first, or add --accept-data-loss.");
@@ -213,6 +226,15 @@ public final class Promotion {
             alive ->
                 unlessReplaced(
                     latest -> requireReady(latest).thenCompose(_ -> judge.apply(alive))));
+  }
+
+  /** From outside, a region that was destroyed looks like one that confirms behind a cut. */
+  private static void requireConsent(Topology.Region region, Consent consent) {
+    if (consent == Consent.NONE) {
+      throw new RecoveryFailed(
+          region.name()
+              + " is silent, and can be promoted. If it stopped as it fell silent, that loses about half a second of its ordinary updates. If it was cut off first, or still is, that loses all of them since; 'tern status' says how long that is. To go on, add --accept-unshipped-loss.");
+    }
   }
 
   /** No promotion can use machines that have been given up. */

@@ -34,11 +34,24 @@ public final class PromoteCommand implements Runnable {
   boolean byLease;
 
   @Option(
+      names = "--accept-unshipped-loss",
+      description =
+          "Give up the ordinary updates that it has confirmed since it fell silent. Tern cannot tell whether there are any.")
+  boolean ifSilent;
+
+  @Option(
       names = "--accept-data-loss",
-      description = "Promote it although other regions still hear it, as in a drill.")
+      description = "The same, even if other regions still hear it, as in a drill.")
   boolean evenIfAlive;
 
   @Spec CommandSpec command;
+
+  private Promotion.Consent consent() {
+    if (evenIfAlive) {
+      return Promotion.Consent.EVEN_IF_ALIVE;
+    }
+    return ifSilent ? Promotion.Consent.IF_SILENT : Promotion.Consent.NONE;
+  }
 
   @Override
   public void run() {
@@ -49,11 +62,7 @@ public final class PromoteCommand implements Runnable {
             region,
             (loop, envoy, fence) ->
                 Promotion.run(
-                    envoy,
-                    region,
-                    byLease ? null : fence,
-                    new GuestSites(loop, local),
-                    evenIfAlive));
+                    envoy, region, byLease ? null : fence, new GuestSites(loop, local), consent()));
     Standby plan =
         after.regions().stream()
             .filter(it -> it.name().equals(region))

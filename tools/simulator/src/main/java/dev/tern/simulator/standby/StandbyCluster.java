@@ -119,7 +119,17 @@ final class StandbyCluster {
 
   Command promoteEvenIfAlive(SimRegion beside, String region, RegionFence fence) {
     return start(
-        beside, (envoy, process) -> Promotion.run(envoy, region, fence, new Sites(process), true));
+        beside,
+        (envoy, process) ->
+            Promotion.run(
+                envoy, region, fence, new Sites(process), Promotion.Consent.EVEN_IF_ALIVE));
+  }
+
+  Command promoteWithoutConsent(SimRegion beside, String region, RegionFence fence) {
+    return start(
+        beside,
+        (envoy, process) ->
+            Promotion.run(envoy, region, fence, new Sites(process), Promotion.Consent.NONE));
   }
 
   /** Runs a command to its end, which must be a success. */

@@ -136,6 +136,25 @@ class SitesTest {
     assertRefused(() -> promote(entrance, "home"), "home answers");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatARegionConfirmedBehindACutIsNotGivenUpUnasked(boolean diesThen) {
+    found(3);
+    SimRegion other = spare();
+    SimLinks.Cut cut = StandbyCluster.cutOff("home");
+    links.add(cut);
+    world.runForMs(10_000);
+    assertThat(ask(home, note())).isInstanceOf(Answer.Confirmed.class);
+    if (diesThen) {
+      home.destroyServers();
+      links.remove(cut);
+    }
+
+    assertRefused(
+        () -> sites.finish(sites.promoteWithoutConsent(other, "home", this::powerOff)),
+        "--accept-unshipped-loss");
+  }
+
   @Test
   void aDrillDoesNotGiveUpTheStandbyOfADestroyedRegion() {
     found(5);
