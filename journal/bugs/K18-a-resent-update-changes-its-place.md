@@ -1,6 +1,6 @@
 # K18. An HTTP update that is lost and sent again changes its place
 
-**Mended,** but for the cases in which [no server can do better](#what-no-server-can-do).
+**Partly fixed.** What is left are the cases in which [no server can do better](#what-no-server-can-do).
 
 **Showed** A keyed update is answered as tentative, and is lost with its host. Another update is then made. The first is sent again under its key, and is
 confirmed after the second (promise 3). It was seen with real nodes once, in [run 6 of the check of the promises](../../tests/promises/RESULTS.md#run-6-588ff4e5), where one node was killed while the store was stalled. It broke R3.c, R6.a and R9.
@@ -53,6 +53,9 @@ The cost is one commit for such an HTTP update, and for the answers of that copy
 That wait lasts at most 12 ms, so the answer still comes within 20 ms on slow disks. Only that update's answer waits: those of streams and queries pass it.
 `#andSoItDoesIfAnotherRegionOnlySeemedInReach` and `#itsWaitForSlowDisksIsBriefAndHoldsUpNoStream` failed before, and pass.
 
+**And a third time** Those 12 ms left the bug open on a healthy store, and one commit that had to be sent again opened it too. The update now waits for its journal for up to a second.
+`#andSoItDoesIfAnotherRegionOnlySeemedInReach`, with syncs of 30 and 300 ms, and `#andThoughItsCommitHasToBeSentAgain` hold that. Such an answer takes as long as its commit.
+
 ## What no server can do
 
 Let the host answer update A, and let all that knows of A then be erased. In a second history A is never sent. Both now get update B, and then A with the same bytes.
@@ -64,5 +67,5 @@ Beyond a power cut's reach there is only a disk, or another region's acknowledge
 
 | the region loses power before the commit, and | why the answer does not wait |
 | --- | --- |
-| its store is slow or away, and no other region gets the note | Promise 5 demands an answer with neither. |
-| the commit takes over 12 ms, and another region seemed in reach, but lost power too, or the link had failed in the last 1.5 s | The answer is due within 20 ms on slow disks too, and by then there is neither. |
+| its store is away, or has been silent for the second that the call can wait, and no other region gets the note | Promise 5 demands an answer with neither. |
+| its commits have long been taking over 100 ms, and another region seemed in reach, but lost power too, or the link had failed in the last 1.5 s | This is a choice. Each such answer on a slow store would take up to a second. |

@@ -1,13 +1,27 @@
 # KN24. A tentative update is rejected as lost after a power cut, or a restart of its store
 
-**Open.**
+**Partly fixed.** What is left takes a store that is late, and then a second fault.
 
-**Found by** A reading of the project's own records.
+**Found by** A reading of the project's own records, and R5.d of the check of the promises in runs 11, 13 and 14.
 
-**Showed** An answered tentative update is lost, and then rejected, if its host and neighbour die together, an epoch is skipped, no neighbour held it, or the store has a cold start under running hosts (R5.d broke in runs 11, 13, 14 and the last).
+**Showed** Updates that had been answered as tentative were rejected as lost:
 
-**Takes** several faults; one in a region of one node with a slow store. **Evidence** real.
+1. after a power cut, or the kill of all a region's nodes, with a store that was well;
+2. after the death of their host, if its neighbour was paused for 0.3 s;
+3. after a restart of their store group, though their host lived;
+4. after the death of their host, if a stand-in had taken them.
 
-**Left to try** None named. Run 13's cause was mended (K440); run 14's was not traced.
+**Cause** An answer waited only for one neighbour's memory. A successor asked for 0.3 s, and only the very next epoch was given anything. A host kept nothing for its own next epoch, a neighbour forgot after a minute, and a stand-in told none.
 
-**Test** `./tern promises restarts` (now and then).
+**Fix** [The design's page](../neighbour-memory.md) has the rules, and what they cost.
+
+1. An answer waits for the journal, unless that is 100 ms late.
+2. Both neighbours are then sent the update, and a silent one is asked for up to 10 s.
+3. The host holds its own updates too, and reminds its neighbours of them. Any epoch takes them up, until one has written.
+4. A stand-in's updates are held like any others.
+
+**Left** While the store is late, an update is lost if its host and both neighbours die, or the only node of its region. No design avoids that and keeps promise 5, which has the update answered without a disk.
+[The promises](../../docs/promises.md#what-is-not-promised) list the bounds of time and memory beyond which a neighbour is of no help.
+
+**Test** In `JournalMirrorTest`: `#whileTheStoreIsPromptEveryAnsweredUpdateOutlivesAPowerCut`, `#theyOutliveTheirHostThoughTheOnlyNeighbourThatHasThemIsPaused`, `#aLivingHostJournalsThemAfterItsStoreRestarts` and `#soDoThoseOfAStandIn`.
+`#oneThatWasRejectedAsLostIsNotBroughtBack` guards the other side, and `#thoseThatAPowerCutTakesAreRejectedAsLost` shows what is left.

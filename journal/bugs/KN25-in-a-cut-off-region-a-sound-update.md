@@ -1,13 +1,13 @@
 # KN25. In a cut-off region a sound update is refused with "a run of this actor's code was just stopped"
 
-**Open.**
+**Fixed.**
 
-**Found by** A reading of the project's own records.
+**Found by** The check of the promises: R5.a in `runaway`, in runs 11, 13 and 14.
 
-**Showed** In a cut-off region a sound update is refused with "a run of this actor's code was just stopped" (promise 5; R5.a in runs 11, 13 and 14); the cause was never looked for.
+**Showed** One sound update, in a backlog that also had spinning ones, was refused in a region that was cut off (promise 5).
 
-**Takes** one fault, and a spinning update. **Evidence** real.
+**Cause** After a run is stopped, its copy pauses for 2 ms so that the loop's other work gets a turn. Every call that came in that pause was refused, and those that had queued behind the stopped run came at once.
 
-**Left to try** Trace it.
+**Fix** A copy holds its calls, in order, through a pause of up to 20 ms (`HeldCalls`). A longer one follows only repeated stops of the actor's loading or saving, when no call could run, and still refuses.
 
-**Test** `./tern promises runaway`.
+**Test** `ExceptionsAtCopiesTest#theCallsBehindOneThatIsStoppedAreServed`.

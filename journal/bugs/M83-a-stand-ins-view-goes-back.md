@@ -1,5 +1,7 @@
 # M83. A state that only a stand-in had shown was taken back by a failover
 
+**Partly fixed,** as [M82](M82-a-view-goes-back-on-a-slow-store.md#without-the-sequencer) is.
+
 **Showed** A store was away, and a stand-in showed the sequencer's state of an actor that the region had never stored. The host died, and the store came back with commits of 0.6 s or more.
 The successor showed the empty actor for a moment, and called it stale. Nothing confirmed was lost. A stored copy that had stopped following went back in the same way, to its stored state.
 
@@ -25,3 +27,5 @@ The time-out of M80 can now strike a cold copy too, if its sequencer was active 
 **Attacked on real processes** A proxy held one region's requests to PostgreSQL, and stand-ins showed 90 actors that it had never stored. A node was killed, and the store came back with each request 0, 0.3 or 0.7 s late.
 In about 24,000 answered reads no view went back, and a later update showed within 3 s. The build without the fix was not run. Stalled disks under Raft took nothing back either, but seemed to bring no stand-in into play. There, some cold copies showed the empty actor for as long as the stall lasted ([M141](M141-a-cold-copy-stays-empty-while-syncs-stall.md), older, and mended).
 Another fault showed: a read that had waited 0.8 to 0.9 s as the store was found to be stalled was refused before its stand-in had asked the sequencer ([M140](M140-a-stand-in-refuses-before-it-asks.md), older, and mended).
+
+**Without the sequencer** A stand-in now tells its neighbours what it shows, as a loaded copy does. So its view too goes back only if they have died with it. `ViewFloorTest#theSuccessorShowsItWithoutTheSequencer` holds that.

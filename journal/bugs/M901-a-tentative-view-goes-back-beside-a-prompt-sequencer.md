@@ -1,17 +1,18 @@
 # M901. A failover takes confirmed updates out of the default view, though the sequencer is prompt
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of shared actors from outside. The cause is from reading.
+**Found by** A test of shared actors from outside.
 
-**Class** wrong answer. The answer does carry `staleMs`, and later ones are right again.
+**Showed** Oregon's disks took 1.5 s to sync, so it showed pushed states unsaved, and its own updates queued up. One of its nodes was killed.
+The default views of five actors then had 48 of Virginia's confirmed entries, where they had shown 51. The sequencer was prompt, and the `confirmed` views held.
 
-**Promise** docs/promises.md, "Views do not go back": the successor "asks for it before it answers. Only if that is out of reach, or 0.9 s late, does the view go back". The known M82/M83 need a sequencer that is away or late. Here it confirmed its own updates within 85 ms throughout, and the same copies' `confirmed` views held.
+**Cause** The successor built its first view in the background, on the stored prefix, while the calls waited for the sequencer. When the push ended that wait, they were served from that view.
+A call waits for a rebase only if the queue is short, and only for the news that had come before the call.
 
-**Takes** a region's store over a second late (syncs of 1.5 s), one node of it killed, and a shared actor with a queue there (about 45 updates a second).
+**Fix** Where an earlier host may have shown more, the first call that is let through drops a view that lacks any news (`HeldCalls`, `TentativeView.forgetIfBehind`). Nobody has seen that view, so nothing is lost with it.
+A stored view that has outlived news is kept, since no later one was shown. To drop the view at every push until the first call was rejected: a hot actor would never get one.
 
-**Expected** Oregon's tentative (default) view keeps the 51 confirmed entries of Virginia's that it had shown. **Got** 48, at each of five actors, in the first run.
+It costs one more rebase after such a failover. With a long backlog, tentative calls are refused until that is done.
 
-**Cause (by reading)** the successor builds its first view in the background on the stored, older prefix, while calls wait for the sequencer. The pushed state is shown only when that wait ends (`core/copy/PushReceiver.java`). The calls are then served from the old view: `core/copy/TentativeView.java` does not make them wait for the rebase, and `rebaseOnDemand` does nothing for a queue of over 128. A short queue does the same, probably when its rebase outlasts the first slice of 5 ms. A view should not serve while `mayHaveGoneBack` until it rests on the push that ended the doubt.
-
-**Test** `./tern bugs M901` is expected to fail.
+**Test** `ViewFloorTest#aLongQueueIsNotShownOnTheStoredPrefix`.

@@ -1,19 +1,24 @@
 # V901. An update confirmed just before its sequencer's store stalls does not reach an idle copy, which says that it is current
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of clients' recorded requests from outside. The cause is from reading.
+**Found by** A test of clients' recorded requests from outside.
 
-**Class** wrong answer. Nothing is lost: in the load's record the update arrived once the store was back.
+**Showed** An actor was updated more than once a round trip, and the syncs of its sequencer's store then stalled. Eleven seconds later an idle copy abroad still lacked the last confirmed update, and gave no `staleMs`. All links were healthy.
 
-**Promise** promises.md, "While links are healthy, a confirmed update is visible in every region within 3 s (p99)" and "promise 4 does not wait for a disk". protocols.md, of idle copies: "News waits for that for at most 0.6 s". watching.md: `staleMs` "if the region's copy is out of touch or behind". Only each actor's last update or two are hit, so the p99 over a long run holds.
+**Cause** There were two. News for an idle copy was held back before a push was made of it, and a push is made only with a save, so the news needed another commit to leave.
+And a copy judged its staleness by heartbeats alone, which a host answers with or without its store.
 
-**Takes** one fault. An actor is updated more than once a round trip, its copy elsewhere is idle and unwatched, and the syncs of two of the three disks in the sequencer's region stall. All links are healthy.
+**Fix** The push is made as usual, and held once it is confirmed (`CopyProgress.hold`). Later ones are joined to it, and it leaves without the store.
 
-**Expected** oregon shows what virginia confirmed 11 s ago, or at least gives `staleMs`.
+A push that is lost still needs a commit to be repeated, and so does one that a dead host owed. So each heartbeat between regions now says for how long its sender may have held news back:
+the age of its oldest commit, or of what waits for its standby, or *any time* while it has a shard to open. A copy counts `staleMs` from when that was last nothing (`Cluster.newsAgeMs`), by its own clock, so a heartbeat
+that a slow link has held up counts as old. When news resumes, the copy is in doubt until its sequencer has answered, as after a cut.
 
-**Got** `version 86 was confirmed 11.6 s ago; oregon answers {'status': 'confirmed', 'version': 85}`, with no `staleMs`.
+Two other ways were rejected. To repeat pushes without the store, a sequencer must keep its last confirmed state beside the saved one, and that does nothing for a successor.
+To tell the age of the oldest unacknowledged push would call a copy stale whenever its own store is slow, though it shows the news.
 
-**Cause** `core/sequencer/CopyReplicator.java` holds confirmed news back from an idle copy. `releaseNews` only asks for another save, and the push leaves after that save's commit, which does not come. The copy judges staleness by heartbeats alone (`core/copy/Subscription.java`).
+It costs a byte or so in each heartbeat (wire 7). The figure is a host's and not an actor's, so while a store is away all the copies that follow its region say that they are stale, and are woken for their queries.
+Every `staleMs` is a second larger, for news that was under way.
 
-**Test** `./tern bugs V901` is expected to fail.
+**Test** `StalenessTest`.

@@ -1,19 +1,13 @@
 # V903. After SIGTERM of a sequencer's only node, other regions' `staleMs` is too small
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of clients' recorded requests from outside. The cause is from reading.
+**Found by** A test of clients' recorded requests from outside.
 
-**Class** wrong answer; small, and akin to V901.
+**Showed** A region's only node got SIGTERM while its actors were updated. A copy abroad lacked an update that had been confirmed 11.6 s before, and gave a `staleMs` of 9,904.
 
-**Promise** http.md, `staleMs` is "at most how long it has been missing confirmed updates".
+**Cause** The node let its shards go with news still held for idle copies, and answered heartbeats for some seconds more. Staleness was counted from the last of those.
 
-**Takes** a plain stop of a region of one node, while its actors are updated.
+**Fix** That of [V901](V901-held-push-waits-for-a-stalled-store.md): a host that does not serve its shards says so in its heartbeats. A shard that is being let go also holds no more news back.
 
-**Expected** the last confirmed updates are pushed, or `staleMs` covers them.
-
-**Got** `version 114 was confirmed 11.6 s ago; oregon answers {'version': 113, 'staleMs': 9904}`. Under the load it was 3.2 s short, and absent at 4.5 s.
-
-**Cause** staleness counts from the last heartbeat (`core/link/RegionLinks.java`). That the stopping node drops V901's held news, and sends heartbeats for a while after, is inferred and not traced.
-
-**Test** `./tern bugs V903` is expected to fail.
+**Test** `StalenessTest#aCopySaysHowLongItHasLackedWhatAStoppingHostConfirmed`.

@@ -236,11 +236,6 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   }
 
   @Override
-  public long answersHeldNanos() {
-    return answers.leftNanos();
-  }
-
-  @Override
   public void releaseAnswers() {
     answers.release();
   }

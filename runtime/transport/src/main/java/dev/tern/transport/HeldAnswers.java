@@ -46,7 +46,7 @@ final class HeldAnswers {
     }
   }
 
-  long leftNanos() {
+  private long leftNanos() {
     return holding ? Math.max(0, untilNanos - loop.nanos()) : 0;
   }
 

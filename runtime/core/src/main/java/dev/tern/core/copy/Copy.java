@@ -47,6 +47,7 @@ public final class Copy extends Activation {
   private final Journal journal;
   private final TentativeView view;
   private final PushedState pushed;
+  private final ViewFloor floor;
   private final StoredResults results;
   private final ViewGate gate;
   private final VerdictDelivery deliveries;
@@ -119,10 +120,12 @@ public final class Copy extends Activation {
             readings,
             new CopyRuns(shard, id));
     results = new StoredResults(shard, this);
+    floor = new ViewFloor(shard, id, this::floorIsHeld);
     pushed =
         new PushedState(
             shard,
             this,
+            floor,
             prefix,
             shown,
             journal,
@@ -130,7 +133,9 @@ public final class Copy extends Activation {
             saves,
             page -> receipts.decide(results.whole(page)));
     pushes = new PushReceiver(shard, id, prefix, pushed, journal, subscription, saves);
-    anteroom = new HeldCalls(shard, this, subscription, view, readings, this::serve, this::thaw);
+    anteroom =
+        new HeldCalls(
+            shard, this, subscription, pushed, floor, view, readings, this::serve, this::thaw);
     snapshots = new ViewSnapshots(shard, this, journal, view, saves, this::basis);
   }
 
@@ -147,7 +152,8 @@ public final class Copy extends Activation {
   private void enterWhole(CallAttempt attempt) {
     if (standIn == null && !loaded() && !hasOutbox() && !hasTail) {
       standIn =
-          new StorelessCopy(shard, type, this, journal, numbered, receipts, teller, footprint);
+          new StorelessCopy(
+              shard, type, this, floor, journal, numbered, receipts, teller, footprint);
     }
     if (standIn == null || !standIn.serves(attempt)) {
       submit(attempt.place(), () -> call(attempt));
@@ -156,13 +162,13 @@ public final class Copy extends Activation {
     }
   }
 
-  /** Takes up what a neighbour held of the journal, in order. No call has come yet. */
+  /** Takes up the parts that an earlier epoch left of the journal. No call has come yet. */
   void inherit(List<TailPart> tail) {
     hasTail = true;
     submit(
         () -> {
           usedAtS = shard.clockS();
-          tail.forEach(teller::inherit);
+          TailPart.forEachThatFollows(journal, tail, teller::inherit);
           view.forget();
           if (!journal.isEmpty()) {
             follow();
@@ -176,7 +182,9 @@ public final class Copy extends Activation {
   }
 
   private void serve(CallAttempt attempt) {
-    if (attempt.method().kind() != ActorMethod.Kind.TASK) {
+    if (pushed.belowFloor()) {
+      attempt.answer(ViewFloor.NOT_REACHED);
+    } else if (attempt.method().kind() != ActorMethod.Kind.TASK) {
       teller.serve(attempt);
     } else if (!attempt.answered()) {
       tasks.accept(attempt, LiveState.isDeleted(prefix.state()));
@@ -202,6 +210,10 @@ public final class Copy extends Activation {
     if (useMustBeSaved(usedAtS, savedUsedAtS) && subscription.current()) {
       saves.soon();
     }
+    if (pushed.belowFloor() || subscription.mayFollowUnsavedView()) {
+      anteroom.doubtView();
+    }
+    pushed.riseToFloor();
     subscription.begin(prefix.version());
     subscription.renewIfInDoubt(prefix.version());
     pushes.settle();
@@ -410,6 +422,7 @@ public final class Copy extends Activation {
     footprint.read();
     if (standIn != null) {
       shard.lapses().unsaved().saved(id(), prefix.version());
+      floor.saved(sequencer(), prefix.version());
       standIn.handOver(pushed);
       standIn = null;
     }
@@ -499,6 +512,14 @@ public final class Copy extends Activation {
   private ViewSnapshot.Basis basis() {
     return new ViewSnapshot.Basis(
         prefix.version(), pushed.position(), subscription.sequencer().era());
+  }
+
+  private void floorIsHeld() {
+    if (standIn != null) {
+      standIn.serveWaiting();
+    } else if (loaded()) {
+      submit(this::thaw);
+    }
   }
 
   private void thaw() {

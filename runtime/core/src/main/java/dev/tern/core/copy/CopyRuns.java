@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a copy's queries, and pauses the copy after any of its runs has been stopped. */
 record CopyRuns(Shard shard, ActorId id) {
+  private static final int LONGEST_AWAITED_PAUSE_MS = 20;
+
   @Nullable Answer objectionToQuery(CallAttempt query) {
     if (shard.site().quarantine().objection(query) instanceof Answer banned) {
       return banned;
@@ -36,6 +38,12 @@ record CopyRuns(Shard shard, ActorId id) {
           new Answer.Rejected(it.reason(), false, AnswerCodec.basisOf(shown.apply(null)));
       default -> answer;
     };
+  }
+
+  /** For how much longer calls should wait for a pause to end, and not be refused; or 0. */
+  long briefPauseMs() {
+    long pauseMs = shard.stoppedRuns().pauseMs(id, true);
+    return pauseMs <= LONGEST_AWAITED_PAUSE_MS ? pauseMs : 0;
   }
 
   boolean paused() {

@@ -12,7 +12,8 @@ import java.util.function.Consumer;
 /**
  * Holds a copy's calls, briefly and in order, until it is fit to answer them. They wait for a cold
  * copy's first push, for a rebase of the view, for the store or the region to say that the epoch is
- * still this host's, and for {@link SlowCalls}.
+ * still this host's, for a neighbour to know what is shown, for the pause after a stop, and for
+ * {@link SlowCalls}.
  */
 final class HeldCalls {
 
@@ -30,7 +31,10 @@ final class HeldCalls {
   private final Shard shard;
   private final Activation activation;
   private final Subscription subscription;
+  private final PushedState pushed;
+  private final ViewFloor floor;
   private final TentativeView view;
+  private final CopyRuns runs;
   private final RunReadings readings;
   private final Consumer<CallAttempt> serve;
   private final Runnable look;
@@ -38,12 +42,16 @@ final class HeldCalls {
   private boolean thawing;
   private boolean looking;
   private boolean checkingFence;
+  private boolean pausing;
+  private boolean viewInDoubt;
 
   /** {@code look} ends whatever waits have lasted long enough, and calls {@link #thaw}. */
   HeldCalls(
       Shard shard,
       Activation activation,
       Subscription subscription,
+      PushedState pushed,
+      ViewFloor floor,
       TentativeView view,
       RunReadings readings,
       Consumer<CallAttempt> serve,
@@ -51,7 +59,10 @@ final class HeldCalls {
     this.shard = shard;
     this.activation = activation;
     this.subscription = subscription;
+    this.pushed = pushed;
+    this.floor = floor;
     this.view = view;
+    this.runs = new CopyRuns(shard, activation.id());
     this.readings = readings;
     this.serve = serve;
     this.look = look;
@@ -61,14 +72,17 @@ final class HeldCalls {
     return held.isEmpty();
   }
 
+  /** Says that an earlier host may have shown more than the store had for this copy. */
+  void doubtView() {
+    viewInDoubt = true;
+  }
+
   void enter(CallAttempt attempt) {
     boolean needsNoView = attempt.isQuery() && attempt.call().view() == View.CONFIRMED;
     long nowMs = shard.site().loop().millis();
     long news = view.news();
     boolean delayed = slowCalls().delays(attempt);
-    if (!delayed
-        && !copyUnfit()
-        && (needsNoView || (held.isEmpty() && !view.worthWaiting(news, nowMs)))) {
+    if (!delayed && !copyUnfit() && (needsNoView || (held.isEmpty() && !viewUnfit(news, nowMs)))) {
       serve(attempt, news, nowMs);
       return;
     }
@@ -152,7 +166,7 @@ final class HeldCalls {
       long tookNanos = slowCalls().ran(attempt, nowNanos);
       view.charge(next != null ? tookNanos : 0);
       nowNanos += tookNanos;
-    } while (next != null && nowNanos < endNanos && !slowCalls().delays(next));
+    } while (next != null && nowNanos < endNanos && !slowCalls().delays(next) && !awaitsPause());
     readings.endSlice();
     if (next != null) {
       held.addFirst(new Held(next, news, arrivedMs));
@@ -196,10 +210,37 @@ final class HeldCalls {
 
   private boolean worthWaiting() {
     Held first = held.getFirst();
-    return copyUnfit() || view.worthWaiting(first.news(), first.arrivedMs());
+    return copyUnfit() || viewUnfit(first.news(), first.arrivedMs());
+  }
+
+  /** A view may have been built in the background, before the push for which the calls waited. */
+  private boolean viewUnfit(long news, long arrivedMs) {
+    if (viewInDoubt && !pushed.belowFloor()) {
+      viewInDoubt = false;
+      view.forgetIfBehind();
+    }
+    return view.worthWaiting(news, arrivedMs);
   }
 
   private boolean copyUnfit() {
-    return !shard.tenure().uncontested() || subscription.worthWaiting();
+    return !shard.tenure().uncontested()
+        || subscription.worthWaiting()
+        || floor.awaitsNeighbour()
+        || awaitsPause();
+  }
+
+  /** The calls behind one that was stopped are not to blame for it. */
+  private boolean awaitsPause() {
+    long pauseMs = runs.briefPauseMs();
+    if (pauseMs > 0 && !pausing) {
+      pausing = true;
+      shard.schedule(pauseMs, activation.pinned(this::pauseEnded));
+    }
+    return pauseMs > 0;
+  }
+
+  private void pauseEnded() {
+    pausing = false;
+    thaw();
   }
 }

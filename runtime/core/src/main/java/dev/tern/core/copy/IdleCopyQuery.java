@@ -31,6 +31,7 @@ public final class IdleCopyQuery {
     if (!subscription.current()
         || subscription.staleMs() > 0
         || Copy.useMustBeSaved(shard.clockS(), header.usedAtS())
+        || ViewFloor.of(shard, id) != null
         || attempt.answered()
         || site.slowCalls().delays(attempt)
         || !shard.tenure().uncontested()) {

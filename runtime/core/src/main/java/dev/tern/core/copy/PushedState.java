@@ -1,7 +1,7 @@
 package dev.tern.core.copy;
 
-import dev.tern.core.activation.Activation;
 import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.mirror.ShownState;
 import dev.tern.core.sequencer.VerdictPage;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
@@ -31,7 +31,8 @@ final class PushedState {
   private record Snapshot(long serial, long version, byte[] state, long position) {}
 
   private final Shard shard;
-  private final Activation copy;
+  private final Copy copy;
+  private final ViewFloor floor;
   private final ConfirmedPrefix received;
   private final ConfirmedPrefix shown;
   private final Journal journal;
@@ -72,7 +73,8 @@ final class PushedState {
 
   PushedState(
       Shard shard,
-      Activation copy,
+      Copy copy,
+      ViewFloor floor,
       ConfirmedPrefix received,
       ConfirmedPrefix shown,
       Journal journal,
@@ -81,6 +83,7 @@ final class PushedState {
       Consumer<VerdictPage> decide) {
     this.shard = shard;
     this.copy = copy;
+    this.floor = floor;
     this.received = received;
     this.shown = shown;
     this.journal = journal;
@@ -184,13 +187,34 @@ final class PushedState {
   }
 
   /** Takes and shows a state that callers have already been shown, unless it has a later one. */
-  void catchUpWith(long version, long glimpsedPosition, byte[] state) {
-    if (version > received.version() && glimpsedPosition == position) {
+  void catchUpWith(long version, long shownPosition, byte[] state) {
+    if (version > received.version()
+        && shownPosition >= position
+        && shownPosition <= journal.accepted()) {
       received.replace(version, state);
+      position = shownPosition;
       serial++;
       saves.soon();
       showEarly();
     }
+  }
+
+  /** Goes on from what an earlier epoch showed unsaved, as far as that is at hand. */
+  void riseToFloor() {
+    if (floor.above(copy.sequencer(), shown.version()) instanceof ShownState least) {
+      copy.learn(least.sequencer());
+      if (least.state() instanceof byte[] state) {
+        catchUpWith(least.version(), least.position(), state);
+      }
+      showUnsaved();
+    } else if (serial == 0) {
+      floor.saved(copy.sequencer(), shown.version());
+    }
+  }
+
+  /** Whether the region has shown a later state than this copy would. */
+  boolean belowFloor() {
+    return floor.above(copy.sequencer(), shown.version()) != null;
   }
 
   /** Drops the state, and the verdicts that were not recorded. Their updates are sent again. */
@@ -254,6 +278,7 @@ final class PushedState {
     if (serial > savingSerial) {
       shard.lapses().unsaved().show(copy.id(), received.version());
     }
+    floor.raise(copy.sequencer(), received.version(), position, received.state());
     showReceived();
   }
 
@@ -280,6 +305,7 @@ final class PushedState {
     if (saved.serial() <= undoneSerial) {
       return;
     }
+    floor.saved(copy.sequencer(), saved.version());
     savingSinceMs = saved.serial() == serial ? NOTHING_WAITS : shard.site().loop().millis();
     long decidedBefore = decided();
     boolean all = decideThrough(saved.position());

@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The copy is known to have no journal. So the sequencer's state, which is no older than any
  * that the region has shown, is all that a view needs. If none comes, and the region has never
- * stored the copy, the empty actor will do. Updates are kept in memory, and nothing is written or
- * submitted until the copy has been loaded and has judged them.
+ * stored the copy, the empty actor will do. Updates are kept in memory, here and at the neighbours,
+ * and nothing is written or submitted until the copy has been loaded and has judged them.
  */
 public final class StorelessCopy {
   private static final int LOOKS_EVERY_MS = 100;
@@ -65,6 +65,7 @@ public final class StorelessCopy {
   private final Shard shard;
   private final Loop loop;
   private final Copy copy;
+  private final ViewFloor floor;
   private final Journal journal;
   private final VerdictStore numbered;
   private final Receipts receipts;
@@ -75,6 +76,7 @@ public final class StorelessCopy {
   private final Map<CallId, Accepted> accepted = new LinkedHashMap<>(0);
   private final StreamWatermarks marks = new StreamWatermarks();
   private long acceptedBytes;
+  private long basePosition;
   private @Nullable Glimpse glimpse;
   private @Nullable StorelessView view;
 
@@ -94,6 +96,7 @@ public final class StorelessCopy {
       Shard shard,
       ActorType<?> type,
       Copy copy,
+      ViewFloor floor,
       Journal journal,
       VerdictStore numbered,
       Receipts receipts,
@@ -102,6 +105,7 @@ public final class StorelessCopy {
     this.shard = shard;
     this.loop = shard.site().loop();
     this.copy = copy;
+    this.floor = floor;
     this.journal = journal;
     this.numbered = numbered;
     this.receipts = receipts;
@@ -117,7 +121,7 @@ public final class StorelessCopy {
         && !shard.site().copyMemory().awake().halfUsed();
   }
 
-  /** Answers a call and returns true, or returns false if it should wait for the copy as well. */
+  /** Takes a call and returns true, or returns false if it should wait for the copy as well. */
   boolean serves(CallAttempt attempt) {
     if (TaskKeyStamp.isOn(attempt)) {
       // Its check needs the store, as does the task that sent it.
@@ -130,7 +134,7 @@ public final class StorelessCopy {
       serveWaiting();
     }
     lookSoon();
-    return attempt.answered();
+    return waiting.isEmpty() || waiting.getLast() != attempt;
   }
 
   void take(Glimpse next) {
@@ -163,6 +167,7 @@ public final class StorelessCopy {
       copy.follow();
     }
     accepted.values().forEach(teller::adopt);
+    receipts.answers().loaded();
   }
 
   private boolean rebase(Glimpse next, byte[] state) {
@@ -175,6 +180,7 @@ public final class StorelessCopy {
       return false;
     }
     shard.lapses().unsaved().show(copy.id(), next.version());
+    floor.raise(next.sequencer(), next.version(), next.position(), state);
     view = rebased;
     glimpse = next;
     charge();
@@ -222,11 +228,12 @@ public final class StorelessCopy {
         shard, copy.id(), glimpse == null ? Step.NO_BASE : glimpse.version());
   }
 
-  private void serveWaiting() {
+  void serveWaiting() {
     if (view == null && !stuck && awaitedLongEnough() && neverShown()) {
       view = StorelessView.of(loop, prefix.instantiate(), List.of());
     }
-    if (view != null && shard.tenure().uncontested()) {
+    boolean mayShow = !floor.awaitsNeighbour() || aCallIsShortOfTime();
+    if (view != null && shard.tenure().uncontested() && mayShow) {
       List<CallAttempt> due = List.copyOf(waiting);
       waiting.clear();
       due.forEach(this::serve);
@@ -240,17 +247,20 @@ public final class StorelessCopy {
   }
 
   private boolean awaitedLongEnough() {
-    long nowMs = loop.millis();
     return firstGlanceAtMs != NOT_YET
-        && (nowMs - FIRST_GLIMPSE_WITHIN_MS >= firstGlanceAtMs
-            || (!waiting.isEmpty()
-                && waiting.getFirst().deadlineMs() - nowMs < 2 * LOOKS_EVERY_MS));
+        && (loop.millis() - FIRST_GLIMPSE_WITHIN_MS >= firstGlanceAtMs || aCallIsShortOfTime());
+  }
+
+  private boolean aCallIsShortOfTime() {
+    return !waiting.isEmpty()
+        && waiting.getFirst().deadlineMs() - loop.millis() < 2 * LOOKS_EVERY_MS;
   }
 
   /** A region that has joined again may have shown the actor before it left. */
   private boolean neverShown() {
     Cluster cluster = shard.site().cluster();
     return shard.meta().storedCopies().surelyLacks(copy.id())
+        && ViewFloor.of(shard, copy.id()) == null
         && cluster.topology().previousIncarnation(cluster.region()) == 0
         && !FirstPushWait.underWay(shard, 0);
   }
@@ -261,10 +271,12 @@ public final class StorelessCopy {
     }
     shard.site().stats().add(HostStats.Event.STAND_IN_SERVED);
     Answer answer = attempt.isQuery() ? query(attempt) : update(attempt);
-    if (attempt.isQuery() || !(answer instanceof Answer.Tentative)) {
-      attempt.answer(answer);
+    if (attempt.isQuery()) {
+      receipts.show(attempt, answer);
+    } else if (answer instanceof Answer.Tentative) {
+      receipts.answers().give(attempt, answer, shard.clock().receiptTimeS(shard.clockS()));
     } else {
-      attempt.answer(answer, shard.clock().receiptTimeS(shard.clockS()));
+      attempt.answer(answer);
     }
   }
 
@@ -353,7 +365,12 @@ public final class StorelessCopy {
       @Nullable String objection) {
     CallMessage.Call call = attempt.call();
     Answer.Tentative answer = tentative(result, objection, accepted.size() + 1);
-    shard.site().unjournaledKeys().answering(call);
+    if (accepted.isEmpty()) {
+      basePosition = glimpse == null ? 0 : glimpse.position();
+    }
+    receipts
+        .answers()
+        .awaitUnloaded(basePosition, accepted.size() + 1, update, call.position(), answer);
     accepted.put(call.id(), new Accepted(call, attempt.from(), update, answer));
     acceptedBytes += UPDATE_BYTES + call.weightBytes() + 2L * AnswerCodec.payloadBytes(answer);
     if (call.position() instanceof StreamPosition position) {

@@ -8,35 +8,71 @@ import dev.tern.core.call.StreamPosition;
 import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.state.RecordedUpdate;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive updates of one of a journal's batches, as a neighbour holds them.
  *
+ * @param base for those of a {@link StorelessCopy}, where it took the journal to end; otherwise
+ *     {@link #OF_A_LOADED_COPY}
  * @param marks the positions to which they raise their streams' marks
  * @param answers those of the named ones, which a repeat is given again
  */
 record TailPart(
-    ActorId actor, UpdateBatch updates, List<StreamPosition> marks, List<Answer> answers) {
+    ActorId actor,
+    UpdateBatch updates,
+    long base,
+    List<StreamPosition> marks,
+    List<Answer> answers) {
+  static final long OF_A_LOADED_COPY = -1;
+
   static TailPart read(byte[] bytes) {
     UpdateBatch updates = UpdateBatch.of(bytes);
     Input in = updates.trailer();
     return new TailPart(
         ActorId.read(in),
         updates,
+        in.readLong(),
         in.readList(StreamPosition::read),
         in.readList(AnswerCodec::read));
+  }
+
+  /** Gives {@code append} in order what each part has beyond the journal's end. */
+  static void forEachThatFollows(Journal journal, List<TailPart> parts, Consumer<TailPart> append) {
+    long stored = journal.accepted();
+    List<TailPart> inOrder =
+        parts.stream()
+            .filter(it -> it.base() == OF_A_LOADED_COPY || it.base() == stored)
+            .sorted(Comparator.comparingLong(it -> it.updates().first()))
+            .toList();
+    for (TailPart part : inOrder) {
+      if (part.updates().last() > journal.accepted()) {
+        append.accept(part.after(journal.accepted()));
+      }
+    }
+  }
+
+  private TailPart after(long position) {
+    UpdateBatch rest = updates.after(position);
+    int[] named = {0};
+    rest.forEach((update, _) -> named[0] += update.id().named() ? 1 : 0);
+    return new TailPart(
+        actor, rest, base, marks, answers.subList(answers.size() - named[0], answers.size()));
   }
 
   /** A part being filled. */
   static final class Builder {
     private final UpdateBatch.Builder updates;
+    private final long base;
     private final List<StreamPosition> marks = new ArrayList<>(1);
     private final List<Answer> answers = new ArrayList<>(0);
 
-    Builder(long first, int lastBytes) {
-      this.updates = new UpdateBatch.Builder(first, lastBytes);
+    Builder(long first, long base) {
+      this.updates = new UpdateBatch.Builder(first);
+      this.base = base;
     }
 
     long first() {
@@ -61,6 +97,7 @@ record TailPart(
           .close(
               out -> {
                 actor.write(out);
+                out.writeLong(base);
                 out.writeList(marks, StreamPosition::write).writeList(answers, AnswerCodec::write);
               })
           .bytes();

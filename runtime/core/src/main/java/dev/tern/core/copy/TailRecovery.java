@@ -5,18 +5,21 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.activation.Activations;
+import dev.tern.core.mirror.JournalMirror;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.store.Store;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Gives a shard's copies the updates that the epoch before left with its neighbours. Until then a
- * copy must show no view, take no update and call none lost, for it has only part of its journal.
+ * Gives a shard's copies the updates that an earlier epoch left in the memory of hosts. Until then
+ * a copy must show no view, take no update and call none lost, for it has only part of its journal.
  */
 public final class TailRecovery {
+  private static final int LOADED_WITHIN_MS = 30_000;
+
   private final Shard shard;
   private final Catalog catalog;
   private final Activations<Copy> copies;
@@ -33,10 +36,12 @@ public final class TailRecovery {
   /** Call it once the copies that have stored journals are known. */
   public void start() {
     if (!done) {
+      long lastLoss = shard.acceptedLosses() * Store.EPOCHS_BETWEEN_LOSSES;
+      long fromEpoch = Math.max(lastLoss, shard.witnesses().lastEpochThatWrote());
       shard
           .site()
           .mirror()
-          .fetch(shard.number(), shard.epoch(), parts -> shard.run(() -> take(parts)));
+          .fetch(shard.number(), fromEpoch, shard.epoch(), tail -> shard.run(() -> take(tail)));
     }
   }
 
@@ -53,11 +58,10 @@ public final class TailRecovery {
     }
   }
 
-  private void take(List<byte[]> parts) {
+  private void take(JournalMirror.Tail found) {
     Map<ActorId, List<TailPart>> byActor = new LinkedHashMap<>();
-    parts.stream()
+    found.parts().stream()
         .map(TailPart::read)
-        .sorted(Comparator.comparingLong(part -> part.updates().first()))
         .forEach(part -> byActor.computeIfAbsent(part.actor(), _ -> new ArrayList<>()).add(part));
     byActor.forEach(
         (actor, tail) -> {
@@ -66,6 +70,25 @@ public final class TailRecovery {
             copies.activate(type, actor).inherit(tail);
           }
         });
+    if (!byActor.isEmpty()) {
+      shard.schedule(LOADED_WITHIN_MS, this::releaseOnceStored);
+    }
+    if (found.mayLackSome()) {
+      // No later epoch may bring back an update that the views of this one go without.
+      shard.meta().saveClockIfAheadS(-1);
+      shard.afterCommit(this::finish);
+    } else {
+      finish();
+    }
+  }
+
+  /** The store may have had every part already, and then no copy's commit releases them. */
+  private void releaseOnceStored() {
+    long commit = shard.openCommit();
+    shard.afterCommit(() -> shard.site().mirror().stored(shard.number(), shard.epoch(), commit));
+  }
+
+  private void finish() {
     done = true;
     waiting.forEach(Runnable::run);
     waiting.clear();

@@ -18,14 +18,14 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a copy's tentative answers until the updates that they show would outlive this host: a
- * neighbour has them, or the store. A neighbour is not enough for an update that {@linkplain
- * UnjournaledKeys#onlyTheStoreCanPlace only the store can place}, unless the store is slow. Its
- * answer waits on alone, and only briefly while another region can keep a note of its key.
+ * Holds a copy's tentative answers until the updates that they show would outlive this host. They
+ * wait for the journal, and only if that is late do they make do with a neighbour's memory. An
+ * update that {@linkplain UnjournaledKeys#onlyTheStoreCanPlace only the store can place} waits on
+ * alone, unless the store is away, or is slow while another region can keep a note of its key.
  *
- * <p>With no word from a neighbour, they leave all the same if the store proves slow. It does so if
- * it passes a fence check while their commit is overdue. If it too says nothing, the fault may be
- * this host's own, and they wait until the host would have noticed that.
+ * <p>If no neighbour can hold them, they leave once the store proves slow. It does so if it passes
+ * a fence check while their commit is overdue. Amid silence the fault may be this host's own, and
+ * they wait until the host would have noticed that.
  */
 final class TentativeAnswers {
   /** Longer than a host takes to notice that it may have been replaced. */
@@ -33,96 +33,94 @@ final class TentativeAnswers {
 
   private static final int LOOK_AGAIN_MS = 25;
 
-  /** Leaves time for the answer to reach its caller within 20 ms, however slow the disks are. */
-  private static final int BRIEF_WAIT_MS = 12;
-
-  /** A call that has waited for other things is given its answer this long before it times out. */
-  private static final int SPARE_MS = 50;
+  /**
+   * A call that has waited for other things stops waiting for the store this long before its end.
+   */
+  private static final int SPARE_MS = 75;
 
   /** A call and answer of this size are small beside what any open attempt is charged. */
   private static final int LIGHT_BYTES = 200;
 
+  private static final long NO_COMMIT = Long.MAX_VALUE;
+
   private record Held(CallAttempt attempt, Answer answer, long issuedAtS) {}
 
-  /** A key that is among the {@link UnjournaledKeys} until a commit is through. */
-  private record NotedKey(long hash, long commit) {}
+  /** A key that is among the {@link UnjournaledKeys} until its group is journaled. */
+  private record NotedKey(long hash, Group group) {}
 
-  /** Updates of one turn and one batch, and the answers that wait for them. */
+  /** Consecutive updates of one batch, and the answers that wait for them. */
   private final class Group implements JournalMirror.Updates {
-    final long commit = shard.openCommit();
+    final long commit;
     final long beganMs = loop.millis();
     final List<Held> held = new ArrayList<>(1);
     final List<Held> heldForStore = new ArrayList<>(0);
     TailPart.@Nullable Builder unsent;
     boolean offered;
     boolean withNeighbour;
-
-    boolean overdue;
-    boolean waitedBriefly;
+    boolean declined;
     boolean checking;
     boolean storeProvedSlow;
-    long untilMs = beganMs + JOURNAL_WAIT_MS;
+    long hurryAtMs = Long.MAX_VALUE;
+
+    Group(long commit) {
+      this.commit = commit;
+    }
 
     @Override
     public byte[] pack() {
       byte[] bytes = Objects.requireNonNull(unsent).close(id);
-      lastPartBytes = bytes.length;
       unsent = null;
       return bytes;
     }
 
     @Override
-    public void held() {
-      if (shard.tenure().held()) {
-        withNeighbour = true;
-        shard.run(TentativeAnswers.this::giveWhatIsSafe);
-      } else {
-        overdue();
-      }
-    }
-
-    @Override
-    public void overdue() {
-      overdue = true;
-      shard.run(TentativeAnswers.this::look);
-    }
-
-    boolean safe() {
-      return withNeighbour || journaled();
+    public void answered(boolean isHeld) {
+      withNeighbour = isHeld;
+      declined = !isHeld;
+      shard.run(TentativeAnswers.this::giveWhatIsDue);
     }
 
     boolean journaled() {
-      return commit <= journaledCommit;
+      return takenBy() <= journaledCommit;
+    }
+
+    long takenBy() {
+      return commit == NO_COMMIT ? commitAfterLoad : commit;
+    }
+
+    boolean late(long nowMs) {
+      return nowMs - beganMs >= CommitPipeline.SLOW_MS || nowMs >= hurryAtMs || shard.lane().late();
+    }
+
+    boolean mayLeave(long nowMs) {
+      return withNeighbour
+          || (offered && nowMs >= hurryAtMs)
+          || (declined && (storeProvedSlow || shard.lane().slow() || storeIsOfNoUse(nowMs)));
+    }
+
+    boolean mayLeaveUnplaced(long nowMs) {
+      return storeIsOfNoUse(nowMs)
+          || (shard.lane().slow()
+              && shard.site().unjournaledKeys().canBeNotedAbroad(shard.number()));
+    }
+
+    boolean storeIsOfNoUse(long nowMs) {
+      return nowMs >= Math.min(hurryAtMs, beganMs + JOURNAL_WAIT_MS)
+          || commit == NO_COMMIT
+          || shard.lane().stalled();
     }
 
     void send(List<Held> answers) {
-      answers.forEach(it -> TentativeAnswers.this.send(it, commit));
+      answers.forEach(this::send);
       answers.clear();
     }
 
-    void endBriefWait() {
-      if (shard.site().unjournaledKeys().canBeNotedAbroad(shard.number())) {
-        waitedBriefly = true;
-        giveWhatWaitedForStore();
+    void send(Held it) {
+      if (!journaled()
+          && shard.site().unjournaledKeys().answering(it.attempt().call()) instanceof Long hash) {
+        noted.add(new NotedKey(hash, this));
       }
-    }
-
-    boolean waitedLongEnough(long nowMs) {
-      return nowMs >= untilMs
-          || ((overdue || withNeighbour) && (storeProvedSlow || shard.lane().slow()));
-    }
-
-    void checkStoreIfDue(long nowMs) {
-      if (!checking
-          && (!safe() || !heldForStore.isEmpty())
-          && nowMs - beganMs >= CommitPipeline.SLOW_MS) {
-        checking = true;
-        shard.afterCheck(
-            () -> {
-              storeProvedSlow = true;
-              look();
-            });
-      }
+      it.attempt().answer(it.answer(), it.issuedAtS());
     }
   }
 
@@ -138,9 +136,14 @@ final class TentativeAnswers {
   private final ArrayDeque<Group> awaitingStore = new ArrayDeque<>(0);
 
   private final ArrayDeque<NotedKey> noted = new ArrayDeque<>(0);
+  private @Nullable Group newest;
   private long awaitedCommit = -1;
   private long journaledCommit = -1;
-  private int lastPartBytes;
+
+  /** The one that takes the updates which came before the copy was loaded. */
+  private long commitAfterLoad = NO_COMMIT;
+
+  private boolean anyBeforeLoad;
   private boolean looking;
 
   TentativeAnswers(Shard shard, ActorId id) {
@@ -153,106 +156,152 @@ final class TentativeAnswers {
   /** Makes later answers wait for an update that is about to join the journal's open batch. */
   void await(
       Journal journal, RecordedUpdate update, @Nullable StreamPosition position, Answer answer) {
+    if (anyBeforeLoad && commitAfterLoad == NO_COMMIT) {
+      // It is the stand-in's, and has its group.
+      return;
+    }
     TailPart.Builder part = groups.isEmpty() ? null : groups.getLast().unsent;
-    if (part == null || part.first() <= journal.closedThrough()) {
-      if (!mirror.hasNeighbour()) {
-        awaitOpenCommit();
-        return;
-      }
-      part = new TailPart.Builder(journal.accepted() + 1, lastPartBytes);
-      Group group = openGroup();
-      group.unsent = part;
-      group.offered = true;
-      mirror.offer(shard.number(), shard.epoch(), group.commit, group);
+    if (part == null
+        || part.first() <= journal.closedThrough()
+        || groups.getLast().commit == NO_COMMIT) {
+      part = new TailPart.Builder(journal.accepted() + 1, TailPart.OF_A_LOADED_COPY);
+      open(awaitOpenBatch()).unsent = part;
+      offerIfLate();
     }
     part.add(update, position, answer);
   }
 
-  /** Gives an answer that shows every update so far, once they are all safe. */
-  void give(CallAttempt attempt, Answer answer, long issuedAtS) {
-    Group newest = groups.peekLast();
-    if (newest == null || (newest.overdue && shard.lane().slow())) {
-      send(new Held(attempt, answer, issuedAtS), awaitedCommit);
-      return;
+  /** The same, for the {@code count}th update of a stand-in that began after {@code base}. */
+  void awaitUnloaded(
+      long base,
+      int count,
+      RecordedUpdate update,
+      @Nullable StreamPosition position,
+      Answer answer) {
+    TailPart.Builder part = groups.isEmpty() ? null : groups.getLast().unsent;
+    if (part == null) {
+      part = new TailPart.Builder(base + count, base);
+      openBeforeLoad().unsent = part;
+      offerAll();
     }
-    List<Held> held = newest.held;
-    if (!attempt.isQuery()) {
-      attempt.expose();
-      if (UnjournaledKeys.onlyTheStoreCanPlace(attempt.call()) && !shard.lane().slow()) {
-        held = newest.heldForStore;
-        if (held.isEmpty()) {
-          shard.schedule(BRIEF_WAIT_MS, newest::endBriefWait);
-        }
-        lookSoon();
-      }
-      if (attempt.call().weightBytes() + AnswerCodec.payloadBytes(answer) > LIGHT_BYTES) {
-        attempt.keepOnly(answer, id);
-      }
+    part.add(update, position, answer);
+  }
+
+  /** Says that the stand-in's updates are in the journal's open batch. */
+  void loaded() {
+    if (anyBeforeLoad) {
+      shard.afterCommit(() -> mirror.loaded(shard.number(), shard.epoch()));
+      commitAfterLoad = awaitOpenBatch();
     }
-    held.add(new Held(attempt, answer, issuedAtS));
-    newest.untilMs = Math.min(newest.untilMs, attempt.deadlineMs() - SPARE_MS);
   }
 
   /** As {@link #await}, for an update that no neighbour is to hold. */
   void awaitOpenCommit() {
-    if (!(groups.peekLast() instanceof Group it
-        && !it.offered
-        && it.commit == shard.openCommit())) {
-      openGroup().overdue = true;
-      lookSoon();
-    }
+    Group group = open(awaitOpenBatch());
+    group.offered = true;
+    group.declined = true;
   }
 
-  private Group openGroup() {
-    Group group = new Group();
+  /** Gives an answer that shows every update so far, once they are all safe. */
+  void give(CallAttempt attempt, Answer answer, long issuedAtS) {
+    Held it = new Held(attempt, answer, issuedAtS);
+    if (!(groups.peekLast() instanceof Group last)) {
+      if (newest == null || attempt.isQuery()) {
+        attempt.answer(answer, issuedAtS);
+      } else {
+        newest.send(it);
+      }
+      return;
+    }
+    if (!attempt.isQuery()) {
+      attempt.expose();
+      // The copy, once it is loaded, is given the calls that its stand-in has not answered.
+      if (last.commit != NO_COMMIT
+          && attempt.call().weightBytes() + AnswerCodec.payloadBytes(answer) > LIGHT_BYTES) {
+        attempt.keepOnly(answer, id);
+      }
+    }
+    boolean unplaced = !attempt.isQuery() && UnjournaledKeys.onlyTheStoreCanPlace(attempt.call());
+    (unplaced ? last.heldForStore : last.held).add(it);
+    last.hurryAtMs = Math.min(last.hurryAtMs, attempt.deadlineMs() - SPARE_MS);
+  }
+
+  private Group open(long commit) {
+    Group group = new Group(commit);
+    newest = group;
     groups.add(group);
-    long commit = group.commit;
+    lookSoon();
+    return group;
+  }
+
+  private Group openBeforeLoad() {
+    if (!anyBeforeLoad) {
+      anyBeforeLoad = true;
+      mirror.unloaded(shard.number(), shard.epoch());
+    }
+    return open(NO_COMMIT);
+  }
+
+  private long awaitOpenBatch() {
+    long commit = shard.openCommit();
     if (commit != awaitedCommit) {
       awaitedCommit = commit;
       shard.afterCommit(() -> journaled(commit));
     }
-    return group;
+    return commit;
+  }
+
+  private void offerIfLate() {
+    long nowMs = loop.millis();
+    for (Group group : groups) {
+      if (group.late(nowMs)) {
+        offerAll();
+        return;
+      }
+    }
+  }
+
+  private void offerAll() {
+    for (Group group : groups) {
+      if (!group.offered) {
+        group.offered = true;
+        long commit = Math.min(group.takenBy(), shard.openCommit());
+        mirror.offer(shard.number(), shard.epoch(), commit, group);
+      }
+    }
   }
 
   private void journaled(long commit) {
     journaledCommit = commit;
     mirror.stored(shard.number(), shard.epoch(), commit);
     List<Long> hashes = new ArrayList<>(0);
-    while (noted.peek() instanceof NotedKey oldest && oldest.commit() <= commit) {
+    while (noted.peek() instanceof NotedKey oldest && oldest.group().journaled()) {
       hashes.add(noted.remove().hash());
     }
     if (!hashes.isEmpty()) {
       shard.site().unjournaledKeys().journaled(shard.number(), hashes);
     }
-    giveWhatIsSafe();
-  }
-
-  private void giveWhatIsSafe() {
-    while (groups.peek() instanceof Group oldest && oldest.safe()) {
-      giveOldest();
+    giveWhatIsDue();
+    if (newest != null && newest.journaled()) {
+      newest = null;
     }
-    giveWhatWaitedForStore();
   }
 
-  private void giveWhatWaitedForStore() {
+  private void giveWhatIsDue() {
+    long nowMs = loop.millis();
+    while (groups.peek() instanceof Group oldest
+        && (oldest.journaled() || (oldest.mayLeave(nowMs) && shard.tenure().held()))) {
+      groups.remove();
+      oldest.send(oldest.held);
+      if (!oldest.heldForStore.isEmpty()) {
+        awaitingStore.add(oldest);
+      }
+    }
     while (awaitingStore.peek() instanceof Group oldest
-        && (oldest.journaled()
-            || ((oldest.waitedBriefly || oldest.waitedLongEnough(loop.millis()))
-                && shard.tenure().held()))) {
+        && (oldest.journaled() || (oldest.mayLeaveUnplaced(nowMs) && shard.tenure().held()))) {
       awaitingStore.remove();
       oldest.send(oldest.heldForStore);
     }
-  }
-
-  /** Ends the waits that have lasted long enough. */
-  private void look() {
-    long nowMs = loop.millis();
-    while (groups.peek() instanceof Group oldest
-        && (oldest.safe() || (oldest.waitedLongEnough(nowMs) && shard.tenure().held()))) {
-      giveOldest();
-    }
-    giveWhatWaitedForStore();
-    lookSoon();
   }
 
   private void lookSoon() {
@@ -264,25 +313,20 @@ final class TentativeAnswers {
 
   private void lookAgain() {
     looking = false;
-    look();
-    long nowMs = loop.millis();
-    groups.forEach(group -> group.checkStoreIfDue(nowMs));
-    awaitingStore.forEach(group -> group.checkStoreIfDue(nowMs));
+    giveWhatIsDue();
+    offerIfLate();
+    groups.forEach(this::checkStoreIfDeclined);
+    lookSoon();
   }
 
-  private void giveOldest() {
-    Group oldest = groups.remove();
-    oldest.send(oldest.held);
-    if (!oldest.heldForStore.isEmpty()) {
-      awaitingStore.add(oldest);
+  private void checkStoreIfDeclined(Group group) {
+    if (group.declined && !group.checking && group.late(loop.millis())) {
+      group.checking = true;
+      shard.afterCheck(
+          () -> {
+            group.storeProvedSlow = true;
+            giveWhatIsDue();
+          });
     }
-  }
-
-  private void send(Held it, long commit) {
-    if (commit > journaledCommit
-        && shard.site().unjournaledKeys().answering(it.attempt().call()) instanceof Long hash) {
-      noted.add(new NotedKey(hash, commit));
-    }
-    it.attempt().answer(it.answer(), it.issuedAtS());
   }
 }

@@ -71,6 +71,7 @@ final class TentativeView implements RebaseRunner.Listener {
   private boolean outdated = true;
   private boolean callsAreTimed;
   private @Nullable Start snapshot;
+  private boolean noneShownBeyondSnapshot;
 
   /** When the prefix first grew beyond that of the view, and beyond that of the rebase. */
   private long behindSinceMs = NOT_BEHIND;
@@ -202,7 +203,7 @@ final class TentativeView implements RebaseRunner.Listener {
   /** For how long {@link #current} has lacked confirmed updates that the copy has, or 0. */
   long staleMs() {
     long behindMs = behindSinceMs == NOT_BEHIND ? 0 : loop.millis() - behindSinceMs;
-    return behindMs > STALE_AFTER_MS ? behindMs : 0;
+    return behindMs > STALE_AFTER_MS ? behindMs + subscription.underWayMs() : 0;
   }
 
   long weightBytes() {
@@ -242,6 +243,7 @@ final class TentativeView implements RebaseRunner.Listener {
   void startFrom(ViewSnapshot stored, boolean behind, Supplier<TentativeState> state) {
     snapshot = new Start(stored.basis().contained(), stored.position(), news, state);
     rebaseCurrentAtMs = loop.millis() - Math.max(0, loop.wallMs() - stored.currentAtWallMs());
+    noneShownBeyondSnapshot = behind;
     if (behind) {
       news++;
       behindSinceMs = rebaseCurrentAtMs;
@@ -263,6 +265,17 @@ final class TentativeView implements RebaseRunner.Listener {
   void forget() {
     view = null;
     abandon();
+  }
+
+  /** Drops a view that no caller has seen, if an earlier host may have shown the news it lacks. */
+  void forgetIfBehind() {
+    if (!noneShownBeyondSnapshot && (view != null ? viewNews : rebaseNews) < news) {
+      snapshot = null;
+      view = null;
+      if (rebaseNews < news) {
+        abandon();
+      }
+    }
   }
 
   /** Says that the confirmed prefix has grown, or that updates have left the queue. */

@@ -6,8 +6,9 @@ import dev.tern.core.port.Loop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.IntPredicate;
 
-/** What a host holds for its neighbours: of each shard, the parts of its latest epoch. */
+/** Of each shard, the parts of its latest epoch that are not known to be stored. */
 final class HeldTails {
   /** A successor takes them into one batch, which has no room for more. */
   private static final int MOST_BYTES_A_SHARD = 12 << 20;
@@ -31,10 +32,13 @@ final class HeldTails {
 
   private final Loop loop;
   private final long mostBytes;
+  private final IntPredicate lasting;
   private final Int2ObjectLinkedOpenHashMap<Tail> byShard = new Int2ObjectLinkedOpenHashMap<>(0);
   private long bytes;
 
-  HeldTails(Loop loop, long mostBytes) {
+  /** The tails of the shards that are {@code lasting} do not expire. */
+  HeldTails(Loop loop, long mostBytes, IntPredicate lasting) {
+    this.lasting = lasting;
     this.loop = loop;
     this.mostBytes = mostBytes;
   }
@@ -61,18 +65,19 @@ final class HeldTails {
   }
 
   void release(BatchId stored) {
-    if (byShard.get(stored.shard()) instanceof Tail tail && tail.epoch == stored.epoch()) {
-      dropThrough(tail, stored.commit());
+    if (byShard.get(stored.shard()) instanceof Tail tail && tail.epoch <= stored.epoch()) {
+      dropThrough(tail, tail.epoch < stored.epoch() ? Long.MAX_VALUE : stored.commit());
+      tail.heardAtMs = loop.millis();
     }
   }
 
-  /** What the epoch before this one left. It stays, since the answer may be lost. */
-  List<byte[]> handOver(int shard, long toEpoch) {
+  /** What an earlier epoch left. It stays, since the answer may be lost. */
+  List<Part> handOver(int shard, long toEpoch) {
     Tail tail = tailOf(shard);
-    dropIfExpired(tail);
+    dropIfExpired(shard, tail);
     tail.heardAtMs = loop.millis();
     tail.latestEpoch = Math.max(tail.latestEpoch, toEpoch);
-    return tail.epoch == toEpoch - 1 ? tail.parts.stream().map(Part::bytes).toList() : List.of();
+    return tail.epoch < toEpoch ? List.copyOf(tail.parts) : List.of();
   }
 
   private Tail tailOf(int shard) {
@@ -83,13 +88,16 @@ final class HeldTails {
   }
 
   private void tidy() {
-    byShard.values().removeIf(this::dropIfExpired);
+    byShard.int2ObjectEntrySet().removeIf(it -> dropIfExpired(it.getIntKey(), it.getValue()));
     if (!byShard.isEmpty()) {
       loop.scheduleMs(TIDY_EVERY_MS, this::tidy);
     }
   }
 
-  private boolean dropIfExpired(Tail tail) {
+  private boolean dropIfExpired(int shard, Tail tail) {
+    if (!tail.parts.isEmpty() && lasting.test(shard)) {
+      tail.heardAtMs = loop.millis();
+    }
     boolean expired = loop.millis() - tail.heardAtMs > KEPT_MS;
     if (expired) {
       dropThrough(tail, Long.MAX_VALUE);

@@ -1,5 +1,6 @@
 package dev.tern.core.mirror;
 
+import dev.tern.core.ActorId;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.mirror.MirrorMessage.BatchId;
 import dev.tern.core.mirror.MirrorMessage.Fetch;
@@ -14,11 +15,9 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,266 +27,313 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a neighbour all that a host's copies accept in one turn, as one message. If that neighbour
- * is late, a second gets it too, and the messages that follow.
- *
- * <p>While the loop holds its answers for a commit that is about to leave, a neighbour could not
- * hasten them. It is then sent only what that commit has not stored in time.
+ * Sends both neighbours all that a host's copies offer in one turn, as one message, and holds it
+ * here too, for the host's own next epoch.
  */
 public final class JournalMirror {
-  /** A message is late at the second look that finds it unanswered, and overdue at the third. */
-  private static final int LOOK_EVERY_MS = 4;
+  private static final int LOOK_EVERY_MS = 100;
 
-  private static final int LATE_LOOKS = 2;
-  private static final int OVERDUE_LOOKS = 3;
+  /** Longer than a host takes to notice that it may have been replaced. */
+  private static final int SILENT_LOOKS = 9;
 
-  /** So many overdue messages may still have their answers. */
-  private static final int MOST_OVERDUE = 1024;
+  /** For so long after such a silence, nothing waits for the neighbours unless one is heard. */
+  private static final int SILENT_FOR_MS = 1000;
 
   private static final int MESSAGE_BYTES = 1 << 20;
-  private static final int RELEASE_EVERY_MS = 100;
-  private static final long ROUND_TRIP_NANOS = 500_000;
 
-  /** Updates that wait to be held. None of its methods may throw. */
-  public interface Updates {
+  /** A state may be shown many times a second. Of a larger one, only the version is held. */
+  private static final int MOST_SHOWN_BYTES = 16 << 10;
+
+  /** Hears what became of an offer. It must not throw. */
+  public interface Waiter {
+    /** {@code held} is false if there is no neighbour, or each has declined or stays silent. */
+    void answered(boolean held);
+  }
+
+  /** Updates that wait to be held. */
+  public interface Updates extends Waiter {
     /** Called once, at the end of the turn. */
     byte[] pack();
-
-    /** A neighbour has them. That may follow {@link #overdue}. */
-    void held();
-
-    /** No neighbour has answered promptly, or there is none. */
-    void overdue();
   }
 
-  private record Offer(BatchId batch, Updates updates) {}
+  /**
+   * What earlier epochs left.
+   *
+   * @param parts in any order, and perhaps twice
+   * @param mayLackSome whether a host that may be alive has not answered
+   */
+  public record Tail(List<byte[]> parts, boolean mayLackSome) {}
 
-  private static final class Sent {
-    final Hold message;
-    final List<Updates> waiting;
-    final @Nullable Peer to;
-    int looks;
+  private sealed interface Offer {}
 
-    Sent(Hold message, List<Updates> waiting, @Nullable Peer to) {
-      this.message = message;
-      this.waiting = waiting;
-      this.to = to;
-    }
-  }
+  private record UpdateOffer(BatchId batch, Updates updates) implements Offer {}
+
+  private record StateOffer(ShownState state, Waiter waiter) implements Offer {}
+
+  private record Sent(List<Waiter> waiting, int mayHold, long atLook) {}
 
   private final Loop loop;
   private final Network network;
   private final Cluster cluster;
-  private final HeldTails held;
+  private final HeldTails forOthers;
+  private final HeldTails own;
+  private final ShownStates shown = new ShownStates();
   private final TailHolders holders;
   private final TailFetches fetches;
+  private final TailReleases releases;
   private final ArrayDeque<Offer> offers = new ArrayDeque<>();
-  private final Map<Long, Sent> unanswered = new LinkedHashMap<>();
-  private final LinkedHashMap<Long, List<Updates>> overdue = new LinkedHashMap<>();
-  private final Int2ObjectLinkedOpenHashMap<BatchId> stored = new Int2ObjectLinkedOpenHashMap<>();
+  private final LinkedHashMap<Long, Sent> unanswered = new LinkedHashMap<>();
 
-  /** By shard, the last batch that a neighbour was sent, until it is told to release that. */
-  private final Int2ObjectLinkedOpenHashMap<BatchId> lastSent = new Int2ObjectLinkedOpenHashMap<>();
+  /** The shards that have had no other owner since this host last held a part of its own. */
+  private final BitSet ownedThroughout = new BitSet();
 
-  /** The quicker one first. Null once the region has changed. */
+  /** Null once the region has changed. */
   private @Nullable List<Peer> neighbours;
 
   private long lastTicket;
-  private Loop.@Nullable Timer nextLook;
-  private Loop.@Nullable Timer unlessStored;
+  private long looks;
+  private boolean looking;
 
-  /** {@code mostHeldBytes} bounds what this host holds for others. */
+  private long lastHeldTicket;
+  private long silentUntilMs = Long.MIN_VALUE;
+
+  /** {@code mostHeldBytes} bounds what this host holds for others, and what it holds for itself. */
   public JournalMirror(Loop loop, Network network, Cluster cluster, long mostHeldBytes) {
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
-    this.held = new HeldTails(loop, mostHeldBytes);
+    this.forOthers = new HeldTails(loop, mostHeldBytes, _ -> false);
+    this.own = new HeldTails(loop, mostHeldBytes, ownedThroughout::get);
     this.holders = new TailHolders(loop, cluster);
-    this.fetches = new TailFetches(loop, network);
-    cluster.onChange(holders::regionChanged);
-    cluster.onChange(() -> neighbours = null);
+    this.fetches = new TailFetches(loop, network, holders);
+    this.releases = new TailReleases(loop, this::owns, this::release);
+    cluster.onChange(this::regionChanged);
     network.listen(Protocol.MIRROR, (from, message) -> receive(from, MirrorMessage.read(message)));
   }
 
-  /** Whether the region has another node. */
-  public boolean hasNeighbour() {
-    return !neighbours().isEmpty();
-  }
-
-  /** Has a neighbour hold updates that are in a shard's open batch, which a commit will take. */
+  /** Has updates held until that commit, or a later one, is said to be {@link #stored}. */
   public void offer(int shard, long epoch, long commit, Updates updates) {
-    if (offers.isEmpty()) {
-      long waitNanos = loop.answersHeldNanos() - ROUND_TRIP_NANOS;
-      if (waitNanos > 0) {
-        unlessStored = loop.schedule(waitNanos, this::sendOffers);
-      } else {
-        loop.execute(this::sendOffers);
-      }
-    }
-    offers.add(new Offer(new BatchId(shard, epoch, commit), updates));
+    BatchId batch = new BatchId(shard, epoch, commit);
+    ownedThroughout.set(shard, owns(shard));
+    releases.lend(batch);
+    add(new UpdateOffer(batch, updates));
   }
 
-  /** Says that such a commit is through, so that its updates need not be held. */
+  /** Has a state held until it is said to be {@link #saved}. */
+  public void offer(ShownState state, Waiter waiter) {
+    ShownState kept = state.stateBytes() > MOST_SHOWN_BYTES ? state.withoutState() : state;
+    shown.keep(kept);
+    add(new StateOffer(kept, waiter));
+  }
+
+  /** Says that a copy has updates which no commit will take until it is {@link #loaded}. */
+  public void unloaded(int shard, long epoch) {
+    releases.addUnloadedCopies(shard, epoch, 1);
+  }
+
+  /** Says that a commit has taken them. */
+  public void loaded(int shard, long epoch) {
+    releases.addUnloadedCopies(shard, epoch, -1);
+  }
+
+  /** Says that a commit is through, so that its updates need not be held. */
   public void stored(int shard, long epoch, long commit) {
-    if (!hasNeighbour()) {
-      return;
-    }
-    if (stored.isEmpty()) {
-      loop.scheduleMs(RELEASE_EVERY_MS, this::release);
-    }
-    stored.put(shard, new BatchId(shard, epoch, commit));
-    if (unlessStored instanceof Loop.Timer timer) {
-      while (offers.peek() instanceof Offer oldest && isStored(oldest.batch())) {
-        offers.remove();
-      }
-      if (offers.isEmpty()) {
-        timer.cancel();
-        unlessStored = null;
-      }
-    }
-  }
-
-  private boolean isStored(BatchId batch) {
-    return stored.get(batch.shard()) instanceof BatchId last
-        && last.epoch() == batch.epoch()
-        && last.commit() >= batch.commit();
+    releases.stored(shard, epoch, commit);
   }
 
   /**
-   * Gives what the hosts within reach hold of the epoch before, in any order and perhaps twice. If
-   * there is no other host, it does so at once.
+   * The latest state that this host, or one that it has asked, knows to have been shown unsaved.
    */
-  public void fetch(int shard, long epoch, Consumer<List<byte[]>> then) {
+  public @Nullable ShownState shown(ActorId actor) {
+    return shown.of(actor);
+  }
+
+  /** Says that the store has that state, or a later one. */
+  public void saved(ShownState state) {
+    shown.saved(state);
+    releases.saved(state.withoutState());
+  }
+
+  /**
+   * Gives what the region's hosts hold of the latest epoch that left anything, if that is no
+   * earlier than {@code fromEpoch}. If there is no other host, it does so at once.
+   */
+  public void fetch(int shard, long fromEpoch, long epoch, Consumer<Tail> then) {
     Set<Address> others = new LinkedHashSet<>(holders.all());
     others.remove(cluster.address());
+    Opened opened = new Opened(shard, epoch);
+    own.release(new BatchId(shard, fromEpoch, -1));
+    List<Part> heldHere = heldFor(opened);
+    releases.reopened(opened, !latest(heldHere, fromEpoch).isEmpty());
     fetches.start(
-        cluster.region(), new Opened(shard, epoch), others, held.handOver(shard, epoch), then);
+        cluster.region(),
+        opened,
+        others,
+        heldHere,
+        (parts, mayLackSome) -> then.accept(new Tail(latest(parts, fromEpoch), mayLackSome)));
+  }
+
+  private static List<byte[]> latest(List<Part> parts, long fromEpoch) {
+    long epoch = parts.stream().mapToLong(it -> it.batch().epoch()).reduce(fromEpoch, Math::max);
+    return parts.stream().filter(it -> it.batch().epoch() == epoch).map(Part::bytes).toList();
+  }
+
+  /** A host that was dropped is not asked, so an epoch elsewhere may have gone without its own. */
+  private List<Part> heldFor(Opened opened) {
+    List<Part> parts = new ArrayList<>(own.handOver(opened.shard(), opened.epoch()));
+    if (!ownedThroughout.get(opened.shard())) {
+      parts.removeIf(it -> it.batch().epoch() != opened.epoch() - 1);
+    }
+    parts.addAll(forOthers.handOver(opened.shard(), opened.epoch()));
+    return parts;
+  }
+
+  private boolean owns(int shard) {
+    return cluster.address().equals(cluster.owner(shard));
+  }
+
+  private void regionChanged() {
+    holders.regionChanged();
+    neighbours = null;
+    for (int shard : ownedThroughout.stream().toArray()) {
+      ownedThroughout.set(shard, owns(shard));
+    }
   }
 
   private void receive(Peer from, MirrorMessage message) {
     int region = cluster.region();
     if (message.region() != region) {
+      if (message instanceof Fetch it) {
+        from.send(new Fetched(it.region(), it.shards(), cluster.address(), List.of(), List.of()));
+      }
       return;
     }
     switch (message) {
       case Hold it -> {
         boolean all = true;
         for (Part part : it.parts()) {
-          all &= held.hold(part);
+          all &= forOthers.hold(part);
         }
-        if (all) {
-          from.send(new Held(region, it.ticket()));
-        }
+        it.shown().forEach(shown::keep);
+        from.send(new Held(region, it.ticket(), all));
       }
-      case Held it -> answered(it.ticket());
-      case Release it -> it.batches().forEach(held::release);
+      case Held it -> answered(it);
+      case Release it -> {
+        it.batches().forEach(forOthers::release);
+        it.shown().forEach(shown::saved);
+      }
       case Fetch it -> handOver(from, it);
-      case Fetched it -> fetches.take(it);
+      case Fetched it -> {
+        it.shown().forEach(shown::keep);
+        fetches.take(it);
+      }
     }
   }
 
   private void handOver(Peer to, Fetch fetch) {
     List<Opened> empty = new ArrayList<>();
     for (Opened it : fetch.shards()) {
-      List<byte[]> parts = held.handOver(it.shard(), it.epoch());
-      if (parts.isEmpty()) {
+      List<Part> parts = heldFor(it);
+      List<ShownState> states = shown.ofShard(it.shard());
+      if (parts.isEmpty() && states.isEmpty()) {
         empty.add(it);
       } else {
-        to.send(new Fetched(fetch.region(), List.of(it), cluster.address(), parts));
+        to.send(new Fetched(fetch.region(), List.of(it), cluster.address(), parts, states));
       }
     }
-    to.send(new Fetched(fetch.region(), empty, cluster.address(), List.of()));
+    to.send(new Fetched(fetch.region(), empty, cluster.address(), List.of(), List.of()));
   }
 
-  private void answered(long ticket) {
-    List<Updates> waiting =
-        unanswered.remove(ticket) instanceof Sent sent ? sent.waiting : overdue.remove(ticket);
-    if (nextLook != null && unanswered.isEmpty()) {
-      // It would only wake the loop.
-      nextLook.cancel();
-      nextLook = null;
+  private void answered(Held answer) {
+    if (answer.all()) {
+      lastHeldTicket = Math.max(lastHeldTicket, answer.ticket());
+      silentUntilMs = Long.MIN_VALUE;
     }
-    if (waiting != null) {
-
-      waiting.forEach(Updates::held);
+    if (!(unanswered.remove(answer.ticket()) instanceof Sent sent)) {
+      return;
+    }
+    if (answer.all()) {
+      sent.waiting().forEach(it -> it.answered(true));
+    } else {
+      await(answer.ticket(), new Sent(sent.waiting(), sent.mayHold() - 1, sent.atLook()));
     }
   }
 
-  private void sendOffers() {
-    unlessStored = null;
-    while (!offers.isEmpty()) {
-      List<Part> parts = new ArrayList<>();
-      List<Updates> waiting = new ArrayList<>();
-      for (int bytes = 0; bytes < MESSAGE_BYTES && !offers.isEmpty(); ) {
-        Offer next = offers.remove();
-        parts.add(new Part(next.batch(), next.updates().pack()));
-        waiting.add(next.updates());
-        lastSent.put(next.batch().shard(), next.batch());
-        bytes += parts.getLast().bytes().length;
-      }
-      Hold message = new Hold(cluster.region(), ++lastTicket, parts);
-      unanswered.put(lastTicket, new Sent(message, waiting, sendToOne(message, null)));
+  private void await(long ticket, Sent sent) {
+    if (sent.mayHold() == 0 || loop.millis() < silentUntilMs) {
+      sent.waiting().forEach(it -> it.answered(false));
+      return;
     }
+    unanswered.put(ticket, sent);
     lookSoon();
   }
 
-  /** Returns to whom the message left, if it did. */
-  private @Nullable Peer sendToOne(Hold message, @Nullable Peer except) {
-    for (Peer neighbour : neighbours()) {
-      if (!neighbour.equals(except) && neighbour.send(message)) {
-        return neighbour;
-      }
-    }
-    return null;
-  }
-
   private void lookSoon() {
-    if (nextLook == null && !unanswered.isEmpty()) {
-      nextLook = loop.scheduleMs(LOOK_EVERY_MS, this::look);
+    if (!looking && !unanswered.isEmpty()) {
+      looking = true;
+      loop.scheduleMs(LOOK_EVERY_MS, this::look);
     }
   }
 
   private void look() {
-    nextLook = null;
-    for (Iterator<Sent> all = unanswered.values().iterator(); all.hasNext(); ) {
-      Sent sent = all.next();
-      if (++sent.looks == LATE_LOOKS) {
-        if (neighbours().indexOf(sent.to) == 0) {
-          Collections.reverse(neighbours());
-        }
-        sendToOne(sent.message, sent.to);
-      } else if (sent.looks == OVERDUE_LOOKS) {
-        all.remove();
-        overdue.put(sent.message.ticket(), sent.waiting);
-        sent.waiting.forEach(Updates::overdue);
-      }
-    }
-    while (overdue.size() > MOST_OVERDUE) {
-      overdue.pollFirstEntry();
+    looking = false;
+    looks++;
+    while (!unanswered.isEmpty()
+        && looks - unanswered.firstEntry().getValue().atLook() >= SILENT_LOOKS) {
+      Map.Entry<Long, Sent> oldest = unanswered.pollFirstEntry();
+      silentUntilMs =
+          oldest.getKey() > lastHeldTicket ? loop.millis() + SILENT_FOR_MS : silentUntilMs;
+      oldest.getValue().waiting().forEach(it -> it.answered(false));
     }
     lookSoon();
   }
 
-  private void release() {
-    List<BatchId> released = new ArrayList<>();
-    for (BatchId batch : stored.values()) {
-      if (lastSent.get(batch.shard()) instanceof BatchId sent) {
-        released.add(batch);
-        if (isStored(sent)) {
-          lastSent.remove(batch.shard());
+  private void add(Offer offer) {
+    if (offers.isEmpty()) {
+      loop.execute(this::sendOffers);
+    }
+    offers.add(offer);
+  }
+
+  private void sendOffers() {
+    while (!offers.isEmpty()) {
+      List<Part> parts = new ArrayList<>();
+      List<ShownState> states = new ArrayList<>(0);
+      List<Waiter> waiting = new ArrayList<>();
+      for (int bytes = 0; bytes < MESSAGE_BYTES && !offers.isEmpty(); ) {
+        switch (offers.remove()) {
+          case UpdateOffer(BatchId batch, Updates updates) -> {
+            parts.add(new Part(batch, updates.pack()));
+            waiting.add(updates);
+            bytes += parts.getLast().bytes().length;
+          }
+          case StateOffer(ShownState state, Waiter waiter) -> {
+            states.add(state);
+            waiting.add(waiter);
+            bytes += state.actor().bytes().length + state.stateBytes();
+          }
         }
       }
+      parts.forEach(own::hold);
+      Hold message = new Hold(cluster.region(), ++lastTicket, parts, states);
+      int mayHold = 0;
+      for (Peer neighbour : neighbours()) {
+        mayHold += neighbour.send(message) ? 1 : 0;
+      }
+      await(message.ticket(), new Sent(waiting, mayHold, looks));
     }
-    stored.clear();
-    if (!released.isEmpty()) {
-      Release message = new Release(cluster.region(), released);
-      neighbours().forEach(neighbour -> neighbour.send(message));
-    }
+  }
+
+  private void release(List<BatchId> batches, List<ShownState> states) {
+    batches.forEach(own::release);
+    batches.forEach(forOthers::release);
+    Release message = new Release(cluster.region(), batches, states);
+    neighbours().forEach(neighbour -> neighbour.send(message));
   }
 
   private List<Peer> neighbours() {
     if (neighbours == null) {
-      neighbours = new ArrayList<>(holders.neighbours().stream().map(network::peer).toList());
+      neighbours = holders.neighbours().stream().map(network::peer).toList();
     }
     return neighbours;
   }

@@ -17,11 +17,11 @@ sealed interface MirrorMessage extends Message {
   /** Names a shard's batch by the commit of its host that takes it to the store. */
   record BatchId(int shard, long epoch, long commit) {
     static BatchId read(Input in) {
-      return new BatchId(readShard(in), in.readVarLong(), in.readVarLong());
+      return new BatchId(readShard(in), in.readVarLong(), in.readLong());
     }
 
     void write(Output out) {
-      out.writeVarLong(shard).writeVarLong(epoch).writeVarLong(commit);
+      out.writeVarLong(shard).writeVarLong(epoch).writeLong(commit);
     }
   }
 
@@ -37,14 +37,19 @@ sealed interface MirrorMessage extends Message {
     }
   }
 
-  /** What a host has accepted in one turn. */
-  record Hold(int region, long ticket, List<Part> parts) implements MirrorMessage {}
+  /** What a host has found, in one turn, that its store is late with. */
+  record Hold(int region, long ticket, List<Part> parts, List<ShownState> shown)
+      implements MirrorMessage {}
 
-  /** The answer, if the neighbour holds every part. */
-  record Held(int region, long ticket) implements MirrorMessage {}
+  /** The answer. {@code all} is false if the neighbour has declined any part. */
+  record Held(int region, long ticket, boolean all) implements MirrorMessage {}
 
-  /** These batches are in the store, and so are the earlier ones of their shards. */
-  record Release(int region, List<BatchId> batches) implements MirrorMessage {}
+  /**
+   * These batches and states are in the store, and so are those before them. The sender still has
+   * the shards of the batches, so their later parts must be kept.
+   */
+  record Release(int region, List<BatchId> batches, List<ShownState> shown)
+      implements MirrorMessage {}
 
   /** A shard that has opened under this epoch. */
   record Opened(int shard, long epoch) {
@@ -61,10 +66,11 @@ sealed interface MirrorMessage extends Message {
   record Fetch(int region, List<Opened> shards) implements MirrorMessage {}
 
   /**
-   * An answer: for one shard, or for any number that have no parts. Its sender holds nothing more
+   * An answer: for one shard, or for any number that have nothing. Its sender holds nothing more
    * for any earlier epoch of theirs from now on.
    */
-  record Fetched(int region, List<Opened> shards, Address sender, List<byte[]> parts)
+  record Fetched(
+      int region, List<Opened> shards, Address sender, List<Part> parts, List<ShownState> shown)
       implements MirrorMessage {}
 
   @Override
@@ -76,13 +82,20 @@ sealed interface MirrorMessage extends Message {
   default void write(Output out) {
     out.writeVarLong(region());
     switch (this) {
-      case Hold it -> out.writeByte(0).writeLong(it.ticket()).writeList(it.parts(), Part::write);
-      case Held it -> out.writeByte(1).writeLong(it.ticket());
-      case Release it -> out.writeByte(2).writeList(it.batches(), BatchId::write);
+      case Hold it ->
+          out.writeByte(0)
+              .writeLong(it.ticket())
+              .writeList(it.parts(), Part::write)
+              .writeList(it.shown(), ShownState::write);
+      case Held it -> out.writeByte(1).writeLong(it.ticket()).writeBoolean(it.all());
+      case Release it ->
+          out.writeByte(2)
+              .writeList(it.batches(), BatchId::write)
+              .writeList(it.shown(), ShownState::write);
       case Fetch it -> out.writeByte(3).writeList(it.shards(), Opened::write);
       case Fetched it -> {
         it.sender().write(out.writeByte(4).writeList(it.shards(), Opened::write));
-        out.writeList(it.parts(), (part, to) -> to.writeBytes(part));
+        out.writeList(it.parts(), Part::write).writeList(it.shown(), ShownState::write);
       }
     }
   }
@@ -90,13 +103,18 @@ sealed interface MirrorMessage extends Message {
   static MirrorMessage read(Input in) {
     int region = in.readVarInt();
     return switch (in.readByte()) {
-      case 0 -> new Hold(region, in.readLong(), in.readList(Part::read));
-      case 1 -> new Held(region, in.readLong());
-      case 2 -> new Release(region, in.readList(BatchId::read));
+      case 0 ->
+          new Hold(region, in.readLong(), in.readList(Part::read), in.readList(ShownState::read));
+      case 1 -> new Held(region, in.readLong(), in.readBoolean());
+      case 2 -> new Release(region, in.readList(BatchId::read), in.readList(ShownState::read));
       case 3 -> new Fetch(region, in.readList(Opened::read));
       case 4 ->
           new Fetched(
-              region, in.readList(Opened::read), Address.read(in), in.readList(Input::readBytes));
+              region,
+              in.readList(Opened::read),
+              Address.read(in),
+              in.readList(Part::read),
+              in.readList(ShownState::read));
       default -> throw new Malformed("unknown kind of message about a journal's tail");
     };
   }

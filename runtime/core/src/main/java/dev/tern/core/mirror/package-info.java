@@ -1,10 +1,11 @@
 /**
- * Keeps the updates that a host has answered, and its store has yet to take, in the memory of
- * another node. So a tentative answer waits for no disk, and still outlives its host.
+ * Keeps what a host has told its callers, and a late store has yet to take, in its own memory and
+ * that of two other nodes: tentative updates, and confirmed states that it has shown. So they
+ * outlive both the epoch and the host.
  *
- * <p>Only the very next epoch of a shard is given what an epoch left. Any later one follows an
- * epoch that may have gone without, and has shown views or given verdicts that say so. Nothing that
- * is confirmed rests on a neighbour: a part that is missing is rejected as lost.
+ * <p>The updates that an epoch left are taken up only until a later one has written. One that goes
+ * without some writes before it shows any view. Nothing that is confirmed rests on a neighbour: a
+ * part that is missing is rejected as lost.
  */
 @NullMarked
 package dev.tern.core.mirror;

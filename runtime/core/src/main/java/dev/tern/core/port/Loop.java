@@ -55,11 +55,6 @@ public interface Loop {
     return false;
   }
 
-  /** How much longer what is now sent to a client may be held, or 0. */
-  default long answersHeldNanos() {
-    return 0;
-  }
-
   /** Has what is held for clients leave at the end of this turn. */
   default void releaseAnswers() {}
 

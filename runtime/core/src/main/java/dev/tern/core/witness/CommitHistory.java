@@ -44,6 +44,10 @@ final class CommitHistory {
     return committed;
   }
 
+  long lastEarlierEpoch() {
+    return earlier.isEmpty() ? 0 : earlier.getLast().epoch();
+  }
+
   boolean holds(CommitMark mark) {
     return mark.equals(CommitMark.NONE)
         || committed.covers(mark)

@@ -220,6 +220,11 @@ public final class RollbackDetector {
     return remote.allAnswered();
   }
 
+  /** The last epoch before this one of which the store holds a batch with a mark, or 0. */
+  public long lastEpochThatWrote() {
+    return history.lastEarlierEpoch();
+  }
+
   public CommitStamp postmark() {
     return new CommitStamp(shard.epoch(), history.committed());
   }

@@ -11,14 +11,16 @@ final class HeldTailsTest {
   private static final int SHARD = 7;
 
   private final BusyLoop loop = new BusyLoop();
-  private final HeldTails tails = new HeldTails(loop, 1000);
+  private final HeldTails tails = new HeldTails(loop, 1000, _ -> false);
 
   @Test
-  void onlyTheVeryNextEpochIsGivenATail() {
+  void aTailIsHandedOverUntilALaterEpochHasStoredSomething() {
     assertThat(tails.hold(part(3, 1, 10))).isTrue();
 
     assertThat(tails.handOver(SHARD, 4)).hasSize(1);
-    assertThat(tails.handOver(SHARD, 5)).isEmpty();
+    assertThat(tails.handOver(SHARD, 5)).hasSize(1);
+    tails.release(new BatchId(SHARD, 5, 0));
+    assertThat(tails.handOver(SHARD, 6)).isEmpty();
   }
 
   @Test
@@ -36,7 +38,7 @@ final class HeldTailsTest {
     tails.release(new BatchId(SHARD, 2, 9));
     tails.release(new BatchId(SHARD, 3, 1));
 
-    assertThat(tails.handOver(SHARD, 4)).containsExactly(new byte[2]);
+    assertThat(tails.handOver(SHARD, 4)).map(Part::bytes).containsExactly(new byte[2]);
   }
 
   @Test

@@ -26,7 +26,6 @@ public final class SimProcess {
   private final long originNanos;
   private final Queue<World.Event> overdue = new ArrayDeque<>(0);
   private long wallStepMs;
-  private long answersHeldNanos;
 
   private boolean dead;
   private int pauses;
@@ -134,11 +133,6 @@ public final class SimProcess {
     }
   }
 
-  /** Has its loops say, as busy ones do after a doze, that answers may wait so long. */
-  public void holdAnswers(long nanos) {
-    answersHeldNanos = nanos;
-  }
-
   private final class SimLoop implements Loop {
     private final RandomGenerator random;
     private boolean beside;
@@ -163,11 +157,6 @@ public final class SimProcess {
     @Override
     public RandomGenerator random() {
       return random;
-    }
-
-    @Override
-    public long answersHeldNanos() {
-      return answersHeldNanos;
     }
 
     @Override

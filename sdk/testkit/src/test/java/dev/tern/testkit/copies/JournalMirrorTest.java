@@ -7,10 +7,13 @@ import dev.tern.api.Receipt;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
+import dev.tern.core.shard.CommitPipeline;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
+import dev.tern.testkit.world.SimStore;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,11 +21,12 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A tentative answer waits for a neighbour's memory, and for no disk. */
+/** A tentative answer waits for the journal, or for a neighbour's memory if that is late. */
 final class JournalMirrorTest {
-  private static final int SYNC_MS = 60;
+  private static final int SYNC_MS = 600;
 
   private final TickerCluster ticker = new TickerCluster(1, 3);
   private final World world = ticker.world;
@@ -36,8 +40,111 @@ final class JournalMirrorTest {
       long beganMs = world.millis();
       assertThat(update(i)).first().isInstanceOf(Answer.Tentative.class);
       assertThat(view()).isEqualTo(i);
-      assertThat(world.millis() - beganMs).isLessThan(10);
+      assertThat(world.millis() - beganMs).isLessThan(i == 1 ? CommitPipeline.SLOW_MS + 40 : 10);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 30, 60})
+  void whileTheStoreIsPromptEveryAnsweredUpdateOutlivesAPowerCut(int syncMs) {
+    ticker.near.store().slowDown(syncMs);
+    for (int i = 1; i <= 9; i++) {
+      assertThat(update(i)).first().isInstanceOf(Answer.Tentative.class);
+    }
+    SimStore.Copy synced = ticker.near.store().copy();
+    ticker.near.nodes().forEach(SimNode::crash);
+    world.runForMs(1000);
+    ticker.near.store().putBack(synced);
+    ticker.near.nodes().forEach(SimNode::start);
+    world.runForMs(20_000);
+
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void theyOutliveTheirHostThoughTheOnlyNeighbourThatHasThemIsPaused(int which) {
+    TickerCluster five = new TickerCluster(1, 5);
+    List<SimNode> nodes = new ArrayList<>(five.near.nodes());
+    Collections.rotate(nodes, -nodes.indexOf(five.owner()));
+    SimProcess host = nodes.getFirst().process();
+    SimProcess other = nodes.get(2 - which).process();
+    five.cut((from, to) -> from == host && (to == other || to == five.near.store().process()));
+    assertThat(five.call(five.client, five.tick(false)))
+        .singleElement()
+        .isInstanceOf(Answer.Tentative.class);
+
+    nodes.get(1 + which).process().pause(5000);
+    nodes.getFirst().crash();
+    five.world.runForMs(20_000);
+
+    assertThat(five.latest(TickerRef.Requests.ticks(KEY))).isOne();
+  }
+
+  @Test
+  void soDoThoseOfAStandIn() {
+    SimNode host = ticker.owner();
+    SimLinks.Cut stall = ticker.cutOff(ticker.near.store().process());
+    for (int i = 1; i <= 3; i++) {
+      Request tick = TickerRef.Requests.tick("unused", i, new byte[0]);
+      while (overHttp(tick).getFirst() instanceof Answer.Refused) {
+        world.runForMs(500);
+      }
+    }
+    host.crash();
+    ticker.cluster.links().remove(stall);
+    world.runForMs(20_000);
+
+    assertThat(ticker.cluster.count(HostStats.Event.UPDATE_RECOVERED)).isEqualTo(3);
+    assertThat(ticker.latest(TickerRef.Requests.ticks("unused"))).isEqualTo(3);
+    assertThat(ticker.latest(TickerRef.Requests.late("unused"))).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3, 1", "1, 90, 1", "1, 3, 8", "3, 90, 1", "3, 3, 8"})
+  void aLivingHostJournalsThemAfterItsStoreRestarts(int nodes, int awayS, int restarts) {
+    TickerCluster region = new TickerCluster(1, nodes);
+    region.cluster.links().loseBehindCuts();
+    SimLinks.Cut stall = region.cutOff(region.near.store().process());
+    for (int i = 0; i < 6; i++) {
+      assertThat(region.call(region.client, region.tick(i % 2 == 0)))
+          .singleElement()
+          .isInstanceOf(Answer.Tentative.class);
+    }
+    region.world.runForMs(awayS * 1000L);
+    region.cluster.links().remove(stall);
+    for (int i = 0; i < restarts; i++) {
+      region.near.store().coldStart();
+      region.world.runForMs(300);
+    }
+    region.world.runForMs(20_000);
+
+    assertThat(region.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(6);
+    assertThat(region.latest(TickerRef.Requests.late(KEY))).isZero();
+  }
+
+  /** The neighbours are heard only by the epoch after the one that has called the update lost. */
+  @Test
+  void oneThatWasRejectedAsLostIsNotBroughtBack() {
+    TickerCluster five = new TickerCluster(1, 5);
+    List<SimNode> nodes = new ArrayList<>(five.near.nodes());
+    Collections.rotate(nodes, -nodes.indexOf(five.owner()));
+    SimProcess host = nodes.getFirst().process();
+    SimProcess holder = nodes.get(1).process();
+    five.cut(allBut(host, holder));
+    List<Answer> answers = five.call(five.client, five.tick(false));
+    SimLinks.Cut away = five.cutOff(holder);
+    nodes.getFirst().crash();
+    five.world.runForMs(25_000);
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Rejected.class);
+
+    five.cluster.links().remove(away);
+    five.world.runForMs(5000);
+    five.near.store().coldStart();
+    five.call(five.farClient, TickerRef.Requests.publish(KEY, 1));
+    five.world.runForMs(15_000);
+
+    assertThat(five.latest(TickerRef.Requests.ticks(KEY))).isZero();
   }
 
   @ParameterizedTest
@@ -55,36 +162,6 @@ final class JournalMirrorTest {
     assertThat(ticker.latest(TickerRef.Requests.late(KEY))).isZero();
     assertThat(calls)
         .allSatisfy(it -> assertThat(verdict(it)).isInstanceOf(Answer.Confirmed.class));
-  }
-
-  @Test
-  void aHostThatHoldsItsAnswersStillWaitsForNoSlowDisk() {
-    ticker.owner().process().holdAnswers(6 * World.MS);
-    for (int i = 1; i <= 30; i++) {
-      if (i == 10) {
-        ticker.near.store().slowDown(SYNC_MS);
-      }
-      long beganMs = world.millis();
-      assertThat(update(i)).first().isInstanceOf(Answer.Tentative.class);
-      assertThat(view()).isEqualTo(i);
-      assertThat(world.millis() - beganMs).isLessThan(16);
-    }
-  }
-
-  @Test
-  void andItsAnsweredUpdatesOutliveIt() {
-    SimNode host = ticker.owner();
-    host.process().holdAnswers(20 * World.MS);
-    for (int i = 1; i <= 10; i++) {
-      update(i);
-    }
-    answerUnjournaled(20);
-
-    host.crash();
-    world.runForMs(15_000);
-
-    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(30);
-    assertThat(ticker.latest(TickerRef.Requests.late(KEY))).isZero();
   }
 
   @Test
@@ -144,7 +221,7 @@ final class JournalMirrorTest {
     ticker.cut((from, to) -> from == process && to == silent);
     long beganMs = world.millis();
     answerUnjournaled(3);
-    assertThat(world.millis() - beganMs).isLessThan(20);
+    assertThat(world.millis() - beganMs).isLessThan(CommitPipeline.SLOW_MS + 40);
     host.crash();
     world.runForMs(15_000);
 

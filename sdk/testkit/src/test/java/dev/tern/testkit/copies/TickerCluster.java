@@ -3,6 +3,7 @@ package dev.tern.testkit.copies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.View;
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
@@ -34,7 +35,11 @@ final class TickerCluster {
 
   TickerCluster(long seed, int nearNodes) {
     world = new World(seed);
-    cluster = new SimCluster(world, new Catalog(List.of(TickerType.INSTANCE)), Wiring.DIRECT);
+    cluster =
+        new SimCluster(
+            world,
+            new Catalog(List.of(TickerType.INSTANCE, CorkboardType.INSTANCE)),
+            Wiring.DIRECT);
     near = cluster.start(new RegionShape("near", nearNodes, 1, 1, 1 << 30));
     SimRegion far = cluster.start(new RegionShape("far", 1, 1, 1, 1 << 30));
     client = near.connect(CallerSettings.defaults());
@@ -89,7 +94,11 @@ final class TickerCluster {
   }
 
   SimNode owner() {
-    String name = ownerOf(ActorId.of(TickerType.INSTANCE.id(), KEY));
+    return ownerOf(TickerType.INSTANCE, KEY);
+  }
+
+  SimNode ownerOf(ActorType<?> type, String key) {
+    String name = ownerOf(ActorId.of(type.id(), key));
     return near.nodes().stream().filter(it -> it.name().equals(name)).findFirst().orElseThrow();
   }
 

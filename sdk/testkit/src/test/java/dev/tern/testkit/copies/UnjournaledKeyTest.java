@@ -18,6 +18,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host answers a keyed HTTP update while its store is away, and dies. The key is sent again. */
@@ -124,12 +125,31 @@ final class UnjournaledKeyTest {
     assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7, 130})
+  void andThoughItsCommitHasToBeSentAgain(int offsetMs) {
+    Request first = ticker.tick(true);
+    SimLinks.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
+    world.runForMs(5000L + offsetMs);
+    ticker.cluster.links().loseBehindCuts();
+    SimLinks.Cut delay = storeGoesAway(0);
+    world.after(20 * World.MS, () -> ticker.cluster.links().remove(delay));
+    assertThat(overHttp(first, false)).isInstanceOf(Answer.Tentative.class);
+    cutPowerAndHeal(partition);
+
+    assertThat(overHttp(ticker.tick(true), true)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(overHttp(first, true)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(ticker.latest(TickerRef.Requests.late(KEY))).isZero();
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(2);
+  }
+
   /** The link fails too late for the host to know, so the note never arrives. */
-  @Test
-  void andSoItDoesIfAnotherRegionOnlySeemedInReach() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 30, 300})
+  void andSoItDoesIfAnotherRegionOnlySeemedInReach(int syncMs) {
     overHttp(ticker.tick(true), true);
     Request first = ticker.tick(true);
-    ticker.near.store().slowDown(3);
+    ticker.near.store().slowDown(syncMs);
     SimLinks.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
     assertThat(overHttp(first, false)).isInstanceOf(Answer.Tentative.class);
     cutPowerAndHeal(partition);
@@ -140,20 +160,19 @@ final class UnjournaledKeyTest {
     assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(3);
   }
 
-  @ParameterizedTest
-  @CsvSource({"10", "30", "60"})
-  void itsWaitForSlowDisksIsBriefAndHoldsUpNoStream(int syncMs) {
+  @Test
+  void itsWaitForALateCommitHoldsUpNoStream() {
     overHttp(ticker.tick(true), true);
-    ticker.near.store().slowDown(syncMs);
+    ticker.near.store().slowDown(600);
     List<Answer> keyed = new ArrayList<>();
     List<Answer> streamed = new ArrayList<>();
     ticker.client.caller().callOnce(ticker.tick(true), false, keyed::add);
     ticker.client.caller().call(ticker.tick(false), streamed::add);
 
-    world.runForMs(8);
+    world.runForMs(140);
     assertThat(streamed).singleElement().isInstanceOf(Answer.Tentative.class);
     assertThat(keyed).isEmpty();
-    world.runForMs(12);
+    world.runForMs(900);
     assertThat(keyed).first().isInstanceOf(Answer.Tentative.class);
   }
 

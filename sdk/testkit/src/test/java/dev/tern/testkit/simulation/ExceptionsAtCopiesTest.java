@@ -61,6 +61,22 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   }
 
   @Test
+  void theCallsBehindOneThatIsStoppedAreServed() {
+    scenario.deploy(new Catalog(List.of(new StoppableType<>(MultiProbeType.INSTANCE, this))));
+    scenario.partition();
+    scenario.settled(scenario.inEast, append(1));
+    List<Answer> answers = new ArrayList<>();
+    runsToStop = 1;
+
+    scenario.inEast.caller().callOnce(append(2), false, _ -> {});
+    scenario.inEast.caller().callOnce(append(3), false, answers::add);
+    scenario.inEast.caller().callOnce(MultiProbeRef.Requests.look("m"), false, answers::add);
+    world.runForMs(1000);
+
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Tentative.class);
+  }
+
+  @Test
   void aLeavingRegionThatIsCutOffStillTakesTentativeUpdates() {
     join("north");
     SimLinks.Cut noHeir = (from, to) -> from.region().equals("east") && to.region().equals("north");

@@ -1,0 +1,140 @@
+package dev.tern.testkit.copies;
+
+import static dev.tern.testkit.copies.TickerCluster.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.world.SimLinks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A region has shown a confirmed state that its store lacks, and the epoch ends. */
+final class ViewFloorTest {
+  @ParameterizedTest
+  @CsvSource({"ticker, true", "ticker, false", "cold, true", "cold, false"})
+  void theSuccessorShowsItWithoutTheSequencer(String key, boolean cutOff) {
+    TickerCluster ticker = new TickerCluster(1, 3);
+    SimLinks.Cut stall = showUnsaved(ticker, key);
+    if (cutOff) {
+      part(ticker);
+    } else {
+      ticker.cutOff(ticker.farClient.region().store().process());
+    }
+    ticker.ownerOf(TickerType.INSTANCE, key).crash();
+    ticker.cluster.links().remove(stall);
+
+    assertThat(headlinesShownFor(ticker, key, 15_000)).containsOnly(30L);
+  }
+
+  @Test
+  void soDoesALoneHostAfterItsStoreRestarts() {
+    TickerCluster ticker = new TickerCluster(1, 1);
+    SimLinks.Cut stall = showUnsaved(ticker, KEY);
+    part(ticker);
+    ticker.near.store().coldStart();
+    ticker.cluster.links().remove(stall);
+
+    assertThat(headlinesShownFor(ticker, KEY, 15_000)).containsOnly(30L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aLongQueueIsNotShownOnTheStoredPrefix(int nodes) {
+    TickerCluster ticker = new TickerCluster(1, nodes);
+    ticker.cluster.links().loseBehindCuts();
+    SimLinks.Cut partition = part(ticker);
+    for (int i = 0; i < 300; i++) {
+      ticker.submit(ticker.tick(false));
+    }
+    ticker.world.runForMs(300);
+    SimLinks.Cut early = ticker.cutOff(ticker.near.store().process());
+    ticker.cluster.links().remove(partition);
+    SimLinks.Cut stall = showUnsaved(ticker, KEY);
+    SimNode host = ticker.owner();
+    host.crash();
+    host.start();
+    ticker.near.store().slowDown(1500);
+    ticker.cluster.links().remove(early);
+    ticker.cluster.links().remove(stall);
+
+    assertThat(headlinesShownFor(ticker, KEY, 40_000)).containsOnly(30L);
+  }
+
+  @Test
+  void aStateTooLargeForTheNeighboursIsRefusedUntilItComesAgain() {
+    TickerCluster ticker = new TickerCluster(1, 3);
+    Request read = CorkboardRef.Requests.text(KEY);
+    ticker.call(ticker.farClient, CorkboardRef.Requests.pin(KEY, "x".repeat(20_000)));
+    ticker.world.runForMs(2000);
+    viewsFor(ticker, read, 2000);
+    SimLinks.Cut stall = ticker.cutOff(ticker.near.store().process());
+    ticker.call(ticker.farClient, CorkboardRef.Requests.pin(KEY, "news"));
+    assertThat(viewsFor(ticker, read, 4000)).last().satisfies(ViewFloorTest::hasTheNews);
+    SimLinks.Cut partition = part(ticker);
+    ticker.ownerOf(CorkboardType.INSTANCE, KEY).crash();
+    ticker.cluster.links().remove(stall);
+
+    assertThat(viewsFor(ticker, read, 10_000)).isEmpty();
+    ticker.cluster.links().remove(partition);
+    assertThat(viewsFor(ticker, read, 10_000)).isNotEmpty().allSatisfy(ViewFloorTest::hasTheNews);
+  }
+
+  /** Nothing in the region remembers what it has shown, and it reaches no other. */
+  @Test
+  @ExpectedToFail("M82")
+  void evenAfterAPowerCutInAPartition() {
+    TickerCluster ticker = new TickerCluster(1, 3);
+    SimLinks.Cut stall = showUnsaved(ticker, KEY);
+    part(ticker);
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    ticker.cluster.links().remove(stall);
+
+    assertThat(headlinesShownFor(ticker, KEY, 15_000)).containsOnly(30L);
+  }
+
+  private static void hasTheNews(Answer view) {
+    byte[] result = Objects.requireNonNull(((Answer.Confirmed) view).result());
+    assertThat(CorkboardType.TEXT.decode(result)).startsWith("news");
+  }
+
+  private static SimLinks.Cut part(TickerCluster ticker) {
+    return ticker.cut((from, to) -> !from.region().equals(to.region()));
+  }
+
+  private static SimLinks.Cut showUnsaved(TickerCluster ticker, String key) {
+    ticker.call(ticker.farClient, TickerRef.Requests.publish(key, 1));
+    ticker.world.runForMs(2000);
+    SimLinks.Cut stall = ticker.cutOff(ticker.near.store().process());
+    ticker.world.runForMs(5000);
+    ticker.call(ticker.farClient, TickerRef.Requests.publish(key, 30));
+    assertThat(headlinesShownFor(ticker, key, 6000)).endsWith(30L);
+    return stall;
+  }
+
+  private static List<Long> headlinesShownFor(TickerCluster ticker, String key, long ms) {
+    return viewsFor(ticker, TickerRef.Requests.headline(key), ms).stream()
+        .map(TickerCluster::valueOf)
+        .toList();
+  }
+
+  /** Each read is a call of its own, as over HTTP. */
+  private static List<Answer> viewsFor(TickerCluster ticker, Request read, long ms) {
+    List<Answer> views = new ArrayList<>();
+    for (long left = ms; left > 0; left -= 50) {
+      ticker.client.caller().callOnce(read, false, views::add);
+      ticker.world.runForMs(50);
+    }
+    return views.stream()
+        .filter(it -> it instanceof Answer.Confirmed || it instanceof Answer.Tentative)
+        .toList();
+  }
+}
