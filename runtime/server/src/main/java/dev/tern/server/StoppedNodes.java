@@ -79,7 +79,7 @@ public final class StoppedNodes implements AutoCloseable {
       throw new BadConfig(store + " keeps its shards in PostgreSQL; set store.postgres_url");
     }
     String schema = PostgresDatabase.schemaOf(config.cluster(), config.region());
-    return new StoppedDatabase(new PostgresDatabase(url, schema, store.database()));
+    return new StoppedDatabase(new PostgresDatabase(url, schema, store.database(), false));
   }
 
   @Override

@@ -30,12 +30,14 @@ final class StoreKind implements AutoCloseable {
 
   private final @Nullable String url;
   private final String schema;
+  private final boolean needsStandby;
   private final @Nullable CommitMarkFile markFile;
   private final List<PostgresStore> opened = new CopyOnWriteArrayList<>();
   private volatile @Nullable IdentityAgent agent;
 
   StoreKind(NodeConfig config, Path marks) {
     url = config.store().postgresUrl();
+    needsStandby = config.store().postgresNeedsStandby();
     schema = PostgresDatabase.schemaOf(config.cluster(), config.region());
     // A disk that has the shards themselves would go back together with its marks.
     markFile = url != null || !config.is(NodeConfig.Role.STORE) ? new CommitMarkFile(marks) : null;
@@ -95,7 +97,7 @@ final class StoreKind implements AutoCloseable {
     }
     return cluster -> {
       try {
-        return PostgresDatabase.provision(at, schema, cluster).identity();
+        return PostgresDatabase.provision(at, schema, cluster, needsStandby).identity();
       } catch (SQLException e) {
         throw new IOException(
             "cannot set up PostgreSQL (" + e.getMessage() + "); check store.postgres_url", e);
@@ -105,7 +107,7 @@ final class StoreKind implements AutoCloseable {
 
   private @Nullable PostgresDatabase database() {
     return url != null && identity() instanceof StoreIdentity store
-        ? new PostgresDatabase(url, schema, store.database())
+        ? new PostgresDatabase(url, schema, store.database(), needsStandby)
         : null;
   }
 

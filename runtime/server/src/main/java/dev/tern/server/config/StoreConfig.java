@@ -25,7 +25,8 @@ public record StoreConfig(
     WritePath writePath,
     int batchGapUs,
     ScrubSettings scrub,
-    @Nullable String postgresUrl) {
+    @Nullable String postgresUrl,
+    boolean postgresNeedsStandby) {
 
   static StoreConfig read(SettingsReader settings, Address self) {
     String region = self.region();
@@ -66,7 +67,8 @@ public record StoreConfig(
         new ScrubSettings(
             settings.number("store.scrub_interval_s", 3600, 1, 31_536_000) * 1000L,
             (long) settings.number("store.scrub_mib_per_s", 8, 1, 10_000) << 20),
-        postgresUrl(settings));
+        postgresUrl(settings),
+        settings.flag("store.postgres_needs_standby", true));
   }
 
   private static @Nullable String postgresUrl(SettingsReader settings) {
@@ -122,7 +124,8 @@ public record StoreConfig(
         WritePath.FOLDED,
         batchGapUs,
         scrub,
-        null);
+        null,
+        postgresNeedsStandby);
   }
 
   public StoreSettings settingsOf(Node self) {

@@ -22,8 +22,9 @@ import org.postgresql.jdbcurlresolver.PgPassParser;
  * Where one region's tables are.
  *
  * @param identity made with the tables, and checked by every statement
+ * @param needsStandby whether a server that commits without a synchronous standby is refused
  */
-public record PostgresDatabase(String url, String schema, String identity) {
+public record PostgresDatabase(String url, String schema, String identity, boolean needsStandby) {
   /**
    * A condition that every statement must have, for a schema can be replaced and {@code fsync}
    * turned off under an open connection. It is judged before the statement does anything, and holds
@@ -33,7 +34,9 @@ public record PostgresDatabase(String url, String schema, String identity) {
   static final String STILL_FIT =
       """
       (SELECT 1 / count(*) FROM identity
-        WHERE id::text = current_setting('tern.store') AND current_setting('fsync') = 'on') = 1""";
+        WHERE id::text = current_setting('tern.store') AND current_setting('fsync') = 'on'
+          AND (current_setting('synchronous_standby_names') <> ''
+            OR NOT current_setting('tern.needs_standby')::boolean)) = 1""";
 
   /** Seconds of silence after which a server is given up, and the URL is tried afresh. */
   private static final String SILENCE_S = "10";
@@ -48,13 +51,14 @@ public record PostgresDatabase(String url, String schema, String identity) {
    * Makes the region's tables when its store is founded. It takes over tables that are there only
    * if they have never been used, as when a founding is repeated.
    */
-  public static PostgresDatabase provision(String url, String schema, long cluster)
-      throws SQLException {
+  public static PostgresDatabase provision(
+      String url, String schema, long cluster, boolean needsStandby) throws SQLException {
     require(
         schema.length() <= LONGEST_NAME,
         "the schema's name, " + schema + ", is too long; shorten the cluster's or the region's");
     try (Connection connection = dial(url, schema);
         Statement sql = connection.createStatement()) {
+      requireStandbyIf(needsStandby, sql);
       connection.setAutoCommit(false);
       sql.execute("SELECT pg_advisory_xact_lock(" + schema.hashCode() + ")");
       if (value(sql, "SELECT to_regclass('identity') IS NULL").equals("t")) {
@@ -73,8 +77,14 @@ public record PostgresDatabase(String url, String schema, String identity) {
               .formatted(cluster, cluster));
       String identity = value(sql, "SELECT id FROM identity");
       connection.commit();
-      return new PostgresDatabase(url, schema, identity);
+      return new PostgresDatabase(url, schema, identity, needsStandby);
     }
+  }
+
+  private static void requireStandbyIf(boolean needed, Statement sql) throws SQLException {
+    require(
+        !needed || !value(sql, "SHOW synchronous_standby_names").isEmpty(),
+        "the server has no synchronous standby, so one lost disk would lose confirmed updates; name one in synchronous_standby_names, or accept that with store.postgres_needs_standby = false");
   }
 
   private static void requireUnused(Statement sql, String schema) throws SQLException {
@@ -132,6 +142,7 @@ public record PostgresDatabase(String url, String schema, String identity) {
           value(sql, "SELECT pg_is_in_recovery()").equals("f"),
           "the server is a standby, which may be behind; name the primary");
       require(value(sql, "SHOW fsync").equals("on"), "the server has fsync off; turn it on");
+      requireStandbyIf(needsStandby, sql);
       require(
           value(
                   sql,
@@ -144,6 +155,7 @@ public record PostgresDatabase(String url, String schema, String identity) {
       boolean applies = value(sql, "SHOW synchronous_commit").equals("remote_apply");
       sql.execute("SET synchronous_commit = " + (applies ? "remote_apply" : "on"));
       sql.execute("SET tern.store = '" + identity + "'");
+      sql.execute("SET tern.needs_standby = " + needsStandby);
       // A commit that is cancelled while it waits for standbys reports success, with a warning.
       sql.execute("SET statement_timeout = 0; SET client_min_messages = warning");
       sql.execute("SET default_transaction_isolation = 'read committed'; SET jit = off");

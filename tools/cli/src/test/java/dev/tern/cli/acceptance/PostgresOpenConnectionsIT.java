@@ -3,6 +3,7 @@ package dev.tern.cli.acceptance;
 import static dev.tern.testkit.contract.Batch.commitOf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Store;
@@ -57,6 +58,24 @@ final class PostgresOpenConnectionsIT {
 
         assertThat(read(fresh, 2)).isEqualTo("second");
       }
+    }
+  }
+
+  @Test
+  void aServerWithNoSynchronousStandbyIsRefused() throws SQLException, InterruptedException {
+    assertThatThrownBy(() -> PostgresDatabase.provision(server.url(), "oregon", 1, true))
+        .hasMessageContaining("no synchronous standby");
+    String identity = PostgresDatabase.provision(server.url(), "oregon", 1, false).identity();
+    try (PostgresStore lax = open();
+        PostgresStore strict =
+            new PostgresStore(loop, new PostgresDatabase(server.url(), "oregon", identity, true))) {
+      fence(lax, 1);
+      assertThat(commit(strict, 1, "on one disk")).isNotInstanceOf(Result.Ok.class);
+
+      configure("synchronous_standby_names = 'other'");
+      assertThat(lookUps(strict)).allMatch(Result.Ok.class::isInstance);
+      configure("synchronous_standby_names = ''");
+      assertThat(lookUps(strict)).noneMatch(Result.Ok.class::isInstance);
     }
   }
 
@@ -166,7 +185,7 @@ final class PostgresOpenConnectionsIT {
         Files.writeString(home.resolve("pgpass"), "localhost:*:postgres:game:lantern\n");
     System.setProperty("org.postgresql.pgpassfile", passwords.toString());
     try {
-      assertThat(PostgresDatabase.provision(url, "oregon", 1).holdsStore()).isTrue();
+      assertThat(PostgresDatabase.provision(url, "oregon", 1, false).holdsStore()).isTrue();
     } finally {
       System.clearProperty("org.postgresql.pgpassfile");
     }
@@ -179,7 +198,7 @@ final class PostgresOpenConnectionsIT {
   }
 
   private PostgresStore open() throws SQLException {
-    return new PostgresStore(loop, PostgresDatabase.provision(server.url(), "oregon", 1));
+    return new PostgresStore(loop, PostgresDatabase.provision(server.url(), "oregon", 1, false));
   }
 
   private Result<Store.Fence> fence(Store store, long assignment) {

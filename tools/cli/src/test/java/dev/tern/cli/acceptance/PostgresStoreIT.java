@@ -96,7 +96,7 @@ class PostgresStoreIT extends StoreContract {
   void anEmptyDatabaseAtTheSameAddressIsNotUsed() throws SQLException {
     try (PostgresStore store = open(server, "replaced")) {
       server.execute("DROP SCHEMA replaced CASCADE");
-      PostgresDatabase.provision(server.url(), "replaced", 1);
+      PostgresDatabase.provision(server.url(), "replaced", 1, false);
 
       assertThat(fence(store).join().toString()).contains("another store");
     }
@@ -104,15 +104,15 @@ class PostgresStoreIT extends StoreContract {
 
   @Test
   void aNewClusterTakesOverUnusedTablesButNotAnothersData() throws SQLException {
-    PostgresDatabase abandoned = PostgresDatabase.provision(server.url(), "taken", 7);
-    assertThat(PostgresDatabase.provision(server.url(), "taken", 7)).isEqualTo(abandoned);
+    PostgresDatabase abandoned = PostgresDatabase.provision(server.url(), "taken", 7, false);
+    assertThat(PostgresDatabase.provision(server.url(), "taken", 7, false)).isEqualTo(abandoned);
 
     try (PostgresStore store = open(server, "taken")) {
       assertThat(abandoned.holdsStore()).isFalse();
       assertThat(fence(store).join()).isInstanceOf(Result.Ok.class);
     }
 
-    assertThatThrownBy(() -> PostgresDatabase.provision(server.url(), "taken", 7))
+    assertThatThrownBy(() -> PostgresDatabase.provision(server.url(), "taken", 7, false))
         .hasMessageContaining("data of another cluster");
   }
 
@@ -122,11 +122,12 @@ class PostgresStoreIT extends StoreContract {
       assertThat(fence(store).join()).isInstanceOf(Result.Ok.class);
     }
 
-    assertThatThrownBy(() -> PostgresDatabase.provision(server.url(), "rejoined", 1))
+    assertThatThrownBy(() -> PostgresDatabase.provision(server.url(), "rejoined", 1, false))
         .hasMessageContaining("an earlier region of this name");
 
     PostgresDatabase.drop(server.url(), "rejoined");
-    assertThat(PostgresDatabase.provision(server.url(), "rejoined", 1).holdsStore()).isTrue();
+    assertThat(PostgresDatabase.provision(server.url(), "rejoined", 1, false).holdsStore())
+        .isTrue();
   }
 
   @Test
@@ -135,9 +136,9 @@ class PostgresStoreIT extends StoreContract {
     String url = server.url() + "&currentSchema=games";
     String cluster = "c".repeat(62) + "_";
 
-    assertThat(PostgresDatabase.provision(url, "tern_east", 1).identity())
-        .isNotEqualTo(PostgresDatabase.provision(url, "tern_west", 1).identity());
-    assertThatThrownBy(() -> PostgresDatabase.provision(server.url(), cluster + "east", 1))
+    assertThat(PostgresDatabase.provision(url, "tern_east", 1, false).identity())
+        .isNotEqualTo(PostgresDatabase.provision(url, "tern_west", 1, false).identity());
+    assertThatThrownBy(() -> PostgresDatabase.provision(server.url(), cluster + "east", 1, false))
         .hasMessageContaining("too long");
   }
 
@@ -180,7 +181,7 @@ class PostgresStoreIT extends StoreContract {
   }
 
   private static PostgresStore open(PostgresServer at, String schema) throws SQLException {
-    return new PostgresStore(loop, PostgresDatabase.provision(at.url(), schema, 1));
+    return new PostgresStore(loop, PostgresDatabase.provision(at.url(), schema, 1, false));
   }
 
   private static CompletableFuture<Result<Store.Fence>> fence(Store store) {
