@@ -9,7 +9,7 @@ A copy that had missed a migration refused all calls for as long as the partitio
 
 **Cause** A copy that is unused for an hour keeps its bytes for good. `tern migrate` visits only owners, and nothing knew that a prefix was from before a drop.
 
-**Fix** A copy's header has a mark of what its build had dropped when it last followed (disk format 7). If that is not the running build's, and the prefix holds something dropped, calls are refused until the sequencer has been heard.
+**Fix** A copy's header has a mark of what its build had dropped when it last followed (disk format 7). If that is not the running build's, calls are refused until the sequencer has been heard.
 So that this seldom meets a partition, `RestingCopySweep` has all such copies of a shard follow again, soon after it opens.
 
 | rejected | why |

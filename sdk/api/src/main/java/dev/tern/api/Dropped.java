@@ -27,5 +27,11 @@ public @interface Dropped {
    */
   String OUTCOMES = "(outcomes)";
 
-  String[] value();
+  String[] value() default {};
+
+  /**
+   * The fields that are dropped because a {@link MigratedFrom} method has ended. A cluster or a
+   * backup that never ran that method refuses the build.
+   */
+  String[] migrated() default {};
 }

@@ -3,6 +3,7 @@ package dev.tern.codegen;
 import com.palantir.javapoet.CodeBlock;
 import dev.tern.api.Dropped;
 import dev.tern.api.RenamedFrom;
+import dev.tern.api.spi.codec.Migrations;
 import java.util.ArrayList;
 import java.util.List;
 import javax.lang.model.element.Element;
@@ -27,6 +28,9 @@ final class StoredNames {
     }
     if (type.getAnnotation(Dropped.class) instanceof Dropped dropped) {
       names.addAll(List.of(dropped.value()));
+      for (String field : dropped.migrated()) {
+        names.addAll(List.of(field, Migrations.noteOn(field)));
+      }
     }
     return names;
   }

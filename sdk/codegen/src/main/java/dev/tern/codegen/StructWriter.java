@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import javax.lang.model.SourceVersion;
 
 /** Writes the codec of one record or class. */
 final class StructWriter {
@@ -144,10 +145,11 @@ final class StructWriter {
                 Structs.class,
                 mutability.isMutable(new ValueType.Struct(name)))
             .beginControlFlow(
-                "if ($T.begin(value, $T.class, $L, out, depth))",
+                "if ($T.begin(value, $T.class, $L, out, depth$L))",
                 Structs.class,
                 struct.rawName(),
-                struct.members().size() + struct.migrated().size());
+                struct.members().size() + struct.migrated().size(),
+                idsOfDropped());
     for (Member old : struct.migrated()) {
       method.addStatement("$T.writeMark($L, out)", Migrations.class, fields.get(old));
     }
@@ -161,6 +163,15 @@ final class StructWriter {
               get(member));
     }
     return method.endControlFlow().build();
+  }
+
+  private String idsOfDropped() {
+    return StoredNames.droppedBy(struct.element()).stream()
+        .filter(SourceVersion::isIdentifier)
+        .filter(it -> struct.migrated().stream().noneMatch(old -> old.storedName().equals(it)))
+        .map(it -> ", " + Field.idOf(it))
+        .distinct()
+        .collect(Collectors.joining());
   }
 
   private List<MethodSpec> checkMethods() {

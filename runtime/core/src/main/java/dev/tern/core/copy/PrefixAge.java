@@ -2,7 +2,6 @@ package dev.tern.core.copy;
 
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
-import dev.tern.api.spi.codec.KnownValues;
 import dev.tern.core.state.LiveState;
 import org.jspecify.annotations.Nullable;
 
@@ -11,11 +10,6 @@ import org.jspecify.annotations.Nullable;
  * only later, so that this build would show the prefix as a state that never was.
  */
 final class PrefixAge {
-  private static final Answer BEFORE_A_DROP =
-      new Answer.Refused(
-          Answer.Cause.REGION_UNREACHABLE,
-          "this region's copy is from before a field was dropped, and has yet to hear from its sequencer; try again");
-
   private final ActorType<?> type;
   private final int dropsOfBuild;
   private int drops;
@@ -32,7 +26,7 @@ final class PrefixAge {
   void restore(CopyHeader header, byte[] state) {
     if (header.restsSinceBefore(dropsOfBuild)) {
       drops = header.drops();
-      if (!LiveState.isDeleted(state) && !KnownValues.areAllInUse(type.state(), state)) {
+      if (!LiveState.isDeleted(state)) {
         unfitVersion = header.version();
       }
     }
@@ -51,6 +45,11 @@ final class PrefixAge {
 
   /** Null if a view may rest on this confirmed version. */
   @Nullable Answer objectionTo(long version) {
-    return version != 0 && version == unfitVersion ? BEFORE_A_DROP : null;
+    return version != 0 && version == unfitVersion
+        ? new Answer.Refused(
+            Answer.Cause.REGION_UNREACHABLE,
+            "this region's copy is from before a field of %s was dropped, and has yet to hear from its sequencer; try again"
+                .formatted(type.name()))
+        : null;
   }
 }

@@ -231,6 +231,10 @@ final class SchemaComparison {
         compareMigrations(at, old, field, same.get());
       } else if (field.isMigrated() && now.dropped().contains(field.name())) {
         endedMigrations.add(Migrations.nameOf(field));
+      } else if (now.dropped().contains(Migrations.noteOn(field.name()))) {
+        stranded(
+            "This build ends a migration of %s that has not begun here".formatted(at),
+            "First deploy the build that has its @MigratedFrom method, and run 'tern migrate'");
       } else if (drops(now.dropped(), field.name())) {
         givenUp.add(
             "the field %s, which is stored as %s. A value that no update has moved elsewhere is never read again"
@@ -244,10 +248,31 @@ final class SchemaComparison {
                         ? "Keep its @MigratedFrom method until 'tern migrate' leaves none, and then mark %2$s @Dropped(\"%1$s\")"
                         : "If you renamed it, mark the new field @RenamedFrom(\"%1$s\"). To give its values up, mark %2$s @Dropped(\"%1$s\")")
                     .formatted(field.name(), now.name()),
-                carries,
+                carries && !mayShareObjects(field, old),
                 false));
       }
     }
+  }
+
+  /** A build that carries such a field unread runs no update, since it would leave a stale copy. */
+  private static boolean mayShareObjects(Field field, Shape.Struct actor) {
+    List<StructKey> own = classesIn(field.shape(), new HashSet<>());
+    return actor.fields().get().stream()
+        .filter(it -> !it.name().equals(field.name()))
+        .flatMap(it -> classesIn(it.shape(), new HashSet<>()).stream())
+        .anyMatch(own::contains);
+  }
+
+  private static List<StructKey> classesIn(Shape shape, Set<StructKey> met) {
+    List<StructKey> classes = new ArrayList<>();
+    if (shape instanceof Shape.Struct struct && met.add(new StructKey(struct))) {
+      if (struct.isClass()) {
+        classes.add(new StructKey(struct));
+      }
+      struct.fields().get().forEach(it -> classes.addAll(classesIn(it.shape(), met)));
+    }
+    shape.arguments().forEach(it -> classes.addAll(classesIn(it, met)));
+    return classes;
   }
 
   /** A value that is saved with the new fields loses the old one, so they must come together. */
@@ -277,8 +302,8 @@ final class SchemaComparison {
             new Conflict(
                 "This build uses the field %s.%s, which was dropped, and whose value may have moved"
                     .formatted(path, field.name()),
-                "Give it another name",
-                true,
+                "Give it another name, or else use the latest build",
+                field.isMigrated(),
                 true));
       }
       for (String dropped : now.dropped()) {

@@ -10,18 +10,19 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.Wiring;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** East's copy stops following, the gold moves to a new field, and the old one is dropped. */
 final class RestingCopyDropTest {
   private static final String MOVING =
-      "long gold, coins; @Update void pay() { coins += gold + 1; gold = 0; }";
+      "long gold = 2, coins; @Update void pay() { coins += gold + 1; gold = 0; }";
   private static final String MIGRATING =
       "long coins; @MigratedFrom(\"gold\") static long coins(long gold) { return gold; } @Update void pay() { coins++; }";
   private static final ActorType<?> FIRST =
       bank("", "long gold; @Update void pay() { gold++; } @Query long balance() { return gold; }");
+  private static final ActorType<?> BEFORE_GOLD =
+      bank("", "long coins; @Update void pay() {} @Query long balance() { return 1; }");
   private static final ActorType<?> LAST =
       bank(
           "@Dropped(\"gold\")",
@@ -32,7 +33,7 @@ final class RestingCopyDropTest {
   @ParameterizedTest
   @ValueSource(strings = {MOVING, MIGRATING})
   void itCatchesUpUnaskedAndServesInALaterPartition(String second) {
-    restAndMove(second);
+    restAndMove(FIRST, second);
     MigrationTest.restart(scenario, LAST, scenario.cluster.nodes());
     scenario.world.runForMs(65 * 60_000);
     payInWest(LAST);
@@ -44,9 +45,10 @@ final class RestingCopyDropTest {
     assertThat(scenario.confirmed(scenario.inEast, request(LAST, "balance"))).isEqualTo(4L);
   }
 
-  @Test
-  void untilThenItShowsNothingThatNeverWas() {
-    restAndMove(MOVING);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void untilThenItShowsNothingThatNeverWas(boolean copyHasTheField) {
+    restAndMove(copyHasTheField ? FIRST : BEFORE_GOLD, MOVING);
     scenario.west.nodes().forEach(it -> it.crash());
     MigrationTest.restart(scenario, LAST, scenario.east.nodes());
 
@@ -64,12 +66,12 @@ final class RestingCopyDropTest {
     assertThat(scenario.confirmed(scenario.inEast, request(LAST, "balance"))).isEqualTo(3L);
   }
 
-  private void restAndMove(String second) {
-    MigrationTest.restart(scenario, FIRST, scenario.cluster.nodes());
-    payInWest(FIRST);
-    assertThat(scenario.confirmed(scenario.inEast, request(FIRST, "balance"))).isEqualTo(1L);
+  private void restAndMove(ActorType<?> first, String second) {
+    MigrationTest.restart(scenario, first, scenario.cluster.nodes());
+    payInWest(first);
+    assertThat(scenario.confirmed(scenario.inEast, request(first, "balance"))).isEqualTo(1L);
     scenario.world.runForMs(65 * 60_000);
-    payInWest(FIRST);
+    payInWest(first);
     MigrationTest.restart(scenario, bank("", second), scenario.cluster.nodes());
     payInWest(bank("", second));
   }

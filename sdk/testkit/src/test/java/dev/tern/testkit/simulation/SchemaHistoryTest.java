@@ -215,17 +215,17 @@ final class SchemaHistoryTest {
     String both = "int gold = 100; String coins;";
     SchemaHistory history = after(first, both, "@Dropped(\"gold\") :: String coins;");
 
-    assertThat(history.objection(hero(both))).isEmpty();
+    assertThat(history.objection(hero(both))).contains("Hero.gold", "dropped");
     assertThat(history.objection(hero(first))).contains("lacks the field Hero.coins");
   }
 
   @Test
-  void norIfItUsesAFieldThatWasDroppedAndIsNotTheBuildJustBefore() {
+  void norIfItUsesAFieldThatWasDropped() {
     String moving = "int gold; @Update void bank() {}";
     SchemaHistory history =
         after("int gold;", moving, "@Dropped(\"gold\") :: @Update void bank() {}");
 
-    assertThat(history.objection(hero(moving))).isEmpty();
+    assertThat(history.objection(hero(moving))).contains("Hero.gold", "dropped");
     assertThat(history.objection(hero("int gold;"))).contains("Hero.gold", "dropped");
   }
 
@@ -276,7 +276,8 @@ final class SchemaHistoryTest {
     assertThat(restored.objectionToServingOn(both, 2)).isEmpty();
     assertThat(first(both, 1).objectionToRestoring(backup)).contains("Hero.gold");
     assertThat(first(both, 4).objectionToRestoring(backup)).contains("Hero.gold");
-    assertThat(first(both, 2).objectionToRestoring(backup)).isEmpty();
+    assertThat(first(both, 2).objectionToRestoring(backup)).contains("Hero.gold");
+    assertThat(first(dropped, 3).objectionToRestoring(backup)).isEmpty();
   }
 
   @Test

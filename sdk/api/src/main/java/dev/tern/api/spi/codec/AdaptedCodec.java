@@ -3,6 +3,7 @@ package dev.tern.api.spi.codec;
 import dev.tern.api.Adapter;
 import dev.tern.api.ValueAdapter;
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.NewerArgument;
 import dev.tern.api.spi.Output;
 import java.util.Collection;
 import java.util.Map;
@@ -49,12 +50,16 @@ public record AdaptedCodec<T, S>(
 
   @Override
   public @Nullable T read(Input in, int depth) {
-    return isMutable ? CompoundCodec.super.read(in, depth) : restore(stored.read(in, depth), in);
+    int newerBefore = UnknownFields.newerIn(in);
+    return isMutable
+        ? CompoundCodec.super.read(in, depth)
+        : restore(stored.read(in, depth), in, newerBefore);
   }
 
   @Override
   public @Nullable T readInto(@Nullable T unused, Input in, int depth) {
-    return restore(((CompoundCodec<S>) stored).readInto(null, in, depth), in);
+    int newerBefore = UnknownFields.newerIn(in);
+    return restore(((CompoundCodec<S>) stored).readInto(null, in, depth), in, newerBefore);
   }
 
   @Override
@@ -77,7 +82,7 @@ public record AdaptedCodec<T, S>(
   }
 
   /** A class may keep a set inside, whose keys another build no longer tells apart. */
-  private @Nullable T restore(@Nullable S form, Input in) {
+  private @Nullable T restore(@Nullable S form, Input in, int newerBefore) {
     if (form == null) {
       return null;
     }
@@ -96,6 +101,13 @@ public record AdaptedCodec<T, S>(
     }
     if (read < written) {
       throw Keys.merged(written, read, "the elements of a " + adapted.getSimpleName());
+    }
+    int newer = in.addedValues() == null ? 0 : UnknownFields.newerIn(in) - newerBefore;
+    if (newer > 0
+        && UnknownFields.keptWith(in).newerWrittenBy(out -> write(value, out, 0)) < newer) {
+      throw new NewerArgument(
+          "a later build stores a field of %s that this one's adapter would lose; upgrade this one"
+              .formatted(adapted.getSimpleName()));
     }
     return value;
   }

@@ -115,7 +115,8 @@ public record Field(
     Shape stored = Signatures.read(storedTag & 0xFF, rest, 0);
     if (Migrations.isMark(storedTag)) {
       throw new NewerArgument(
-          "a later build has migrated %s.%s; upgrade this one".formatted(owner, name));
+          "a later build has migrated %s.%s, or dropped it; upgrade this one"
+              .formatted(owner, name));
     }
     if (!Widening.convertible(stored, shape)) {
       throw new Malformed(changedType(stored, "; restore its type, or give it a new name"));

@@ -6,11 +6,7 @@ import java.util.List;
 
 /** Tells whether a state holds anything of a later build. It runs none of the actor's code. */
 public final class KnownValues {
-  private final boolean takesDropped;
-
-  private KnownValues(boolean takesDropped) {
-    this.takesDropped = takesDropped;
-  }
+  private KnownValues() {}
 
   /**
    * False if the state has a field, constant or variant that the shape neither has nor has dropped,
@@ -19,21 +15,16 @@ public final class KnownValues {
   public static boolean cover(Shape.Struct shape, byte[] state) {
     return state.length == 0
         || shape.dropped().contains(Dropped.EVERYTHING)
-        || new KnownValues(true).cover(shape, new Input(state), 0);
+        || cover(shape, new Input(state), 0);
   }
 
-  /** The same, but false also if it has anything that the shape has dropped. */
-  public static boolean areAllInUse(Shape.Struct shape, byte[] state) {
-    return state.length == 0 || new KnownValues(false).cover(shape, new Input(state), 0);
-  }
-
-  private boolean cover(Shape shape, Input in, int depth) {
+  private static boolean cover(Shape shape, Input in, int depth) {
     return switch (shape.bare()) {
       case Shape.Struct struct -> coverFields(struct, in, depth);
       case Shape.EnumOf it ->
           !(Codecs.STRING.read(in, depth) instanceof String name)
               || it.storedNames().contains(name)
-              || (takesDropped && it.dropped().contains(name));
+              || it.dropped().contains(name);
       case Shape.ListOf _, Shape.SetOf _, Shape.MapOf _, Shape.OptionalOf _ ->
           coverEach(shape.arguments(), in, depth);
       default -> {
@@ -43,7 +34,7 @@ public final class KnownValues {
     };
   }
 
-  private boolean coverEach(List<Shape> entry, Input in, int depth) {
+  private static boolean coverEach(List<Shape> entry, Input in, int depth) {
     for (int left = Sizes.read(in); left > 0; left--) {
       for (Shape part : entry) {
         if (!cover(part, in, depth)) {
@@ -54,7 +45,7 @@ public final class KnownValues {
     return true;
   }
 
-  private boolean coverFields(Shape.Struct struct, Input in, int depth) {
+  private static boolean coverFields(Shape.Struct struct, Input in, int depth) {
     List<Field> fields = struct.readableFields();
     for (int left = Structs.begin(in, depth); left > 0; left--) {
       if (!coverField(fields, struct.dropped(), in, depth + 1)) {
@@ -64,7 +55,7 @@ public final class KnownValues {
     return true;
   }
 
-  private boolean coverField(List<Field> fields, List<String> dropped, Input in, int depth) {
+  private static boolean coverField(List<Field> fields, List<String> dropped, Input in, int depth) {
     int tag = in.readInt();
     for (Field field : fields) {
       if (Field.idIn(field.tag()) == Field.idIn(tag)) {
@@ -78,8 +69,7 @@ public final class KnownValues {
     }
     Field.skip(tag, in);
     return tag == Links.FIELD.tag()
-        || ((takesDropped || Migrations.isMark(tag))
-            && dropped.stream().anyMatch(it -> Field.idOf(it) == Field.idIn(tag)));
+        || dropped.stream().anyMatch(it -> Field.idOf(it) == Field.idIn(tag));
   }
 
   private static boolean widens(Shape stored, Shape declared) {

@@ -22,7 +22,16 @@ public final class Migrations {
   }
 
   public static void writeMark(Field old, Output out) {
-    out.writeInt(Field.idIn(old.tag()) << 8 | Signatures.MIGRATED);
+    writeMark(Field.idIn(old.tag()), out);
+  }
+
+  static void writeMark(int id, Output out) {
+    out.writeInt(id << 8 | Signatures.MIGRATED);
+  }
+
+  /** What a list of dropped names has beside that of a field which was migrated first. */
+  public static String noteOn(String dropped) {
+    return dropped + " (migrated)";
   }
 
   /** What an old field is called when an operator is told of it. */

@@ -91,6 +91,34 @@ public final class Structs {
     return true;
   }
 
+  /**
+   * The same, for a struct that has dropped the fields with these ids. It gets a mark for each that
+   * it does not carry, or a build that still has the field would make up a value for it.
+   */
+  public static boolean begin(
+      @Nullable Object value,
+      Class<?> declared,
+      int fields,
+      Output out,
+      int depth,
+      int... dropped) {
+    if (value == null) {
+      return begin(value, declared, fields, out, depth);
+    }
+    var carried = out.unknownFields() instanceof UnknownFields all ? all.of(value) : null;
+    int marks = 0;
+    for (int id : dropped) {
+      if (carried == null || !carried.has(id)) {
+        dropped[marks++] = id;
+      }
+    }
+    boolean follow = begin(value, declared, fields + marks, out, depth);
+    for (int i = 0; i < marks; i++) {
+      Migrations.writeMark(dropped[i], out);
+    }
+    return follow;
+  }
+
   /** Reads how a struct starts: the number of its fields, or {@link Sizes#NULL}. */
   public static int begin(Input in, int depth) {
     int fields = Sizes.read(in);

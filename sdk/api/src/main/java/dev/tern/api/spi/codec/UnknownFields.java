@@ -5,8 +5,10 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.NewerArgument;
 import dev.tern.api.spi.Output;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +23,16 @@ public final class UnknownFields {
   /** The unknown fields of one struct, as they were encoded. */
   public static final class Remainder {
     private final Output bytes = new Output(32);
-    private int count;
+    private int[] ids = {};
     private int places;
     private boolean newer;
 
     int count() {
-      return count;
+      return ids.length;
+    }
+
+    boolean has(int id) {
+      return Arrays.stream(ids).anyMatch(it -> it == id);
     }
 
     void write(Output out) {
@@ -43,6 +49,9 @@ public final class UnknownFields {
   private final IdentityHashMap<Object, Remainder> remainders = new IdentityHashMap<>();
 
   private int structsWithNewerFields;
+
+  /** How often such a struct has been written. */
+  private int newerWritten;
 
   /** Whether a newer field holds an object that is also held elsewhere. */
   private boolean sharesWithNewerField;
@@ -70,7 +79,8 @@ public final class UnknownFields {
     Remainder remainder = earlier == null ? new Remainder() : earlier;
     remainder.places += places;
     remainder.bytes.writeInt(tag).writeRaw(in.array(), start, in.position() - start);
-    remainder.count++;
+    remainder.ids = Arrays.copyOf(remainder.ids, remainder.count() + 1);
+    remainder.ids[remainder.count() - 1] = Field.idIn(tag);
     remainder.newer |= !dropped;
     return remainder;
   }
@@ -154,6 +164,25 @@ public final class UnknownFields {
   }
 
   @Nullable Remainder of(Object struct) {
-    return equals(OF_RESULTS) ? CarriedFields.of(struct) : remainders.get(struct);
+    if (equals(OF_RESULTS)) {
+      return CarriedFields.of(struct);
+    }
+    Remainder found = remainders.get(struct);
+    newerWritten += found != null && found.newer ? 1 : 0;
+    return found;
+  }
+
+  /** How many structs with newer fields have been read from an input. */
+  static int newerIn(Input in) {
+    return in.unknownFields() instanceof UnknownFields all ? all.structsWithNewerFields : 0;
+  }
+
+  /** How many of those a writer comes across. */
+  int newerWrittenBy(Consumer<Output> writer) {
+    int before = newerWritten;
+    Output out = new Output();
+    out.setUnknownFields(this);
+    writer.accept(out);
+    return newerWritten - before;
   }
 }
