@@ -95,6 +95,20 @@ public final class StoreKeys {
     return new byte[] {'e'};
   }
 
+  /** The record that an actor has been erased. These follow the {@link #erasureMark}. */
+  public static byte[] erasure(ActorId actor) {
+    return start('e', actor).toBytes();
+  }
+
+  public static boolean isErasure(byte[] key) {
+    return ofErasures(key) && key.length > 1;
+  }
+
+  /** Whether a key is of such a record, or of the mark. */
+  public static boolean ofErasures(byte[] key) {
+    return key[0] == erasureMark()[0];
+  }
+
   /** In one shard, the key of the region's bans. A backup leaves it out. */
   public static byte[] quarantine() {
     return new byte[] {'q'};
@@ -326,6 +340,15 @@ public final class StoreKeys {
     return key.toBytes();
   }
 
+  public static boolean isTaskMark(byte[] key) {
+    if (key[0] != OUTBOX) {
+      return false;
+    }
+    Input in = afterActor(key);
+    in.readEnum(Role.ALL);
+    return in.remaining() > 1 + Long.BYTES && in.readVarLong() == 0;
+  }
+
   public static boolean isMarkOfTaskAtCopy(byte[] key) {
     return key[0] == OUTBOX && roleOf(key) == Role.TASKS;
   }
@@ -363,6 +386,7 @@ public final class StoreKeys {
   public static List<byte[]> allOf(ActorId actor) {
     return IntStream.rangeClosed('a', 'z')
         .mapToObj(it -> start((char) it, actor).toBytes())
+        .filter(it -> !isErasure(it))
         .toList();
   }
 

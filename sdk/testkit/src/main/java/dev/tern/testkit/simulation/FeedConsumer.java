@@ -13,6 +13,7 @@ import dev.tern.core.data.StateReader;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.world.World;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ public final class FeedConsumer {
   private final Supplier<Map<ActorId, Long>> confirmed;
   private final StateReader reader = new StateReader(this::send);
   private final Map<ActorId, Long> versions = new HashMap<>();
+  private final Map<ActorId, Integer> stateHashes = new HashMap<>();
   private @Nullable SimClient client;
   private @Nullable String cursor;
   private boolean ending;
@@ -70,6 +72,10 @@ public final class FeedConsumer {
   /** What the present round has given. */
   public Map<ActorId, Long> versions() {
     return versions;
+  }
+
+  public Map<ActorId, Integer> stateHashes() {
+    return stateHashes;
   }
 
   @Override
@@ -119,8 +125,10 @@ public final class FeedConsumer {
       throw new Violation("ChangeFeed", "a log has lost its entries");
     } else if (batch.restart() != null) {
       versions.clear();
+      stateHashes.clear();
     }
     for (ActorRow row : batch.changes()) {
+      stateHashes.put(row.actor(), Arrays.hashCode(row.state()));
       if (versions.put(row.actor(), row.version()) instanceof Long before
           && before > row.version()) {
         throw new Violation(

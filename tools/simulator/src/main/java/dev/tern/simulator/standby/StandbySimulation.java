@@ -1,9 +1,11 @@
 package dev.tern.simulator.standby;
 
+import dev.tern.core.Limits;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.recovery.RegionFence;
 import dev.tern.recovery.Standbys;
 import dev.tern.simulator.standby.StandbyCluster.Command;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,12 +125,27 @@ public final class StandbySimulation {
 
   /** Whatever a promotion took back, a consumer must end with what a new one is given. */
   private void checkFeed(FeedConsumer feed) {
+    // The books also balance before a paused task has paid.
+    sites.await(
+        () -> sites.sites().stream().noneMatch(StandbySimulation::hasTask), "the last task to end");
+    economy.audit();
     FeedConsumer fresh = follow();
     sites.await(fresh::tryEnd, "a new change feed");
     sites.await(feed::tryEnd, "the change feed");
     if (!feed.versions().equals(fresh.versions())) {
       throw new Violation("ChangeFeed", feed.versions() + " came, and not " + fresh.versions());
     }
+    if (!feed.stateHashes().equals(fresh.stateHashes())) {
+      throw new Violation("ChangeFeed", "two consumers have different states of one version");
+    }
+  }
+
+  private static boolean hasTask(SimRegion site) {
+    return IntStream.range(0, Limits.SHARDS)
+        .anyMatch(
+            it ->
+                site.store().keys(it, StoreKeys.outboxes()).stream()
+                    .anyMatch(StoreKeys::isTaskMark));
   }
 
   private void standbyLeaves() {
