@@ -1,6 +1,6 @@
 # KN7. A restore into a new cluster fences nothing
 
-**Open.**
+**Partly fixed.**
 
 **Found by** A reading of the project's own records.
 
@@ -8,6 +8,8 @@
 
 **Takes** operator; or suspended clocks, with a lease. **Evidence** reading.
 
-**Left to try** None named.
+**Fix** `tern restore` into a new cluster refuses until it is told `--fence-old-cluster` or `--without-fence`. It fences only after all its checks. Fencing unasked was rejected, since a rehearsal would then power off the live cluster.
 
-**Test** None.
+**Left** Old machines that are started again after the fence, a region that joined after the latest backup, and a lease on suspended clocks. `tern up --restore`, which makes a copy on one machine, fences nothing.
+
+**Test** `RestoreQuestionsTest`.

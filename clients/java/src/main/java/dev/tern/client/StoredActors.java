@@ -14,6 +14,7 @@ import dev.tern.core.data.StateReader;
 import dev.tern.core.schema.AddedFields;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.core.state.StateRestore;
+import dev.tern.core.state.StateRestore.RefusedTrades;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -104,13 +105,19 @@ public final class StoredActors<A> {
 
   /**
    * Gives an actor a state that was read earlier, and returns its new version. It is {@link
-   * dev.tern.api.Rejected} unless the actor is at {@code ifVersion}. A repeat is harmless.
+   * dev.tern.api.Rejected} unless the actor is at {@code ifVersion}. A repeat is harmless. It is
+   * invalid if the actor has traded since, within the last week.
    */
   public CompletableFuture<Long> restore(ActorState<A> earlier, long ifVersion) {
+    return restore(earlier, ifVersion, RefusedTrades.LATER);
+  }
+
+  public CompletableFuture<Long> restore(
+      ActorState<A> earlier, long ifVersion, RefusedTrades refused) {
     return reader
         .get(type, earlier.key(), true)
         .thenApplyAsync(
-            present -> new StateRestore(type).request(present, earlier.stored, ifVersion))
+            present -> new StateRestore(type).request(present, earlier.stored, ifVersion, refused))
         .thenCompose(reader::call)
         .thenApply(Answer.Confirmed::version);
   }

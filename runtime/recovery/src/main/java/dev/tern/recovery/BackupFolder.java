@@ -4,6 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Formats;
 import dev.tern.core.Limits;
+import dev.tern.core.data.Erasure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -57,6 +58,7 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
       if (file.isIncrement()) {
         var _ = loadBase(file, shard);
       }
+      var _ = erasures(shard);
     }
     return manifest;
   }
@@ -68,7 +70,7 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
           path
               + " has no manifest, so it is not a backup, or one that never finished. Use another. If it is a folder of backups, name one of those in it.");
     }
-    Input in = manifest();
+    Input in = loadSealed(MANIFEST);
     int format = in.readVarInt();
     if (!Formats.BACKUP.includes(format)) {
       throw new RecoveryFailed(
@@ -78,12 +80,59 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
     return BackupLayout.readManifest(format, in.readRaw(in.remaining()));
   }
 
-  private Input manifest() {
-    byte[] file = load(MANIFEST);
+  /** Those that the cluster had recorded, and those that it was told of later. */
+  List<Erasure> erasures(int shard) {
+    return files.exists(erasuresOf(shard))
+        ? loadSealed(erasuresOf(shard)).readList(it -> Erasure.read(it.readBytes()))
+        : List.of();
+  }
+
+  /** Has every restore from this backup leave an actor out. */
+  public void note(Erasure erasure) {
+    int shard = erasure.actor().shard();
+    List<Erasure> known = erasures(shard);
+    if (known.contains(erasure)) {
+      return;
+    }
+    try {
+      deleteIfThere(erasuresOf(shard));
+      saveErasures(shard, Stream.concat(known.stream(), Stream.of(erasure)));
+      files.syncNames();
+    } catch (IOException e) {
+      throw unwritable(e);
+    }
+  }
+
+  private void saveErasures(int shard, Stream<Erasure> erasures) {
+    List<Erasure> all = erasures.distinct().toList();
+    if (!all.isEmpty()) {
+      saveSealed(
+          erasuresOf(shard),
+          new Output().writeList(all, (it, to) -> to.writeBytes(it.toBytes())).toBytes());
+    }
+  }
+
+  private void deleteIfThere(String name) throws IOException {
+    if (files.exists(name)) {
+      files.delete(name);
+    }
+  }
+
+  /** Such a file begins with the digest of the rest. */
+  private void saveSealed(String name, byte[] body) {
+    save(
+        name,
+        new Output()
+            .writeRaw(digest(body).getBytes(StandardCharsets.US_ASCII))
+            .writeRaw(body)
+            .toBytes());
+  }
+
+  private Input loadSealed(String name) {
+    byte[] file = load(name);
     int split = Math.min(DIGEST_CHARS, file.length);
     byte[] body = Arrays.copyOfRange(file, split, file.length);
-    return new Input(
-        checked(MANIFEST, body, new String(file, 0, split, StandardCharsets.US_ASCII)));
+    return new Input(checked(name, body, new String(file, 0, split, StandardCharsets.US_ASCII)));
   }
 
   List<ShardBackup> read(BackupManifest manifest, int shard) {
@@ -115,9 +164,8 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
   void delete(int shard) {
     try {
       files.delete(nameOf(shard));
-      if (files.exists(baseOf(shard))) {
-        files.delete(baseOf(shard));
-      }
+      deleteIfThere(baseOf(shard));
+      deleteIfThere(erasuresOf(shard));
     } catch (IOException e) {
       throw unwritable(e);
     }
@@ -130,6 +178,7 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
             earlier == null ? null : increment(shard, snapshots, earlier),
             () -> ShardFile.whole(snapshots));
     save(nameOf(shard), file);
+    saveErasures(shard, snapshots.stream().flatMap(ShardBackup::erasures));
     return digest(file);
   }
 
@@ -151,13 +200,7 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
   void finish(BackupManifest manifest) {
     Output out = new Output().writeVarLong(manifest.format());
     manifest.write(out);
-    byte[] body = out.toBytes();
-    save(
-        MANIFEST,
-        new Output()
-            .writeRaw(digest(body).getBytes(StandardCharsets.US_ASCII))
-            .writeRaw(body)
-            .toBytes());
+    saveSealed(MANIFEST, out.toBytes());
     try {
       files.syncNames();
     } catch (IOException e) {
@@ -207,6 +250,10 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
 
   private static String nameOf(int shard) {
     return String.format(Locale.ROOT, "shard-%04d.gz", shard);
+  }
+
+  private static String erasuresOf(int shard) {
+    return String.format(Locale.ROOT, "erased-%04d", shard);
   }
 
   private static String baseOf(int shard) {

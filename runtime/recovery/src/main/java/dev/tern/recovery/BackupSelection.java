@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -135,6 +136,9 @@ final class BackupSelection {
       // Further rounds have only the actors that were on the move, or a rival history.
       for (int i = 0; i < snapshots.size(); i++) {
         int region = manifest.regions().get(i % regions);
+        if (passedOver(manifest, region).filter(this::hasRightfulBackups).isPresent()) {
+          continue;
+        }
         StoreProgress progress = snapshots.get(i % regions).progress();
         readings.add(
             new Reading(snapshots.get(i), manifest, region, branchOf(manifest, region), progress));
@@ -148,6 +152,37 @@ final class BackupSelection {
     return readings;
   }
 
+  /**
+   * The regions that were restored without a backup, which may hold what was given up then, and for
+   * which nothing better is given.
+   */
+  List<String> neededThoughPassedOver(BackupManifest backup) {
+    return backup.regions().stream()
+        .flatMap(it -> passedOver(backup, it).stream())
+        .filter(it -> !hasRightfulBackups(it))
+        .map(Topology.Region::name)
+        .toList();
+  }
+
+  private Optional<Topology.Region> passedOver(BackupManifest backup, int region) {
+    return topologies()
+        .flatMap(it -> Stream.ofNullable(it.region(region)))
+        .filter(it -> !it.former() && it.standing() == Topology.Standing.RECOVERED)
+        .filter(it -> !it.restore().backups().contains(backup.id()))
+        .findFirst();
+  }
+
+  /** Whether all those of a region's restore are given again, or enough from after it. */
+  private boolean hasRightfulBackups(Topology.Region restored) {
+    List<BackupManifest> all = given.stream().map(Source::manifest).toList();
+    List<BackupManifest> since =
+        all.stream()
+            .filter(it -> it.topology().is(restored.id(), Topology.Standing.RECOVERED))
+            .toList();
+    return all.stream().map(BackupManifest::id).toList().containsAll(restored.restore().backups())
+        || new RestoreCoverage(now, since).lacking().isEmpty();
+  }
+
   private Branch branchOf(BackupManifest backup, int region) {
     if (givenUpIn(backup).contains(region)) {
       return Branch.GIVEN_UP;
@@ -159,7 +194,7 @@ final class BackupSelection {
   }
 
   private String whyLeftOut(BackupManifest backup) {
-    if (backup.stopped() && topologies().anyMatch(it -> restoredWithout(backup, it))) {
+    if (backup.stopped() && passedOver(backup, backup.regions().getFirst()).isPresent()) {
       return backup.regionNames().getFirst() + " has been restored without these disks";
     }
     List<Integer> promoted = givenUpIn(backup);
@@ -174,13 +209,6 @@ final class BackupSelection {
             && new RestoreCoverage(now, since).lacking().isEmpty()
         ? "it may hold updates that a promotion gave up, and the backups from after that have the rest"
         : "";
-  }
-
-  private static boolean restoredWithout(BackupManifest disks, Topology later) {
-    return later.region(disks.regions().getFirst()) instanceof Topology.Region it
-        && !it.former()
-        && it.standing() == Topology.Standing.RECOVERED
-        && !it.restore().backups().contains(disks.id());
   }
 
   /** A new cluster knows of the old one's promotions and restores only from the backups. */

@@ -1,10 +1,14 @@
 package dev.tern.recovery;
 
 import dev.tern.core.Limits;
+import dev.tern.core.data.Lineage;
 import dev.tern.core.directory.RestoreAttempt;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.SchemaHistory;
+import dev.tern.core.shard.StoredOutcome;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,9 +16,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recovers every region that has been declared lost, from whatever backups there are. It stops all
@@ -66,6 +73,9 @@ public final class Restore {
   private final String heir;
   private final Set<String> givenUp;
   private final TradeLedger trades = new TradeLedger();
+  private final Erasures erasures = new Erasures();
+  private List<BackupFolder> neighbours = List.of();
+  private @Nullable Function<String, RegionFence> fenceOf;
   private boolean acceptsLoss;
   private Tally tally = Tally.NONE;
 
@@ -99,17 +109,65 @@ public final class Restore {
     return this;
   }
 
+  /** Also leaves out the actors that these other backups know to have been erased. */
+  public Restore heedingErasuresIn(List<BackupFolder> others) {
+    neighbours = others;
+    return this;
+  }
+
+  /** Has a restore into a new cluster first power off the old one, by the fence for its name. */
+  public Restore fencingBy(Function<String, RegionFence> fenceOfCluster) {
+    fenceOf = fenceOfCluster;
+    return this;
+  }
+
   public CompletableFuture<Tally> run(Consumer<String> progress) {
-    return envoy
-        .amend(this::begin, this::withBackedUpSchemas)
+    return fenceFormerCluster()
+        .thenCompose(_ -> envoy.amend(this::begin, this::withBackedUpSchemas))
         .thenCompose(frozen -> carryOut(frozen, progress))
         .thenApply(_ -> tally);
+  }
+
+  private CompletableFuture<?> fenceFormerCluster() {
+    return fenceOf instanceof Function<String, RegionFence> fences
+        ? RetryPolicy.retry(envoy.loop(), "read the topology", envoy::look)
+            .thenCompose(topology -> fenceFormerCluster(topology, fences))
+        : CompletableFuture.allOf();
+  }
+
+  private CompletableFuture<Void> fenceFormerCluster(
+      Topology topology, Function<String, RegionFence> fences) {
+    List<BackupManifest> former = ofFormerClusters(topology).map(Source::manifest).toList();
+    CompletableFuture<Void> off = CompletableFuture.allOf();
+    if (!topology.awaitsDirectory() || former.isEmpty()) {
+      return off;
+    }
+    // A restore that would be refused must not stop the old cluster.
+    var _ = begin(topology);
+    var _ = withBackedUpSchemas(topology);
+    RegionFence fence = fences.apply(former.getFirst().cluster());
+    Topology then = former.getFirst().topology();
+    for (String machines :
+        then.regions().stream()
+            .filter(it -> !it.standing().gone())
+            .map(it -> then.siteOf(it).name())
+            .distinct()
+            .toList()) {
+      off = off.thenCompose(_ -> fence.powerOff(machines));
+    }
+    return off.thenRunAsync(() -> {}, envoy.loop()::execute);
   }
 
   private CompletableFuture<Topology> carryOut(Topology frozen, Consumer<String> progress) {
     BackupSelection backups = new BackupSelection(frozen, given);
     backups.leftOut().forEach(progress);
     backups.rank();
+    Set<Long> clusters =
+        Stream.concat(Stream.of(frozen), given.stream().map(it -> it.manifest().topology()))
+            .map(it -> Lineage.of(it).cluster())
+            .collect(Collectors.toSet());
+    Stream.concat(given.stream().map(Source::folder), neighbours.stream())
+        .forEach(it -> erasures.addFrom(it, clusters, progress));
     // A survivor's backup counts too: it holds the actors that moved to a lost region later.
     IntFunction<ShardRestore> shards =
         shard -> new ShardRestore(envoy, frozen, shard, backups, acceptsLoss, progress);
@@ -122,7 +180,7 @@ public final class Restore {
                     shard ->
                         shards
                             .apply(shard)
-                            .carryOut(trades)
+                            .carryOut(trades, erasures)
                             .thenAccept(it -> tally = tally.plus(it)),
                     progress))
         .thenCompose(_ -> envoy.amend(latest -> end(frozen, latest)));
@@ -198,12 +256,24 @@ public final class Restore {
       losses.add(
           "These backups hold different regions at different times, so a letter that passed between them would be lost. If the old regions can still run, back them all up in one command, and give only that backup.");
     }
+    for (Topology.Region lost : LostRegions.open(topology)) {
+      if (!topology.awaitsDirectory() && outlastsTradeRecords(backups.used(), lost)) {
+        losses.add(
+            "The latest backup of %s is over a week old. The records of its trades since then have begun to expire, so some trades may stay half applied, unnamed. Give a later backup, if there is one."
+                .formatted(lost.name()));
+      }
+    }
     SchemaHistory history = withBackedUpSchemas(topology);
     for (Source source : backups.used()) {
       for (int region : backups.givenUpIn(source.manifest())) {
         losses.add(
             "%s may hold updates that the promotion of %s gave up. An actor of which no backup from after that has a state would go on from them, and its trades and letters could be torn. Leave it out, or add a whole backup from after the promotion."
                 .formatted(source.folder().path(), source.manifest().region(region).name()));
+      }
+      for (String region : backups.neededThoughPassedOver(source.manifest())) {
+        losses.add(
+            "%s was restored without %s, which may hold updates that were given up then. Leave it out, or add the backups of that restore, or a whole one from after it."
+                .formatted(region, source.folder().path()));
       }
       if (!source.manifest().heldLetters() && source.anyHasAffairs()) {
         losses.add(
@@ -222,6 +292,20 @@ public final class Restore {
           String.join("\n", losses)
               + "\nNothing was changed. To give all that up, repeat tern restore with --accept-data-loss.");
     }
+  }
+
+  /** The clocks decide only whether the operator is asked. */
+  private boolean outlastsTradeRecords(List<Source> used, Topology.Region lost) {
+    Instant oldest =
+        Instant.ofEpochMilli(envoy.loop().wallMs())
+            .minus(Duration.ofSeconds(StoredOutcome.LASTING_S));
+    return used.stream()
+        .map(Source::manifest)
+        .filter(it -> it.regions().contains(lost.id()))
+        .map(BackupManifest::startedAt)
+        .max(Comparator.naturalOrder())
+        .filter(oldest::isAfter)
+        .isPresent();
   }
 
   /**
@@ -347,7 +431,7 @@ public final class Restore {
                 shards
                     .apply(shard)
                     .addBackedUpTrades(trades)
-                    .thenCompose(_ -> trades.askSurvivors(envoy, frozen, shard)),
+                    .thenCompose(_ -> trades.askSurvivors(envoy, frozen, shard, erasures)),
             _ -> {})
         .thenRun(() -> trades.reportGaps(progress));
   }

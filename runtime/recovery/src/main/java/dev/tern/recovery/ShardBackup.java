@@ -9,6 +9,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.copy.StoppedCopy;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.Erasure;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
@@ -64,7 +65,7 @@ final class ShardBackup {
     for (Store.Entry entry : entries) {
       if (StoreKeys.ofHome(entry.key())
           || StoreKeys.ofJournalOrArchive(entry.key())
-          || Arrays.equals(entry.key(), StoreKeys.erasureMark())) {
+          || StoreKeys.ofErasures(entry.key())) {
         snapshot.put(entry);
       } else if (entry.key()[0] == StoreKeys.images(StoreKeys.Role.COPY)[0]) {
         snapshot.rows.put(entry.key(), StoredState.load(entry.value()).header());
@@ -120,14 +121,26 @@ final class ShardBackup {
 
   boolean holdsDataOf(ActorId actor) {
     byte[] home = StoreKeys.image(StoreKeys.Role.HOME, actor);
+    // Until then, the header of a deleted actor may have the results of its last calls.
+    boolean erased = rows.containsKey(StoreKeys.erasure(actor));
     return StoreKeys.allOf(actor).stream()
         .flatMap(this::under)
-        .anyMatch(it -> !Arrays.equals(it.key(), home) || LiveState.isIn(it.value()));
+        .anyMatch(
+            it ->
+                !Arrays.equals(it.key(), home)
+                    || LiveState.isIn(it.value())
+                    || (!erased && LocationReport.ofHome(it).holdsState()));
   }
 
   /** It changes with each step of an erasure in the shard. */
   long erasureMark() {
     return rows.get(StoreKeys.erasureMark()) instanceof byte[] it ? new Input(it).readLong() : 0;
+  }
+
+  Stream<Erasure> erasures() {
+    return under(StoreKeys.erasureMark())
+        .filter(it -> StoreKeys.isErasure(it.key()))
+        .map(it -> Erasure.read(it.value()));
   }
 
   boolean anyHasAffairs() {

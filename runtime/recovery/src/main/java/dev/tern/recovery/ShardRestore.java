@@ -4,12 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.core.ActorId;
 import dev.tern.core.copy.StoppedCopy;
+import dev.tern.core.data.Erasure;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
+import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
+import dev.tern.core.state.LiveState;
 import dev.tern.core.store.Store;
 import dev.tern.core.trade.StoredTrades;
 import dev.tern.core.trade.TradeRecord;
@@ -210,10 +213,11 @@ final class ShardRestore {
   }
 
   /** Actors go in before any pointer to them, so that a repeat finds whatever is pointed at. */
-  CompletableFuture<Restore.Tally> carryOut(TradeLedger trades) {
+  CompletableFuture<Restore.Tally> carryOut(TradeLedger trades, Erasures erasures) {
     trades.of(shard).forEach(this::consider);
     return gather()
-        .thenRun(() -> dossiers.forEach((actor, dossier) -> decide(actor, dossier, trades)))
+        .thenRun(
+            () -> dossiers.forEach((actor, dossier) -> decide(actor, dossier, trades, erasures)))
         .thenRun(() -> trades.reportDoubts(shard, missedTrades, progress))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installActors))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installTraders))
@@ -266,7 +270,7 @@ final class ShardRestore {
     }
   }
 
-  private void decide(ActorId actor, Dossier dossier, TradeLedger trades) {
+  private void decide(ActorId actor, Dossier dossier, TradeLedger trades, Erasures erasures) {
     switch (RestoreDecision.of(topology, dossier.living, dossier.past)) {
       case RestoreDecision.Untouched _ -> {}
       case RestoreDecision.Orphaned(Location at) -> publish(actor, dossier, at);
@@ -280,6 +284,18 @@ final class ShardRestore {
             dossier.witnesses.get(i).copies.addAll(copiesToSettle(dossier));
           }
         }
+        publish(actor, dossier, at);
+      }
+      case RestoreDecision.Stranded(Location lastKnown)
+          when erasures.names(actor)
+              && erasureAfter(dossier, erasures) instanceof Erasure erasure -> {
+        Location at = lastKnown.restoredIn(heir.region.id(), topology.era());
+        byte[] header = OwnershipHeader.bare(at, erasure.version());
+        heir.actors.add(
+            new ShardMessage.Handover(
+                actor, 0, header, LiveState.deletedState(), List.of(), List.of()));
+        progress.accept(
+            "'%s' was erased after its backup, and stays deleted.".formatted(actor.key()));
         publish(actor, dossier, at);
       }
       case RestoreDecision.Stranded(Location lastKnown)
@@ -313,6 +329,14 @@ final class ShardRestore {
         publish(actor, dossier, lastKnown.restoredIn(lost.id(), topology.era()));
       }
     }
+  }
+
+  private static @Nullable Erasure erasureAfter(Dossier dossier, Erasures erasures) {
+    if (!(dossier.relic instanceof Relic relic)) {
+      return null;
+    }
+    ActorId actor = relic.sighting().actor();
+    return erasures.after(actor, relic.then(), relic.snapshot().version(actor)).orElse(null);
   }
 
   private void revive(Relic relic, Witness home, Location at, TradeLedger trades) {

@@ -3,6 +3,7 @@ package dev.tern.recovery;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.core.ActorId;
+import dev.tern.core.data.Erasure;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
@@ -69,7 +70,8 @@ final class TradeLedger {
   private final Map<ActorId, LongSummaryStatistics> numbers = new LinkedHashMap<>();
 
   /** Adds what the surviving regions have in one shard, once no actor can move between them. */
-  CompletableFuture<Void> askSurvivors(RecoveryClient client, Topology topology, int shard) {
+  CompletableFuture<Void> askSurvivors(
+      RecoveryClient client, Topology topology, int shard, Erasures erasures) {
     List<Topology.Region> survivors =
         topology.regions().stream().filter(it -> !it.standing().gone()).toList();
     return ShardSweep.together(
@@ -84,8 +86,16 @@ final class TradeLedger {
                             shard,
                             new RecoveryRequest.ListTrades(),
                             RecoveryResponse.Rows.class,
-                            page -> page.present().forEach(this::add))))
+                            page -> page.present().forEach(it -> take(it, erasures)))))
         .thenRun(() -> {});
+  }
+
+  private void take(Store.Entry row, Erasures erasures) {
+    if (StoreKeys.isErasure(row.key())) {
+      erasures.add(Erasure.read(row.value()));
+    } else {
+      add(row);
+    }
   }
 
   /** Takes a record, or a survivor's mark of something under way. */

@@ -48,6 +48,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,9 @@ final class Drill {
 
   /** While this is set, a restore into this cluster takes separate backups. */
   boolean acceptsLoss;
+
+  /** What else the operator chooses for each restore. */
+  UnaryOperator<Restore> choices = UnaryOperator.identity();
 
   /** Which reads are held back, and those that have been. */
   record SlowRead(ActorId actor, List<Runnable> held) {}
@@ -261,7 +265,7 @@ final class Drill {
             .map(Topology.Region::name)
             .collect(toSet());
     Restore restore = new Restore(envoy, name, sources, heir, sources.isEmpty() ? all : givenUp);
-    return (acceptsLoss ? restore.acceptingLoss() : restore).run(restoreProgress::add);
+    return choices.apply(acceptsLoss ? restore.acceptingLoss() : restore).run(restoreProgress::add);
   }
 
   Restore.Tally restore(String heir, BackupFolder... backups) {

@@ -2,12 +2,15 @@ package dev.tern.recovery;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.ScanRange;
+import dev.tern.core.data.StateReader;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.effects.DeadLetter;
 import dev.tern.core.effects.DeadLetterOrder;
@@ -16,6 +19,7 @@ import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.shard.TradeRows;
+import dev.tern.core.state.StateRestore;
 import dev.tern.core.store.Store;
 import dev.tern.core.trade.TradeRecord;
 import dev.tern.testkit.trades.Merchant;
@@ -75,6 +79,35 @@ final class RestoredTradesTest {
             .toList();
     assertThat(gains).filteredOn(it -> it != 0).hasSizeGreaterThan(MERCHANTS / 4);
     assertThat(gains.stream().mapToLong(it -> it).sum()).isZero();
+  }
+
+  @Test
+  void oneActorIsTakenBackPastATradeOnlyAtTheOperatorsWord() {
+    Drill drill = withMerchants(new Drill(1, "tern", 0, "west", "east"));
+    StateReader reader =
+        new StateReader((call, then) -> drill.region("west").nodes().getFirst().call(call, then));
+    List<ActorRow> states = new ArrayList<>();
+    for (int deal = 1; deal <= 2; deal++) {
+      drill.call(
+          "west",
+          MerchantRef.Requests.deal(
+              "ana", deal, List.of(new Leg("ana", -1, 0), new Leg("bo", 1, 0))));
+      drill.world.runForMs(2000);
+      states.add(drill.await(reader.get(MerchantType.INSTANCE, "bo", true)));
+    }
+    StateRestore restore = new StateRestore(MerchantType.INSTANCE);
+    ActorRow now = states.getLast();
+
+    assertThatThrownBy(
+            () -> drill.await(reader.call(restore.request(now, states.getFirst(), now.version()))))
+        .hasMessageContaining("last with 'ana'");
+    Request insisted =
+        restore.request(now, states.getFirst(), now.version(), StateRestore.RefusedTrades.NONE);
+    assertThat(drill.await(reader.call(insisted)).version()).isEqualTo(now.version() + 1);
+    ActorRow back = drill.await(reader.get(MerchantType.INSTANCE, "bo", true));
+    assertThat(drill.await(reader.call(restore.request(back, now, back.version()))).version())
+        .as("a state from after the last trade")
+        .isEqualTo(now.version() + 2);
   }
 
   @Test

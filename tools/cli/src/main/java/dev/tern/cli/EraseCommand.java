@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.api.spi.Input;
 import dev.tern.core.ActorId;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.Erasure;
 import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.BackupReader;
@@ -13,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +50,8 @@ final class EraseCommand implements Callable<Integer> {
   @Option(
       names = "--backups",
       paramLabel = "FOLDER",
-      description = "Name those in this folder that still hold an actor.")
+      description =
+          "Name those in this folder that still hold an actor, and have their restores leave it out.")
   @Nullable Path backups;
 
   @Option(
@@ -60,6 +64,8 @@ final class EraseCommand implements Callable<Integer> {
   List<String> targets = new ArrayList<>();
 
   @Spec CommandSpec command;
+
+  private final Map<String, Erasure> erased = new HashMap<>();
 
   @Override
   public Integer call() throws InterruptedException {
@@ -98,6 +104,7 @@ final class EraseCommand implements Callable<Integer> {
         step.path("left").forEach(it -> left.add(target + ": " + it.asText() + "."));
         if (step.path("done").asBoolean()) {
           cursors.remove(target);
+          erased.put(target, Erasure.read(HexFormat.of().parseHex(step.path("record").asText())));
           say(target + " is erased from every node.");
         }
       }
@@ -130,9 +137,20 @@ final class EraseCommand implements Callable<Integer> {
       BackupReader backup = new BackupReader(folder, folder.describe());
       actors.entrySet().stream()
           .filter(it -> backup.holds(it.getValue()))
-          .forEach(it -> say(path + " still holds " + it.getKey() + "."));
+          .forEach(it -> found(folder, it.getKey()));
     } catch (RecoveryFailed e) {
       say(path + " may hold the data, and cannot be read as a backup.");
+    }
+  }
+
+  private void found(BackupFolder folder, String target) {
+    say(folder.path() + " still holds " + target + ".");
+    try {
+      if (erased.get(target) instanceof Erasure erasure) {
+        folder.note(erasure);
+      }
+    } catch (RecoveryFailed e) {
+      say("A restore from that backup alone would bring it back. " + e.getMessage());
     }
   }
 

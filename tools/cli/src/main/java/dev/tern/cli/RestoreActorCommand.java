@@ -9,6 +9,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.ScanRange;
+import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.state.Delta;
 import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.BackupFolder;
@@ -16,6 +17,7 @@ import dev.tern.recovery.BackupReader;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -53,6 +55,11 @@ final class RestoreActorCommand implements Callable<Integer> {
   @Option(names = "--undelete", description = "Bring the actor back even if it has been deleted.")
   boolean undelete;
 
+  @Option(
+      names = "--accept-data-loss",
+      description = "Take back its parts of later trades too, though the other actors keep theirs.")
+  boolean acceptsLoss;
+
   @Parameters(index = "0", paramLabel = "TYPE/KEY", description = "As in Player/ana.")
   String target;
 
@@ -62,11 +69,16 @@ final class RestoreActorCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     String path = StateRequests.pathOfActor(target, command);
     BackupReader reader = BackupReader.open(new BackupFolder(backup));
+    boolean old =
+        reader.manifest().startedAt().plusSeconds(StoredOutcome.LASTING_S).isBefore(Instant.now());
+    String options =
+        "&delta=true&dry_run=%s&refuse_trades=%s"
+            .formatted(dryRun, acceptsLoss ? "none" : old ? "doubtful" : "later");
     try (StateRequests requests = new StateRequests(where, authority, Duration.ofSeconds(20))) {
       ActorRow earlier = find(reader, present(requests, path).actor());
       for (int i = 0; i < TRIES; i++) {
         ActorRow present = present(requests, path);
-        String query = "&delta=true&dry_run=" + dryRun + "&if_version=" + present.version();
+        String query = options + "&if_version=" + present.version();
         JsonNode answer = StateRequests.json(requests.post(path + query, change(present, earlier)));
         if (!answer.path("status").asText().equals("rejected")) {
           report(answer, earlier);

@@ -4,27 +4,25 @@ import dev.tern.api.Invalid;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /**
  * One attempt to have an actor in no row of any store. Files may hold rows that have been replaced.
  *
- * @param deletion the actor, which is now deleted
+ * <p>Once that is so, each region records the erasure.
  */
-public record ErasureStep(ActorRow deletion, List<ActorRemains> regions) {
+public record ErasureStep(Erasure erasure, List<ActorRemains> regions) {
   private static final int CURSOR_KIND = 3;
 
   /** It may be repeated, and must be until nothing is {@link #left}. */
   public static CompletableFuture<ErasureStep> take(
       StateReader reader, ActorType<?> type, String key) {
-    IntFunction<CompletableFuture<Answer.Confirmed>> ask =
-        id -> reader.call(new StateQuery(type, id).request(key, new byte[0]));
     return reader
         .get(type, key, false)
         .thenCompose(
@@ -32,13 +30,28 @@ public record ErasureStep(ActorRow deletion, List<ActorRemains> regions) {
               if (row.version() == 0) {
                 throw new Invalid(Answer.Flaw.NOT_FOUND, "there is no such actor");
               }
-              return ask.apply(StateQuery.ERASE);
+              return reader.call(new StateQuery(type, StateQuery.ERASE).request(key, new byte[0]));
             })
-        .thenCompose(_ -> ask.apply(StateQuery.REMAINS))
-        .thenApply(it -> ActorRemains.listIn(Objects.requireNonNull(it.result())))
         .thenCompose(
-            regions ->
-                reader.get(type, key, false).thenApply(row -> new ErasureStep(row, regions)));
+            deletion ->
+                FeedStep.lineage(reader, type)
+                    .thenApply(
+                        it -> new Erasure(ActorId.of(type.id(), key), it, deletion.version())))
+        .thenCompose(erasure -> search(reader, type, erasure, new byte[0]))
+        .thenCompose(
+            step ->
+                step.left().isEmpty()
+                    ? search(reader, type, step.erasure, step.erasure.toBytes())
+                    : CompletableFuture.completedFuture(step));
+  }
+
+  private static CompletableFuture<ErasureStep> search(
+      StateReader reader, ActorType<?> type, Erasure erasure, byte[] toRecord) {
+    return reader
+        .call(new StateQuery(type, StateQuery.REMAINS).request(erasure.actor().key(), toRecord))
+        .thenApply(
+            it ->
+                new ErasureStep(erasure, ActorRemains.listIn(Objects.requireNonNull(it.result()))));
   }
 
   /** Names the marks of this step, which must have left nothing. */
@@ -61,7 +74,7 @@ public record ErasureStep(ActorRow deletion, List<ActorRemains> regions) {
   }
 
   private byte[] scope() {
-    Output scope = deletion.write(new Output());
+    Output scope = new Output().writeRaw(erasure.toBytes());
     regions.stream().mapToInt(ActorRemains::region).sorted().forEach(scope::writeVarLong);
     return scope.toBytes();
   }

@@ -90,7 +90,7 @@ public final class FeedStep {
   }
 
   /** No region has the id 0, so the host answers by itself. */
-  private static CompletableFuture<Lineage> lineage(StateReader reader, ActorType<?> type) {
+  static CompletableFuture<Lineage> lineage(StateReader reader, ActorType<?> type) {
     return ask(
             reader, type, new ShardRead(0, List.of(new LogRead(0, LogRead.OPEN, LogRead.ALL, 0))))
         .thenApply(pages -> pages.getFirst().lineage());

@@ -34,7 +34,10 @@ public record StateQuery(ActorType<?> type, int id) implements ActorMethod {
   /** Deletes the actor, and saves it without its earlier states and its unkeyed results. */
   public static final int ERASE = 23;
 
-  /** Has each region drop what it can of an erased actor, and tell its {@link ActorRemains}. */
+  /**
+   * Has each region drop what it can of an erased actor, and tell its {@link ActorRemains}. Each
+   * keeps the argument, if there is one, which is an {@link Erasure}.
+   */
   public static final int REMAINS = 24;
 
   /** Null unless the id is one of the above. A method of the type's own comes first. */

@@ -26,7 +26,6 @@ public final class StoredLeases {
   public static byte[] in(Input header, boolean hasTrades) {
     if (hasTrades) {
       var _ = StoredTrades.read(header);
-      header.readVarLong();
     }
     header.readVarLong();
     var _ = header.readList(LetterChannel::read);

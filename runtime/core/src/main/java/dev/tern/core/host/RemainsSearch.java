@@ -119,6 +119,9 @@ final class RemainsSearch {
       read(kind, kind.prefix);
       return;
     }
+    if (attempt.call().arguments().length > 0) {
+      shard.put(StoreKeys.erasure(attempt.call().actor()), attempt.call().arguments());
+    }
     long mark = shard.nextTicket();
     shard.put(StoreKeys.erasureMark(), new Output().writeLong(mark).toBytes());
     shard.afterCommit(() -> gather(new ActorRemains(shard.site().cluster().region(), mark, left)));

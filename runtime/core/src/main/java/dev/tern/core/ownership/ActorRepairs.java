@@ -19,6 +19,7 @@ import dev.tern.core.state.StopCause;
 import dev.tern.core.state.StoredState;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ final class ActorRepairs {
   private final ClientTable clients;
   private final Shard shard;
   private @Nullable CallAttempt waiting;
+  private boolean mayRun;
 
   ActorRepairs(OwnershipRecord home, OwnedActor resident, ClientTable clients, Shard shard) {
     this.clients = clients;
@@ -41,15 +43,43 @@ final class ActorRepairs {
 
   /** Takes a call that has no stored outcome. Only one waits, so that is still so when it runs. */
   void add(CallAttempt attempt) {
-    if (waiting == null || waiting.answered()) {
-      waiting = attempt;
-      resident.requestAttention();
-    } else {
+    if (waiting != null && !waiting.answered()) {
       refuse(attempt);
+      return;
+    }
+    waiting = attempt;
+    mayRun = false;
+    if (attempt.method() instanceof StateRestore) {
+      long trades = home.tradesMade();
+      TornTradeCheck.run(
+          shard,
+          home.id(),
+          trades,
+          attempt.call().arguments(),
+          home.<Optional<String>>pinned(it -> admit(attempt, it)));
+    } else {
+      admit(attempt, Optional.empty());
+    }
+  }
+
+  private void admit(CallAttempt attempt, Optional<String> objection) {
+    if (attempt.answered()) {
+      return;
+    }
+    if (!home.houses(resident)) {
+      refuse(attempt);
+    } else if (objection.isPresent()) {
+      attempt.answer(new Answer.Invalid(Answer.Flaw.MALFORMED, objection.get()));
+    } else {
+      mayRun = true;
+      resident.requestAttention();
     }
   }
 
   void run() {
+    if (!mayRun) {
+      return;
+    }
     CallAttempt attempt = waiting;
     waiting = null;
     if (attempt == null || attempt.answered()) {

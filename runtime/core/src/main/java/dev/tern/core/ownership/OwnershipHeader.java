@@ -40,6 +40,13 @@ public record OwnershipHeader(Standing standing, Location location) {
     return out.writeRaw(in.readRaw(in.remaining())).toBytes();
   }
 
+  /** The header of an actor that is being given to a location, and has nothing but a version. */
+  public static byte[] bare(Location to, long version) {
+    Output out = new OwnershipHeader(Standing.MOVING, to).write(new Output()).writeVarLong(version);
+    // No memories, no further parts, no annex and no clients.
+    return out.writeVarLong(0).writeByte(0).writeByte(0).writeVarLong(0).toBytes();
+  }
+
   /** The version of a stored actor, with which the resident's part begins. */
   public static long versionIn(byte[] stored) {
     Input in = new Input(StoredState.load(stored).header());

@@ -318,6 +318,10 @@ public final class OwnershipRecord extends Activation {
     }
   }
 
+  long tradesMade() {
+    return resident().savedVersion() == 0 ? 0 : OwnershipHeader.tradesIn(image().header()).made();
+  }
+
   boolean singleInstance() {
     return type.instances() == Instances.SINGLE;
   }

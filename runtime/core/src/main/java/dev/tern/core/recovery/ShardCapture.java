@@ -75,10 +75,7 @@ final class ShardCapture extends ShardReader implements Commit.Visitor {
         entries -> {
           List<Store.Entry> wanted =
               entries.stream()
-                  .filter(
-                      it ->
-                          StoreKeys.ofHome(it.key())
-                              || Arrays.equals(it.key(), StoreKeys.erasureMark()))
+                  .filter(it -> StoreKeys.ofHome(it.key()) || StoreKeys.ofErasures(it.key()))
                   .toList();
           if (scanned()) {
             shard.untap(this);

@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Reads a shard's records of trades, and the keys in its actors' outboxes. Each actor that a trade
- * holds has one of those.
+ * Reads a shard's records of trades and of erasures, and the keys in its actors' outboxes. Each
+ * actor that a trade holds has one of those.
  */
 final class TradeReader extends ShardReader {
   TradeReader(Shard shard) {
-    super(shard, List.of(StoreKeys.trades(), StoreKeys.outboxes()));
+    super(shard, List.of(StoreKeys.erasureMark(), StoreKeys.trades(), StoreKeys.outboxes()));
   }
 
   @Override
@@ -27,10 +27,12 @@ final class TradeReader extends ShardReader {
 
   private static List<Store.Entry> wanted(List<Store.Entry> rows) {
     return rows.stream()
-        .filter(it -> StoreKeys.ofHome(it.key()))
+        .filter(it -> StoreKeys.ofHome(it.key()) || StoreKeys.isErasure(it.key()))
         .map(
             it ->
-                StoreKeys.isTrade(it.key()) ? it : new Store.Entry(it.key(), StoredState.NO_BYTES))
+                StoreKeys.isTrade(it.key()) || StoreKeys.isErasure(it.key())
+                    ? it
+                    : new Store.Entry(it.key(), StoredState.NO_BYTES))
         .toList();
   }
 }

@@ -20,6 +20,25 @@ import org.jspecify.annotations.Nullable;
 public record StateRestore(ActorType<?> type) implements ActorMethod {
   private static final int METHOD = 19;
 
+  /**
+   * The trades of the actor that forbid its restore, since their other actors would keep their
+   * parts. Ordinals are on the wire.
+   */
+  public enum RefusedTrades {
+    /** Those whose records show them to be later than the state. */
+    LATER,
+    /** Also those whose records have expired. That is for a state which is over a week old. */
+    DOUBTFUL,
+    NONE
+  }
+
+  /** What the arguments say of trades, and the version of their state. */
+  public record Terms(RefusedTrades refused, long version) {
+    public static Terms read(Input in) {
+      return new Terms(in.readEnum(RefusedTrades.values()), in.readVarLong());
+    }
+  }
+
   /** Null unless that is the id of this update, and the type has it. */
   public static @Nullable StateRestore of(@Nullable ActorType<?> type, int id) {
     return id == METHOD && type != null && type.method(id) == null ? new StateRestore(type) : null;
@@ -32,6 +51,11 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
    * @throws Invalid if the actor cannot be restored so
    */
   public Request request(ActorRow present, ActorRow earlier, long ifVersion) {
+    return request(present, earlier, ifVersion, RefusedTrades.LATER);
+  }
+
+  public Request request(
+      ActorRow present, ActorRow earlier, long ifVersion, RefusedTrades refused) {
     if (!earlier.exists() || !earlier.actor().equals(present.actor())) {
       throw new Invalid(Flaw.MALFORMED, "that is no state of this actor");
     }
@@ -44,7 +68,7 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
             ? Delta.between(
                 present.state(),
                 earlier.state(),
-                Limits.ARGUMENT_BYTES - 32 - earlier.leases().length)
+                Limits.ARGUMENT_BYTES - 48 - earlier.leases().length)
             : StoredState.NO_BYTES;
     if (delta == null) {
       throw new Invalid(
@@ -54,7 +78,13 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
     return Request.of(
             this,
             present.actor().key(),
-            new Output().writeInt(checksum).writeBytes(earlier.leases()).writeRaw(delta).toBytes())
+            new Output()
+                .writeByte(refused.ordinal())
+                .writeVarLong(earlier.version())
+                .writeInt(checksum)
+                .writeBytes(earlier.leases())
+                .writeRaw(delta)
+                .toBytes())
         .withIfVersion(ifVersion)
         .withIdempotencyKey("(restore) " + ifVersion + " " + checksum);
   }
@@ -63,6 +93,7 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
   public static byte @Nullable [] stateAfter(byte[] present, byte[] arguments) {
     try {
       Input in = new Input(arguments);
+      var _ = Terms.read(in);
       int checksum = in.readInt();
       in.readSlice();
       byte[] state = Delta.apply(LiveState.isDeleted(present) ? StoredState.NO_BYTES : present, in);
@@ -76,6 +107,7 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
   /** The {@link ActorRow#leases} of that state, once there is one. */
   public static byte[] leasesIn(byte[] arguments) {
     Input in = new Input(arguments);
+    var _ = Terms.read(in);
     in.readInt();
     return in.readBytes();
   }

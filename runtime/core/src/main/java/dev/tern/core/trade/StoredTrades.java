@@ -10,20 +10,27 @@ import org.jspecify.annotations.Nullable;
 
 /** What an actor's header says of its trades, for a reader that has no cluster to ask. */
 public final class StoredTrades {
-  public static final StoredTrades NONE = new StoredTrades(null, List.of());
+  public static final StoredTrades NONE = new StoredTrades(null, List.of(), 0);
 
   private final @Nullable Hold hold;
   private final List<TradeRecord> unapplied;
+  private final long made;
 
-  private StoredTrades(@Nullable Hold hold, List<TradeRecord> unapplied) {
+  private StoredTrades(@Nullable Hold hold, List<TradeRecord> unapplied, long made) {
+    this.made = made;
     this.hold = hold;
     this.unapplied = unapplied;
   }
 
-  /** Reads what a participant and then a coordinator have written. */
+  /** Reads what a participant and then a coordinator have written, and the count. */
   public static StoredTrades read(Input in) {
     return new StoredTrades(
-        in.readBoolean() ? Hold.read(in) : null, in.readList(TradeRecord::read));
+        in.readBoolean() ? Hold.read(in) : null, in.readList(TradeRecord::read), in.readVarLong());
+  }
+
+  /** How many it has ever applied. */
+  public long made() {
+    return made;
   }
 
   public static boolean beginsWithHold(Input in) {

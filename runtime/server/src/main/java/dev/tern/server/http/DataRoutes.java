@@ -16,9 +16,11 @@ import dev.tern.core.data.FeedRestart;
 import dev.tern.core.data.FeedStep;
 import dev.tern.core.data.MigrationStep;
 import dev.tern.core.data.StateReader;
+import dev.tern.core.state.StateRestore.RefusedTrades;
 import dev.tern.server.json.StateJson;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -118,14 +120,17 @@ final class DataRoutes {
    */
   CompletableFuture<Response> restore(RequestTarget target, byte[] body) {
     ActorType<?> type = typeIn(target);
-    target.allowOnly(List.of("key", "if_version", "dry_run", "delta"));
+    target.allowOnly(List.of("key", "if_version", "dry_run", "delta", "refuse_trades"));
     boolean dryRun = target.choice("dry_run", List.of("false", "true")).equals("true");
     boolean delta = target.choice("delta", List.of("false", "true")).equals("true");
     String version = target.parameters().getOrDefault("if_version", "");
     if (!(target.keyAt(4) instanceof String key) || !version.matches("[0-9]{1,18}")) {
       throw BadRequest.malformed("name an actor, and give its present version as if_version");
     }
-    var order = new RestoreOrder(type, body, delta, Long.parseLong(version), json(type, true));
+    String trades = target.choice("refuse_trades", List.of("later", "doubtful", "none"));
+    var refused = RefusedTrades.valueOf(trades.toUpperCase(Locale.ROOT));
+    var order =
+        new RestoreOrder(type, body, delta, Long.parseLong(version), refused, json(type, true));
     return within(
         pages,
         () ->
@@ -222,17 +227,18 @@ final class DataRoutes {
                 .thenCompose(
                     step -> {
                       if (!step.left().isEmpty()) {
-                        return CompletableFuture.completedFuture(erasure(step.left(), ""));
+                        return CompletableFuture.completedFuture(erasure(step, step.left(), ""));
                       }
                       String cursor = step.marksIn(given).isPresent() ? given : step.cursor();
                       return node.purge(
-                              step.deletion().actor().shard(), step.marksIn(cursor).orElseThrow())
-                          .thenApply(left -> erasure(left, cursor));
+                              step.erasure().actor().shard(), step.marksIn(cursor).orElseThrow())
+                          .thenApply(left -> erasure(step, left, cursor));
                     }));
   }
 
-  private static Response erasure(List<String> left, String cursor) {
-    return ok(Map.of("done", left.isEmpty(), "left", left, "cursor", cursor));
+  private static Response erasure(ErasureStep step, List<String> left, String cursor) {
+    String record = HexFormat.of().formatHex(step.erasure().toBytes());
+    return ok(Map.of("done", left.isEmpty(), "left", left, "cursor", cursor, "record", record));
   }
 
   private static Response ok(Object body) {

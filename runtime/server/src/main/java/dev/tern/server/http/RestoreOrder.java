@@ -10,13 +10,20 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.state.Delta;
 import dev.tern.core.state.StateRestore;
+import dev.tern.core.state.StateRestore.RefusedTrades;
 import dev.tern.server.json.StateJson;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's request to give one actor an earlier state. */
-record RestoreOrder(ActorType<?> type, byte[] body, boolean delta, long ifVersion, StateJson json) {
+record RestoreOrder(
+    ActorType<?> type,
+    byte[] body,
+    boolean delta,
+    long ifVersion,
+    RefusedTrades refused,
+    StateJson json) {
   /**
    * @param lines the actor before and after, or none if it is no longer at the version
    */
@@ -51,7 +58,7 @@ record RestoreOrder(ActorType<?> type, byte[] body, boolean delta, long ifVersio
     }
     Request request =
         new StateRestore(type)
-            .request(present, earlier, ifVersion)
+            .request(present, earlier, ifVersion, refused)
             // A repeat cannot apply its delta again, so the body names the call.
             .withIdempotencyKey("(restore) " + ifVersion + " " + UUID.nameUUIDFromBytes(body));
     List<ActorRow> shown = current ? List.of(present, earlier) : List.of();

@@ -57,6 +57,14 @@ final class ClusterConnection {
     return run(node, (loop, envoy) -> job.start(loop, envoy, fence));
   }
 
+  /** This cluster's fence, for the machines of another. */
+  RegionFence fenceOf(String cluster) {
+    return region ->
+        CompletableFuture.supplyAsync(
+                () -> ConfigFile.read(configFile("")), Thread::startVirtualThread)
+            .thenCompose(node -> new CommandFence(cluster, node.fence()).powerOff(region));
+  }
+
   /** A local cluster must know, or it would start the region's nodes again. */
   void noteLost(Topology topology) {
     if (dir != null) {

@@ -3,7 +3,10 @@ package dev.tern.cli.recovery;
 import dev.tern.local.LocalCluster;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.BackupManifest;
+import dev.tern.recovery.RecoveryFailed;
+import dev.tern.recovery.RegionFence;
 import dev.tern.recovery.Restore;
+import java.io.File;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,7 +15,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -65,8 +71,25 @@ public final class RestoreCommand implements Runnable {
   @Option(
       names = "--accept-data-loss",
       description =
-          "Give up the fields that were dropped since a backup, tentative updates that cannot be ordered, and in a new cluster the letters that passed between separate backups. Also use the disks of a site that a promotion gave up.")
+          "Give up the fields that were dropped since a backup, trades that are over a week old, tentative updates that cannot be ordered, and in a new cluster the letters that passed between separate backups. Also use the disks of a site that a promotion gave up.")
   boolean acceptsLoss;
+
+  /** What becomes of the cluster that a new one replaces. */
+  static final class OldCluster {
+    @Option(
+        names = "--fence-old-cluster",
+        description =
+            "In a new cluster, first power off each region of the old one, with fence.command.")
+    boolean fence;
+
+    @Option(
+        names = "--without-fence",
+        description =
+            "Instead, say that you have stopped the old one for good, or that this is a rehearsal.")
+    boolean leave;
+  }
+
+  @ArgGroup OldCluster old = new OldCluster();
 
   @Spec CommandSpec command;
 
@@ -77,8 +100,29 @@ public final class RestoreCommand implements Runnable {
         verified(origin.backups),
         heir,
         origin.givenUp,
-        acceptsLoss,
+        it -> (acceptsLoss ? it.acceptingLoss() : it).fencingBy(this::fenceOf),
         command.commandLine().getOut());
+  }
+
+  private RegionFence fenceOf(String oldCluster) {
+    // A local cluster is a copy on one machine, which no player reaches.
+    if (!old.fence && !old.leave && entrance.dir == null) {
+      throw new RecoveryFailed(
+          "The old cluster, %s, may still run, and each actor would then live twice. Nothing was changed. Power it off by repeating tern restore with --fence-old-cluster. If you have stopped it for good, or this is a rehearsal, give --without-fence."
+              .formatted(oldCluster));
+    }
+    return old.fence ? entrance.fenceOf(oldCluster) : _ -> CompletableFuture.allOf();
+  }
+
+  /** A later backup knows of the erasures since an earlier one. */
+  private static List<BackupFolder> foldersBeside(List<Restore.Source> sources) {
+    return sources.stream()
+        .map(it -> it.folder().path().toAbsolutePath().resolve("..").normalize().toFile())
+        .distinct()
+        .flatMap(
+            it -> Stream.<File[]>ofNullable(it.listFiles(File::isDirectory)).flatMap(Stream::of))
+        .map(it -> new BackupFolder(it.toPath()))
+        .toList();
   }
 
   /** Checks every byte of each backup, before anything is changed. */
@@ -109,7 +153,8 @@ public final class RestoreCommand implements Runnable {
             .map(Restore.Source::manifest)
             .flatMap(it -> it.perhapsStale().stream())
             .collect(Collectors.toSet());
-    restore(entrance, sources, cluster.regions().getFirst(), stopped, false, out);
+    restore(
+        entrance, sources, cluster.regions().getFirst(), stopped, UnaryOperator.identity(), out);
   }
 
   private static void restore(
@@ -117,13 +162,16 @@ public final class RestoreCommand implements Runnable {
       List<Restore.Source> sources,
       String heir,
       Set<String> givenUp,
-      boolean acceptsLoss,
+      UnaryOperator<Restore> choices,
       PrintWriter out) {
     Restore.Tally tally =
         entrance.run(
             (cluster, envoy) -> {
               Restore restore = new Restore(envoy, cluster, sources, heir, givenUp);
-              return (acceptsLoss ? restore.acceptingLoss() : restore).run(out::println);
+              return choices
+                  .apply(restore)
+                  .heedingErasuresIn(foldersBeside(sources))
+                  .run(out::println);
             });
     out.printf(
         "Restored %d actors. %d had moved to other regions, and stay as they are. %d that other regions knew of were in no backup, and start afresh.%n",

@@ -1,0 +1,142 @@
+package dev.tern.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.Erasure;
+import dev.tern.core.data.ErasureStep;
+import dev.tern.core.data.StateQuery;
+import dev.tern.core.data.StateReader;
+import dev.tern.core.state.StateRestore;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.MultiProbeType;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.probe.SingleProbeType;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Ana's two actors are erased after a backup. Bo's is not. */
+final class RestoredErasuresTest {
+  private static final ActorType<?> SINGLE = SingleProbeType.INSTANCE;
+  private static final ActorType<?> MULTI = MultiProbeType.INSTANCE;
+
+  private final Drill drill = new Drill(1, "tern", 0, "west", "east", "south");
+  private final Path root;
+  private final BackupFolder before;
+  private final ActorRow anaBefore;
+  private final List<Erasure> erasures;
+
+  RestoredErasuresTest(@TempDir Path root) {
+    this.root = root;
+    populate(drill);
+    anaBefore = row(drill, SINGLE, "ana");
+    before = drill.backUp(root.resolve("before"));
+    erasures = List.of(erase(SINGLE), erase(MULTI));
+  }
+
+  @Test
+  void theSurvivorsKeepThemOutOfTheRestoreOfTheirRegion() {
+    drill.region("east").destroy();
+    drill.declareLost("east");
+    drill.restore("west", before);
+
+    assertOnlyBoIsIn(drill);
+  }
+
+  @Test
+  void aLaterBackupKeepsThemOutOfANewCluster() {
+    BackupFolder later = drill.backUp(root.resolve("later"));
+    Drill next = new Drill(2, "tern-2", 3, "west");
+    next.choices = it -> it.heedingErasuresIn(List.of(later));
+    next.restore("west", before);
+
+    assertOnlyBoIsIn(next);
+  }
+
+  @Test
+  void soDoesANoteInTheBackupItself() {
+    erasures.forEach(before::note);
+    Drill next = new Drill(2, "tern-2", 3, "west");
+    next.restore("west", before);
+
+    assertOnlyBoIsIn(next);
+  }
+
+  @Test
+  void oneThatWasPutBackSinceIsRestored() {
+    ActorRow deleted = row(drill, SINGLE, "ana");
+    drill.await(
+        readerOf(drill)
+            .call(new StateRestore(SINGLE).request(deleted, anaBefore, deleted.version())));
+    BackupFolder later = drill.backUp(root.resolve("later"));
+    drill.region("east").destroy();
+    drill.declareLost("east");
+    drill.restore("west", before, later);
+
+    assertThat(row(drill, SINGLE, "ana").state()).isEqualTo(anaBefore.state());
+  }
+
+  @Test
+  void soIsANamesakeInAnotherCluster() {
+    Drill other = new Drill(3, "other", 0, "west", "east");
+    populate(other);
+    BackupFolder ofOther = other.backUp(root.resolve("other"));
+    erasures.forEach(ofOther::note);
+    Drill next = new Drill(2, "other-2", 2, "west");
+    next.restore("west", ofOther);
+
+    assertThat(row(next, SINGLE, "ana").exists()).isTrue();
+  }
+
+  @Test
+  void aBackupOfADeletedActorHoldsItUntilItsErasureHasEnded() {
+    drill.await(
+        readerOf(drill)
+            .call(Request.of(new StateQuery(SINGLE, StateQuery.ERASE), "bo", new byte[0])));
+    BackupReader later = BackupReader.open(drill.backUp(root.resolve("later")));
+
+    assertThat(later.holds(ActorId.of(SINGLE.id(), "bo"))).isTrue();
+    assertThat(later.holds(anaBefore.actor())).isFalse();
+  }
+
+  @Test
+  void theRecordOfAnErasureIsNotAmongWhatIsLeft() {
+    assertThat(drill.await(ErasureStep.take(readerOf(drill), SINGLE, "ana")).left()).isEmpty();
+  }
+
+  private static void populate(Drill in) {
+    in.confirm("east", SingleProbeRef.Requests.append("ana", 1, 0));
+    in.confirm("east", MultiProbeRef.Requests.append("ana", 1, 0));
+    in.confirm("east", SingleProbeRef.Requests.append("bo", 1, 0));
+  }
+
+  private Erasure erase(ActorType<?> type) {
+    for (int minutes = 0; ; minutes++) {
+      ErasureStep step = drill.await(ErasureStep.take(readerOf(drill), type, "ana"));
+      if (step.left().isEmpty()) {
+        return step.erasure();
+      }
+      assertThat(minutes).as("%s", step.left()).isLessThan(60);
+      drill.world.runForMs(60_000);
+    }
+  }
+
+  private static void assertOnlyBoIsIn(Drill in) {
+    assertThat(row(in, SINGLE, "ana").presence()).isEqualTo(ActorRow.Presence.DELETED);
+    assertThat(row(in, MULTI, "ana").presence()).isEqualTo(ActorRow.Presence.DELETED);
+    assertThat(row(in, SINGLE, "bo").exists()).isTrue();
+  }
+
+  private static ActorRow row(Drill in, ActorType<?> type, String key) {
+    return in.await(readerOf(in).get(type, key, true));
+  }
+
+  private static StateReader readerOf(Drill in) {
+    return new StateReader((call, then) -> in.region("west").nodes().getFirst().call(call, then));
+  }
+}
