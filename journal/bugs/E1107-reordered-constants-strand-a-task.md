@@ -1,17 +1,15 @@
-# E1107. Reordered constants still strand a task that makes a call for each
+# E1107. Reordered constants stranded a task that made a call for each
 
-**Open.** No fix has been tried.
+**Partly fixed.** A task is still listed as stuck, until the order is put back, if it awaited each of those calls before the next, or has asked for two pieces of blocking work.
+Halfway through such a loop, the new build asks for a call that the log lacks, and nothing shows that it will come to the logged ones. Work has only its place to be known by.
 
-**Found by** A test of recent fixes from outside. The cause is from reading.
+**Found by** a test of recent fixes from outside.
 
-**Class** lost data. The rest of E902.
+**Showed** A task made one update for each key of an `EnumMap`, and a deploy reordered the constants. It stayed half done.
 
-**Promise** actors.md: reordering constants needs "Nothing"; a task that has begun ends.
+**Cause** The log knew a call by its place among the others, and its id followed from that.
 
-**Takes** a task that loops over an EnumMap's keys (or `values()`) and makes one update each, under way during a deploy that reorders the constants.
+**Fix** A step of several calls holds a short hash of each. `CallNumbers` gives a call the number that its hash has there, and so its id and its answers. The step's digest still judges the whole.
+That also mends a loop over a `Set.of`, whose order differs from node to node. It costs 4 bytes a call, and one more pass over the arguments.
 
-**Expected** it finishes; or the table warns of it, and `tern check` says so.
-
-**Cause** CallsDigester.add hashes the calls in their order, and their ids follow that too. Probably only the manual can mend this.
-
-**Test** `./tern bugs E1107` is expected to fail.
+**Test** `TaskAcrossBuildsTest#itIsFinishedIfCallsThatItMakesTogetherChangePlaces`. `#orThatItMakesInTurn` is expected to fail.

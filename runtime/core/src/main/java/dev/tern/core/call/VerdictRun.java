@@ -22,6 +22,10 @@ public record VerdictRun(Kind kind, CallId first, int count, long firstVersion, 
   /** No run reaches across a multiple of this, so each lies within one page of a copy's archive. */
   public static final int SPAN = 1024;
 
+  /** The objection in the tentative answer to an update that is to be rejected as lost. */
+  public static final String WITHDRAWN =
+      "the update was lost with its host or overtaken, and will be rejected unless another region has taken its idempotency key";
+
   public static final Answer LOST =
       new Answer.Rejected(
           "the update was lost with its host, or overtaken by a later one of its client; submit it again under a new id",

@@ -43,9 +43,6 @@ record CopyCallHandler(
           Answer.Cause.OVERLOADED,
           "too many clients and sockets have sent this actor several updates at once lately; share clients, or await each verdict");
 
-  private static final String WITHDRAWN =
-      "the update was lost with its host or overtaken, and will be rejected unless another region has taken its idempotency key";
-
   void serve(CallAttempt attempt) {
     if (TaskKeyStamp.isOn(attempt)) {
       TaskStorage records = TaskStorage.inRegion(shard, copy.id());
@@ -379,7 +376,9 @@ record CopyCallHandler(
       case Answer.Rejected it ->
           answer =
               tentative(
-                  null, update.isWithdrawal() ? WITHDRAWN : it.reason(), journal.accepted() + 1);
+                  null,
+                  update.isWithdrawal() ? VerdictRun.WITHDRAWN : it.reason(),
+                  journal.accepted() + 1);
       case Answer invalid -> {
         return invalid;
       }

@@ -70,7 +70,13 @@ final class Receipts {
   void issue(CallAttempt attempt, Answer tentative, long issuedAtS) {
     watch(attempt.call().id(), attempt.from());
     issuedThrough = ANY;
-    answers.give(attempt, tentative, issuedAtS);
+    if (TaskKeyStamp.dayOfCallingTask(attempt.call()).isPresent()) {
+      // A task may end on this answer, and nobody would then hear of a loss.
+      attempt.expose();
+      shard.afterCommit(() -> attempt.answer(tentative, issuedAtS));
+    } else {
+      answers.give(attempt, tentative, issuedAtS);
+    }
   }
 
   /**

@@ -99,7 +99,7 @@ final class BlockingCall<T> {
       return false;
     }
     ending = decode(bytes);
-    return ending != null;
+    return true;
   }
 
   /** Whether an earlier run's code was told that the work threw. */
@@ -175,13 +175,11 @@ final class BlockingCall<T> {
     };
   }
 
-  /** Null for an exception that this build cannot make. */
-  private @Nullable Ending decode(byte[] bytes) {
+  private Ending decode(byte[] bytes) {
     Input in = new Input(bytes);
     int kind = in.readByte();
     if (kind == THROWN) {
-      Throwable thrown = ExceptionBytes.read(in.readBytes(), application);
-      return thrown == null ? null : new Ending(null, thrown, bytes);
+      return new Ending(null, ExceptionBytes.recall(in.readBytes(), application), bytes);
     }
     Object result =
         switch (kind) {

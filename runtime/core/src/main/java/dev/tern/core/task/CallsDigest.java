@@ -2,6 +2,7 @@ package dev.tern.core.task;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -11,8 +12,18 @@ import java.util.TreeMap;
  *
  * @param calls hashes their order, actors, methods, options, and all of their arguments but fields
  * @param fields by the hash of a field's path from its method, the hash of the values that it had
+ * @param marks a hash of each call that its step adds, for {@link CallNumbers}, or none
+ * @param firstMarked the number of the first of those
  */
-record CallsDigest(long calls, Map<Long, Long> fields) {
+record CallsDigest(long calls, Map<Long, Long> fields, int firstMarked, List<Integer> marks) {
+  CallsDigest(long calls, Map<Long, Long> fields) {
+    this(calls, fields, 0, List.of());
+  }
+
+  CallsDigest withMarks(int first, List<Integer> ofStep) {
+    return new CallsDigest(calls, fields, first, ofStep);
+  }
+
   /** Whether the calls are the same, but for fields that only one side has. */
   boolean agreesWith(CallsDigest other) {
     return calls == other.calls
@@ -27,11 +38,12 @@ record CallsDigest(long calls, Map<Long, Long> fields) {
     for (int left = in.readCount(); left > 0; left--) {
       fields.put(in.readLong(), in.readLong());
     }
-    return new CallsDigest(calls, fields);
+    return new CallsDigest(calls, fields, in.readVarInt(), in.readList(Input::readInt));
   }
 
   void write(Output out) {
     out.writeLong(calls).writeVarLong(fields.size());
     fields.forEach((path, values) -> out.writeLong(path).writeLong(values));
+    out.writeVarLong(firstMarked).writeList(marks, (mark, _) -> out.writeInt(mark));
   }
 }

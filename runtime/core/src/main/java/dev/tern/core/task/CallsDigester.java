@@ -42,6 +42,15 @@ final class CallsDigester {
     return new CallsDigest(calls, fields.isEmpty() ? Map.of() : new TreeMap<>(fields));
   }
 
+  /** A short hash of all that was added, with every field. */
+  int mark() {
+    long mark = calls;
+    for (Map.Entry<Long, Long> field : fields.entrySet()) {
+      mark += mix(field.getKey(), field.getValue());
+    }
+    return (int) mark;
+  }
+
   /** Adds a call, by all that tells it from others but its arguments. */
   void add(Output heading) {
     calls = mix(calls, new Input(heading.array(), 0, heading.size()), heading.size());

@@ -1,5 +1,8 @@
 package dev.tern.core.task;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tern.api.Rejected;
 import dev.tern.api.WorkFailed;
 import java.io.ByteArrayInputStream;
@@ -13,6 +16,7 @@ import java.io.ObjectStreamClass;
 import java.io.Serializable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -143,10 +147,57 @@ final class ExceptionBytes {
 
   /** Null if the bytes hold more than plain values, or do not fit this loader's classes. */
   static @Nullable Throwable read(byte[] bytes, ClassLoader loader) {
-    try (ObjectInputStream in = new Reader(bytes, loader)) {
+    return read(bytes, loader, new ArrayList<>());
+  }
+
+  private static @Nullable Throwable read(byte[] bytes, ClassLoader loader, List<String> classes) {
+    try (ObjectInputStream in = new Reader(bytes, loader, classes)) {
       return (Throwable) in.readObject();
+    } catch (ClassChanged e) {
+      byte[] restamped = e.restamp(bytes);
+      return Arrays.equals(restamped, bytes) ? null : read(restamped, loader, classes);
     } catch (IOException | ClassNotFoundException | RuntimeException | LinkageError _) {
       return null;
+    }
+  }
+
+  /** What another build logged, or a stand-in if this one has no such class or constant. */
+  static Throwable recall(byte[] bytes, ClassLoader loader) {
+    List<String> classes = new ArrayList<>();
+    if (read(bytes, loader, classes) instanceof Throwable same) {
+      return same;
+    }
+    String message = "the work failed under a build whose exception this one lacks";
+    // The stream names the exception's class first, and then its ancestors.
+    return classes.stream()
+            .takeWhile(it -> !it.equals(Throwable.class.getName()))
+            .anyMatch(Rejected.class.getName()::equals)
+        ? new Rejected(message)
+        : new WorkFailed(classes.isEmpty() ? "" : classes.getFirst(), message, null);
+  }
+
+  /** Any new method changes a class's serial version, though its fields can be read as before. */
+  private static final class ClassChanged extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final String logged;
+    private final String current;
+
+    ClassChanged(ObjectStreamClass logged, ObjectStreamClass current) {
+      super(null, null, false, false);
+      this.logged = headingOf(logged);
+      this.current = headingOf(current);
+    }
+
+    /** A class's name and version as the stream has them, with a character for each byte. */
+    private static String headingOf(ObjectStreamClass type) {
+      byte[] name = type.getName().getBytes(UTF_8);
+      ByteBuffer heading = ByteBuffer.allocate(name.length + Long.BYTES);
+      return new String(heading.put(name).putLong(type.getSerialVersionUID()).array(), ISO_8859_1);
+    }
+
+    byte[] restamp(byte[] stream) {
+      return new String(stream, ISO_8859_1).replace(logged, current).getBytes(ISO_8859_1);
     }
   }
 
@@ -198,9 +249,11 @@ final class ExceptionBytes {
 
   private static final class Reader extends ObjectInputStream {
     private final ClassLoader loader;
+    private final List<String> classes;
 
-    Reader(byte[] bytes, ClassLoader loader) throws IOException {
+    Reader(byte[] bytes, ClassLoader loader, List<String> classes) throws IOException {
       super(new ByteArrayInputStream(bytes));
+      this.classes = classes;
       this.loader = loader;
       setObjectInputFilter(ExceptionBytes::judge);
       enableResolveObject(true);
@@ -220,7 +273,14 @@ final class ExceptionBytes {
 
     @Override
     protected Class<?> resolveClass(ObjectStreamClass named) throws ClassNotFoundException {
-      return Class.forName(named.getName(), false, loader);
+      classes.add(named.getName());
+      Class<?> type = Class.forName(named.getName(), false, loader);
+      if (Throwable.class.isAssignableFrom(type)
+          && ObjectStreamClass.lookup(type) instanceof ObjectStreamClass current
+          && current.getSerialVersionUID() != named.getSerialVersionUID()) {
+        throw new ClassChanged(named, current);
+      }
+      return type;
     }
   }
 }

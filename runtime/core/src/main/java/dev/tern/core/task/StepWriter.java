@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 /** What one run's code has been told and has asked since its last step, until that is logged. */
 final class StepWriter {
   private final TaskLog log;
+  private final TaskCalls code;
   private final ToldFailures failures;
   private final InDoubtUpdates exposures;
   private final OutcomeReleaser releases;
   private final UnloggedAnswers heard;
   private final List<TaskCall> calls = new ArrayList<>();
 
+  private int loggedCalls;
   private boolean heardOfUpdates;
   private boolean runWasStopped;
   private boolean hasProgressed;
@@ -30,6 +32,7 @@ final class StepWriter {
     this.failures = failures;
     this.exposures = exposures;
     this.releases = releases;
+    this.code = code;
     this.heard = new UnloggedAnswers(code);
   }
 
@@ -65,6 +68,7 @@ final class StepWriter {
   void replayed(TaskStep step) {
     exposures.logged(step, calls);
     calls.clear();
+    loggedCalls = code.count();
     failures.logged();
   }
 
@@ -74,11 +78,14 @@ final class StepWriter {
    */
   @Nullable List<TaskCall> write() {
     UnloggedAnswers.Part part = heard.first();
+    List<Integer> marks = code.numbers().marks(loggedCalls, part.calls());
     TaskStep step =
-        new TaskStep(part.heard(), part.fingerprint(), log.now()).withDigest(part.digest());
+        new TaskStep(part.heard(), part.fingerprint(), log.now())
+            .withDigest(part.digest().withMarks(loggedCalls, marks));
     if (!log.append(step)) {
       return null;
     }
+    loggedCalls = part.calls();
     hasProgressed |= part.heard().isEmpty() || !part.heard().stream().allMatch(Told::isRetraction);
     log.findings().clear();
     boolean isLast = heard.fitOneStep();

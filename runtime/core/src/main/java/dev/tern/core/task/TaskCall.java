@@ -6,6 +6,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.VerdictRun;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.TaskKeyStamp;
 import java.util.List;
@@ -82,6 +83,9 @@ final class TaskCall {
   /** Whether a {@code whenComplete} made it, and it can be no refund. */
   boolean onlyObserves;
 
+  /** Whether the code gave it an idempotency key, which a new task would give it again. */
+  boolean hasOwnKey;
+
   /** Whether it calls another task. */
   boolean callsTask;
 
@@ -118,6 +122,12 @@ final class TaskCall {
     state = State.UNSENT;
     doubtful = false;
     renewsIfLost = false;
+  }
+
+  /** The code hears one tentative answer at most, and none that only announces a loss. */
+  boolean awaitsVerdictAfter(Answer answer) {
+    return answer instanceof Answer.Tentative it
+        && (tentative || VerdictRun.WITHDRAWN.equals(it.objection()));
   }
 
   boolean lostBy(Answer answer) {

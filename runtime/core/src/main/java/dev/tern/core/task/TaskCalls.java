@@ -51,7 +51,9 @@ final class TaskCalls implements TaskContext {
   private final Map<ActorId, Integer> updatesByCallee = new HashMap<>();
   private final TaskFutures futures = new TaskFutures();
   private final CallsDigester digester;
-  private int count;
+  private final Catalog catalog;
+  private final CallNumbers numbers = new CallNumbers();
+  private int piecesOfWork;
   private int mintedKeys;
   private long fingerprint;
   private @Nullable RandomGenerator random;
@@ -70,6 +72,7 @@ final class TaskCalls implements TaskContext {
     this.reporter = reporter;
     this.loop = loop;
     this.caller = caller;
+    this.catalog = catalog;
     this.services = catalog.services();
     this.application = attempt.method().type().getClass().getClassLoader();
     this.log = log;
@@ -91,7 +94,16 @@ final class TaskCalls implements TaskContext {
   }
 
   int count() {
-    return count;
+    return numbers.count();
+  }
+
+  CallNumbers numbers() {
+    return numbers;
+  }
+
+  /** Only their order tells two pieces of work apart, so they may have changed places unseen. */
+  boolean isOrderKnown() {
+    return !numbers.hasGap() && (piecesOfWork < 2 || !numbers.wereReordered());
   }
 
   long version() {
@@ -151,24 +163,19 @@ final class TaskCalls implements TaskContext {
     content.writeInt(request.method().id()).writeLong(request.ifVersion());
     content.writeString(Objects.requireNonNullElse(request.idempotencyKey(), ""));
     content.writeByte(request.view().ordinal());
-    digester.add(content);
-    digester.addArguments(request.method(), request.arguments());
-    content.writeRaw(request.arguments());
     if (request.method().kind() == ActorMethod.Kind.QUERY) {
-      add(Kind.READ, content, then -> caller.query(request, 0, then), watched);
+      read(
+          new Content(Kind.READ, content, request),
+          then -> caller.query(request, 0, then),
+          watched);
       return;
     }
     boolean multi = request.method().type().instances() == Instances.MULTI;
     boolean toCopy = multi && request.method().kind() == ActorMethod.Kind.UPDATE;
     boolean toTask = request.method().kind() == ActorMethod.Kind.TASK;
-    CallId id =
-        request.idempotencyKey() != null
-            ? CallId.named(request.idempotencyKey())
-            : childId(callee, toCopy || toTask);
     TaskCall update =
         number(
-            toCopy ? Kind.REGIONAL_UPDATE : Kind.UPDATE,
-            content,
+            new Content(toCopy ? Kind.REGIONAL_UPDATE : Kind.UPDATE, content, request),
             (it, then) -> {
               CallId current = Objects.requireNonNull(it.id);
               if (toTask && it.doubtful) {
@@ -177,13 +184,23 @@ final class TaskCalls implements TaskContext {
                 caller.call(request, current, it.floorNow(), then);
               }
             },
-            watched);
+            watched,
+            it -> giveIds(it, request, callee, toCopy || toTask));
     update.callsTask = toTask;
+    update.hasOwnKey = request.idempotencyKey() != null;
     update.soleCallee = toTask || request.method().id() == TradePart.METHOD ? null : callee;
     update.birthRegion = callee.birthRegion();
     update.needsResult = request.method().result() != Shape.Primitive.VOID;
+    onCall.accept(update);
+  }
+
+  private void giveIds(TaskCall update, Request request, ActorId callee, boolean named) {
+    CallId id =
+        request.idempotencyKey() != null
+            ? CallId.named(request.idempotencyKey())
+            : childId(callee, named);
     CallId stamp =
-        request.idempotencyKey() == null || log.numbersUpdates() ? null : log.childId(-count);
+        request.idempotencyKey() == null || log.numbersUpdates() ? null : log.childId(-count());
     update.identifier =
         times ->
             identify(
@@ -193,7 +210,6 @@ final class TaskCalls implements TaskContext {
                 renewed(id, times),
                 stamp == null ? null : renewed(stamp, times));
     update.identifier.accept(0);
-    onCall.accept(update);
   }
 
   /** All tasks that have lost an update of one idempotency key come to the same next id. */
@@ -227,18 +243,20 @@ final class TaskCalls implements TaskContext {
 
   @Override
   public void inquire(String receipt, Consumer<Answer> listener) {
-    Output content = new Output().writeString(receipt);
-    digester.add(content);
-    add(Kind.READ, content, then -> caller.inquire(receipt, then), listener);
+    Content content = new Content(Kind.READ, new Output().writeString(receipt), null);
+    read(content, then -> caller.inquire(receipt, then), listener);
   }
 
   @Override
   public <T> CompletableFuture<T> blocking(Callable<T> work) {
     BlockingCall<T> blocking = new BlockingCall<>(loop, application, reporter, work, newFuture());
-    digester.add(new Output());
+    piecesOfWork++;
     TaskCall asked =
         number(
-            Kind.BLOCKING, new Output(), (_, then) -> blocking.start(then), _ -> blocking.tell());
+            new Content(Kind.BLOCKING, new Output(), null),
+            (_, then) -> blocking.start(then),
+            _ -> blocking.tell(),
+            _ -> {});
     asked.work = blocking;
     onCall.accept(asked);
     return blocking.future;
@@ -284,15 +302,46 @@ final class TaskCalls implements TaskContext {
         .withBornMs(it.bornMs());
   }
 
-  private void add(
-      Kind kind, Output content, Consumer<Consumer<Answer>> sender, Consumer<Answer> listener) {
-    onCall.accept(number(kind, content, (_, then) -> sender.accept(then), listener));
+  private void read(Content content, Consumer<Consumer<Answer>> sender, Consumer<Answer> listener) {
+    onCall.accept(number(content, (_, then) -> sender.accept(then), listener, _ -> {}));
   }
 
+  /** {@code inTurn} does what depends on the calls before this one. */
   private TaskCall number(
-      Kind kind, Output content, TaskCall.Sender sender, Consumer<Answer> listener) {
-    content.writeByte(kind.ordinal()).writeLong(fingerprint);
-    fingerprint = CallId.digestOf(content.toBytes()).client() | 1;
-    return new TaskCall(count++, kind, sender, listener);
+      Content content,
+      TaskCall.Sender sender,
+      Consumer<Answer> listener,
+      Consumer<TaskCall> inTurn) {
+    int mark = content.addTo(new CallsDigester(catalog, 0)).mark();
+    TaskCall asked = new TaskCall(numbers.numberFor(mark), content.kind, sender, listener);
+    numbers.add(
+        asked.number,
+        mark,
+        () -> {
+          content.addTo(digester);
+          fingerprint = content.fingerprintAfter(fingerprint);
+          inTurn.accept(asked);
+        });
+    return asked;
+  }
+
+  /** What a call is known by. The {@code heading} holds all but a request's arguments. */
+  private record Content(Kind kind, Output heading, @Nullable Request request) {
+    CallsDigester addTo(CallsDigester digester) {
+      digester.add(heading);
+      if (request != null) {
+        digester.addArguments(request.method(), request.arguments());
+      }
+      return digester;
+    }
+
+    /** Uses the heading up. */
+    long fingerprintAfter(long earlier) {
+      if (request != null) {
+        heading.writeRaw(request.arguments());
+      }
+      heading.writeByte(kind.ordinal()).writeLong(earlier);
+      return CallId.digestOf(heading.toBytes()).client() | 1;
+    }
   }
 }

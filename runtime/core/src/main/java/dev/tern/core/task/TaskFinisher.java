@@ -181,10 +181,11 @@ public final class TaskFinisher implements ResidentTasks {
     if (turnScheduled) {
       shard.schedule(TURN_EVERY_MS, this::runSome);
     }
-    for (int i = 0; i < RUNS_A_TURN && !due.isEmpty() && shardIsFit(); i++) {
+    for (int runs = 0; runs < RUNS_A_TURN && !due.isEmpty() && shardIsFit(); ) {
       MarkedTask task = due.remove();
       task.scheduled = false;
       if (isMarked(task)) {
+        runs++;
         findStorage(task);
       }
     }

@@ -179,6 +179,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
       closer.answer(log.earlier().isEmpty() ? banned : QUARANTINED);
       return;
     }
+    code.numbers().expect(log.earlier());
     try {
       running = type.start(method(), new Input(first.call().arguments()), code);
     } catch (Malformed e) {
@@ -260,7 +261,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
    */
   @Override
   public void answered(TaskCall call, Answer answer) {
-    if (closer.closed() || (call.tentative && answer instanceof Answer.Tentative)) {
+    if (closer.closed() || call.awaitsVerdictAfter(answer)) {
       releases.heard(call, answer);
       return;
     }

@@ -78,8 +78,9 @@ record TaskStep(
 
   /** Whether a run's code has made just the calls that this step's had. */
   boolean hasCallsOf(TaskCalls code) {
-    return fingerprint == code.fingerprint()
-        || (digest != null && digest.agreesWith(code.digest()));
+    return code.isOrderKnown()
+        && (fingerprint == code.fingerprint()
+            || (digest != null && digest.agreesWith(code.digest())));
   }
 
   boolean isAmendment() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Instances;
+import dev.tern.api.Services;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
@@ -12,6 +13,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
 import dev.tern.core.call.VerdictRun;
+import dev.tern.core.shard.HostStats.Event;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.world.SimLinks;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.Test;
 /** No actor objects to an update of a task, and yet it is lost. */
 final class LostUpdateOfTaskTest {
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private boolean taskWentOn;
 
   @Test
   void itIsSubmittedAnewAndAppliedOnceForAllTasksThatShareItsKey() {
@@ -31,6 +34,61 @@ final class LostUpdateOfTaskTest {
             return FundRef.of(context, context.key()).add()
                 .thenCompose(_ -> FundRef.of(context, "guild").withIdempotencyKey("gift").add());
             """);
+    loseGift(fund);
+
+    scenario.settled(scenario.inWest, request(fund, "ana", "work"));
+    scenario.settled(scenario.inWest, request(fund, "bo", "work"));
+    scenario.world.runForMs(30_000);
+
+    assertThat(sumOfGuild(fund)).isEqualTo(2);
+    assertThat(scenario.taskMarks()).isZero();
+  }
+
+  @Test
+  void evenIfItIsTheOnlyUpdateOfItsTask() {
+    ActorType<?> fund =
+        deploy(
+            Instances.MULTI,
+            "return FundRef.of(context, \"guild\").withIdempotencyKey(\"gift\").add();");
+    loseGift(fund);
+
+    scenario.settled(scenario.inWest, request(fund, "ana", "work"));
+    scenario.world.runForMs(30_000);
+
+    assertThat(sumOfGuild(fund)).isEqualTo(2);
+  }
+
+  /** The task may be on another host, whose store then takes its outcome. */
+  @Test
+  void aTasksUpdateIsNotAnsweredTentativelyUntilItIsJournaled() {
+    ActorType<?> fund =
+        deploy(
+            Instances.MULTI,
+            "return FundRef.of(context, \"guild\").tentatively().add().thenRun(context.service(Runnable.class));");
+    scenario.settled(scenario.inWest, request(fund, "guild", "add"));
+    scenario.settled(scenario.inWest, request(fund, "ana", "add"));
+    long accepted = scenario.cluster.count(Event.UPDATE_TENTATIVE);
+    scenario.inWest.caller().call(request(fund, "ana", "work"), _ -> {});
+    scenario.world.runUntil(() -> scenario.cluster.count(Event.UPDATE_TENTATIVE) > accepted, 2000);
+    SimLinks.Cut noStore = (_, to) -> to.equals(scenario.west.store().process());
+    scenario.cluster.links().add(noStore);
+
+    scenario.world.runForMs(5000);
+    assertThat(taskWentOn).isFalse();
+
+    scenario.cluster.links().remove(noStore);
+    scenario.world.runForMs(30_000);
+    assertThat(taskWentOn).isTrue();
+    assertThat(sumOfGuild(fund)).isEqualTo(2);
+  }
+
+  private long sumOfGuild(ActorType<?> fund) {
+    Answer sum =
+        scenario.settled(scenario.inWest, request(fund, "guild", "sum").withView(View.LATEST));
+    return new Input(requireNonNull(((Answer.Confirmed) sum).result())).readLong();
+  }
+
+  private void loseGift(ActorType<?> fund) {
     scenario.settled(scenario.inWest, request(fund, "guild", "add"));
     SimLinks.Cut noStore = (_, to) -> to.equals(scenario.west.store().process());
     scenario.cluster.links().add(noStore);
@@ -42,16 +100,6 @@ final class LostUpdateOfTaskTest {
     scenario.west.nodes().forEach(SimNode::start);
     scenario.world.runForMs(30_000);
     assertThat(lost.getLast()).isEqualTo(VerdictRun.LOST);
-
-    scenario.settled(scenario.inWest, request(fund, "ana", "work"));
-    scenario.settled(scenario.inWest, request(fund, "bo", "work"));
-    scenario.world.runForMs(30_000);
-
-    Answer sum =
-        scenario.settled(scenario.inWest, request(fund, "guild", "sum").withView(View.LATEST));
-    assertThat(new Input(requireNonNull(((Answer.Confirmed) sum).result())).readLong())
-        .isEqualTo(2);
-    assertThat(scenario.taskMarks()).isZero();
   }
 
   @Test
@@ -80,7 +128,9 @@ final class LostUpdateOfTaskTest {
             @Task static java.util.concurrent.CompletableFuture<Void> work(TaskContext context) { %s }
             """
                 .formatted(task));
-    scenario.deploy(new Catalog(List.of(type)));
+    scenario.deploy(
+        new Catalog(
+            List.of(type), List.of(), Services.NONE.with(Runnable.class, () -> taskWentOn = true)));
     return type;
   }
 

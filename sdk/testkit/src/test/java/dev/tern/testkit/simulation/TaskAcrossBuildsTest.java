@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Instances;
+import dev.tern.api.Services;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
@@ -15,8 +16,11 @@ import dev.tern.core.schema.SchemaHistory;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task has taken goods from Ana and cannot reach Bo, when another build is deployed. */
 final class TaskAcrossBuildsTest {
@@ -37,6 +41,8 @@ final class TaskAcrossBuildsTest {
       long potions = 10;
       @Update void open() {}
       @Update void take(Goods goods, EnumSet<Coin> accepted) { potions -= goods.potions; }
+      EnumMap<Coin, Integer> minted = new EnumMap<>(Coin.class);
+      @Update Coin mint(Coin coin) { potions += 100 * (minted.merge(coin, 1, Integer::sum) - 1); return coin; }
       @Update void insure(Goods goods) {}
       @Update void give(Goods goods) { potions += goods.potions; }
       @Query long quote(Goods goods) { return 1; }
@@ -52,6 +58,7 @@ final class TaskAcrossBuildsTest {
       """;
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private int runsOfWork;
 
   @ParameterizedTest
   @CsvSource(
@@ -88,12 +95,81 @@ final class TaskAcrossBuildsTest {
     assertThat(potions("bo")).isEqualTo(10);
   }
 
+  /** Ana's calls have their answers in the log, and Bo's are open. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ana", "bo"})
+  void itIsFinishedIfCallsThatItMakesTogetherChangePlaces(String callee) {
+    String first =
+        FIRST.replace(
+            ".thenCompose(_ -> context.together",
+            """
+            .thenCompose(_ -> java.util.concurrent.CompletableFuture.allOf(
+                goods.coins.keySet().stream()
+                    .map(coin -> TraderRef.of(context, "%s").mint(coin).thenAccept(it -> {
+                      if (it != coin) throw new Rejected("the answer to another call");
+                    }))
+                    .toArray(java.util.concurrent.CompletableFuture[]::new)))
+            .thenCompose(_ -> context.together
+            """
+                .formatted(callee));
+
+    assertThat(endUnder(first, "GOLD, GEMS", "GEMS, GOLD")).isInstanceOf(Answer.Confirmed.class);
+    assertThat(List.of(potions("ana"), potions("bo"))).containsExactly(7L, 13L);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          int code; | int code; public void more() {} | Closed
+          int code; | int code; String added;         | Closed
+          int code; | long code;                      | Throwable
+          Closed    | Shut                            | Throwable
+          """)
+  void itsWorkIsNotDoneAgainIfTheClassOfItsFailureChanges(
+      String pattern, String replacement, String toldAs) {
+    String first =
+        FIRST.replace(
+                ".thenCompose(_ -> context.together",
+                """
+                .thenApply(_ -> context.service(Runnable.class))
+                .thenCompose(work -> context.blocking(() -> { work.run(); throw new Closed(); }))
+                .exceptionally(failure -> (%s) failure.getCause())
+                .thenCompose(_ -> context.together
+                """
+                    .formatted(toldAs))
+            + "static class Closed extends Exception { int code; }";
+
+    assertThat(endUnder(first, pattern, replacement)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(runsOfWork).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("E1107")
+  void orThatItMakesInTurn() {
+    String first =
+        FIRST.replace(
+            ".thenCompose(_ -> context.together",
+            """
+            .thenCompose(_ -> ana.mint(Coin.values()[0]))
+            .thenCompose(_ -> ana.mint(Coin.values()[1]))
+            .thenCompose(_ -> context.together
+            """);
+
+    assertThat(endUnder(first, "GOLD, GEMS", "GEMS, GOLD")).isInstanceOf(Answer.Confirmed.class);
+  }
+
   private Answer endUnder(String pattern, String replacement) {
-    String second = FIRST.replaceAll(pattern, replacement);
-    assertThat(second).isNotEqualTo(FIRST);
-    assertThat(SchemaHistory.NONE.with(build(FIRST).schema()).objection(build(second).schema()))
+    return endUnder(FIRST, pattern, replacement);
+  }
+
+  private Answer endUnder(String first, String pattern, String replacement) {
+    String second = first.replaceAll(pattern, replacement);
+    assertThat(second).isNotEqualTo(first);
+    assertThat(SchemaHistory.NONE.with(build(first).schema()).objection(build(second).schema()))
         .isEmpty();
-    scenario.deploy(build(FIRST));
+    scenario.deploy(build(first));
     scenario.settled(scenario.inWest, request("ana", "open"));
     scenario.settled(scenario.inEast, request("bo", "open"));
     Request ship = request("ana", "ship").withIdempotencyKey("once");
@@ -118,8 +194,9 @@ final class TaskAcrossBuildsTest {
     return CompiledActors.request(type(FIRST), key, method, new Output());
   }
 
-  private static Catalog build(String source) {
-    return new Catalog(List.of(type(source)));
+  private Catalog build(String source) {
+    return new Catalog(
+        List.of(type(source)), List.of(), Services.NONE.with(Runnable.class, () -> runsOfWork++));
   }
 
   private static ActorType<?> type(String source) {
