@@ -1,17 +1,14 @@
-# U903. Once a build drops an update, its tentative calls have no verdict
+# U903. Once a build dropped an update, its tentative calls had no verdict
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of deploys from outside. The cause is from reading.
+**Found by** a test of deploys from outside.
 
-**Class** other promise (5); wrong answer (`invalid` for an applied update).
+**Showed** After `@Dropped("donate()")`, the receipts of an applied donation and of a journaled one were both `invalid`. Going back a build did the same.
 
-**Promise** the design, tentative updates are "confirmed or explicitly rejected ... never silently dropped"; docs/http.md, a receipt answers "on any node of the region ... for at least 15 minutes after the verdict"; docs/actors.md, a journaled update of a dropped method "is rejected".
+**Cause** The gateway and the host looked up the receipt's method, though a verdict needs none of its code.
 
-**Takes** plain use: `@Dropped("donate()")`, as when an event ends, while receipts are open. By reading, going back to a build that lacks the method does the same.
+**Fix** An `AbsentUpdate` stands in for it. No rule can name that, so a player may ask if a rule lets him do more than query the actor. His receipts are his own in any case.
+The node cannot turn the result into JSON, so over HTTP and sockets it comes as `resultDropped`. A Java client gets it whole.
 
-**Expected** `confirmed` for the donation that was applied, and `rejected` for the one that was in the journal. **Got** for both, over HTTP and on a socket, `invalid`, "this node does not have the receipt's method; ask one that does". No node has it.
-
-**Cause** `core/access/GuardedCaller.java` needs the method to answer a receipt, and so does the host (`core/host/HostDispatcher.java`). Neither asks `hasDropped`.
-
-**Test** `./tern bugs U903` is expected to fail.
+**Test** `LackingBuildTest#aReceiptOutlivesItsMethod`.

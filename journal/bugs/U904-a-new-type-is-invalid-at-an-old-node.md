@@ -1,17 +1,14 @@
-# U904. While a build that adds a type is rolled out, watches end, and confirmed updates are told `invalid`
+# U904. While a new type was rolled out, watches ended, and confirmed updates were told `invalid`
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of deploys from outside. The cause is from reading.
+**Found by** a test of deploys from outside.
 
-**Class** wrong answer; other promise.
+**Showed** A shard moved to a node that lacked the type. 12 of 34 receipts and keyed repeats of confirmed updates were `invalid`, and 12 watches ended for good.
 
-**Promise** docs/actors.md, "add a type: Nothing"; docs/watching.md, "If its host's build lacks the query, it waits for one that has it"; docs/http.md, a receipt answers on any node, and a repeat gets the first outcome. upgrades.md advises releasing clients only after the rollout, but for going back says that actors of such types "wait for a build that has them".
+**Cause** A host refused an unknown method, but called an unknown type invalid.
 
-**Takes** an unfinished rollout (or, by reading, going back), and a shard that moves to an old node, as at a restart.
+**Fix** It refuses both. To go by the recorded schema would keep `invalid` for a jar that was never deployed, but a region that is cut off has not heard of the new build.
+So a Java client that calls such a jar now gets `Refused`, with the same advice. An old node's own HTTP port still answers 404 to a name that it does not know.
 
-**Expected** `refused`, and watches that go on, as for a new method of an old type. **Got** 12 of 34 receipts and 12 of 34 keyed repeats of *confirmed* updates were `invalid` ("this cluster hosts no such actor type"), through an upgraded node. 12 watches ended for good.
-
-**Cause** `core/Catalog.java` answers `Invalid` for an unknown type, though the topology's schema has it. `core/watch/StandingQueries.java` and `core/host/HostDispatcher.java` pass that on.
-
-**Test** `./tern bugs U904` is expected to fail.
+**Test** `LackingBuildTest#theRepeatAndTheReceiptOfAConfirmedUpdateAreRefusedWhereItsTypeIsLacking`.

@@ -1,17 +1,14 @@
-# U908. `tern check` passes a build that every node refuses, and `tern upgrade` stops a node for it
+# U908. `tern check` passed a build that every node refused
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of deploys from outside. The cause is from reading.
+**Found by** a test of deploys from outside.
 
-**Class** other promise; small.
+**Showed** A build added a field whose initial value was too large to record. The check passed, and `tern upgrade` stopped a node that then stayed down.
 
-**Promise** upgrades.md, the check "exits with 1 if the build would be refused", and `tern upgrade` makes it "before it stops any node"; docs/actors.md, if an added field's initial value cannot be made or passes 256 KiB, "the build is refused".
+**Cause** Only a node made the initial values of added fields.
 
-**Takes** plain use: an added field that starts as a map of 600 by 600 bytes of noise.
+**Fix** The check makes them by the same code. A node's status hides the recorded values, and now gives their sizes, so that the check counts them too.
+It so runs the constructor of a class that gains a field, and starts any service which that takes. If one cannot start there, it says that only a node can try that type.
 
-**Expected** exit 1. **Got** "The build keeps all that is stored". The upgrade stops a node, which then exits, and stays down.
-
-**Cause** `runtime/server/src/main/java/dev/tern/server/BuildCheck.java` never makes the values, as `core/cluster/BuildGate.java` does.
-
-**Test** `./tern bugs U908` is expected to fail.
+**Test** `BuildCheckTest#oneIsNotFitWhoseNewFieldCannotBeRecorded`.

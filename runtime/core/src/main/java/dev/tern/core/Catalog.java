@@ -1,5 +1,6 @@
 package dev.tern.core;
 
+import dev.tern.api.Instances;
 import dev.tern.api.Interceptor;
 import dev.tern.api.Intercepts;
 import dev.tern.api.Services;
@@ -85,6 +86,11 @@ public final class Catalog {
     return byId.get(id);
   }
 
+  /** For what needs none of the type's code. */
+  public ActorType<?> typeOrStandIn(int id) {
+    return type(id) instanceof ActorType<?> it ? it : new UnknownType(id);
+  }
+
   public @Nullable ActorType<?> type(String name) {
     return byName.get(name);
   }
@@ -104,20 +110,28 @@ public final class Catalog {
     return marked == null ? 0 : marked.order();
   }
 
+  /** The update that a receipt names. Null if this build can have no copy of its actor. */
+  public @Nullable ActorMethod methodOfReceipt(ActorId actor, int methodId) {
+    ActorMethod known = method(actor, methodId);
+    return known == null
+            && type(actor.type()) instanceof ActorType<?> type
+            && type.instances() == Instances.MULTI
+        ? new AbsentUpdate(type, methodId)
+        : known;
+  }
+
   /**
-   * What a call is told whose method is not here. A caller takes a method's id from a build that
-   * has it, so if the type is known the two builds differ, as they do for a while in an upgrade.
+   * What a call is told whose type or method is not here. A caller takes their ids from a build
+   * that has them, and another node may have run the call on that build. So this is never final.
    */
-  public Answer lacking(ActorId actor) {
-    return type(actor.type()) instanceof ActorType<?> type
-        ? new Answer.Refused(
-            Answer.Cause.STORE_UNAVAILABLE,
-            "this node's build of "
+  public Answer.Refused lacking(ActorId actor) {
+    return new Answer.Refused(
+        Answer.Cause.STORE_UNAVAILABLE,
+        type(actor.type()) instanceof ActorType<?> type
+            ? "this node's build of "
                 + type.name()
-                + " lacks the method; try again once every node has the caller's build")
-        : new Answer.Invalid(
-            Answer.Flaw.NOT_FOUND,
-            "this cluster hosts no such actor type; check that its jar is deployed");
+                + " lacks the method; try again once every node has the caller's build"
+            : "this node's build has no such actor type; check that its jar is deployed to every node");
   }
 
   public Collection<ActorType<?>> types() {

@@ -6,6 +6,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.codec.CompoundCodec;
 import dev.tern.core.Catalog;
 import dev.tern.core.schema.Schema;
+import dev.tern.core.schema.SchemaHistory;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.guard.WeavingLoader;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 
@@ -63,6 +65,41 @@ public final class AppScanner {
       types(apps, loader).forEach(AppScanner::requireThisRelease);
     } catch (ServiceConfigurationError | LinkageError | IOException e) {
       throw new BadConfig("cannot load the classes in " + apps + " (" + e + ")", e);
+    }
+  }
+
+  /**
+   * Makes the initial values of the fields that these jars add, as their first node would.
+   *
+   * @return the types for which that takes a service which cannot be started here
+   * @throws BadConfig if a value cannot be recorded
+   */
+  static List<String> tryAddedValues(List<Path> apps, SchemaHistory withBuild) {
+    try (URLClassLoader loader = new JarsFirst(apps)) {
+      List<ActorType<?>> ready = new ArrayList<>();
+      List<String> untried = new ArrayList<>();
+      for (ActorType<?> type : types(apps, loader)) {
+        if (withBuild.addedFields().lackValuesOf(type)) {
+          withServices(type, loader).ifPresentOrElse(ready::add, () -> untried.add(type.name()));
+        }
+      }
+      var _ = withBuild.withValuesOf(ready);
+      return untried;
+    } catch (IllegalArgumentException | IOException e) {
+      throw new BadConfig(String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  /** Starts the services only if the type's constructor takes one. */
+  private static Optional<ActorType<?>> withServices(ActorType<?> type, ClassLoader loader) {
+    try {
+      return Optional.of(type.with(Services.NONE));
+    } catch (IllegalArgumentException _) {
+      try {
+        return Optional.of(type.with(Services.discoveredBy(loader)));
+      } catch (ServiceConfigurationError | LinkageError _) {
+        return Optional.empty();
+      }
     }
   }
 

@@ -65,10 +65,19 @@ public final class BuildCheck {
       throw new BadConfig(objection);
     }
     AppScanner.requireComplete(apps);
-    return Stream.concat(
+    List<String> untried =
+        history.includes(build) ? List.of() : AppScanner.tryAddedValues(apps, history.with(build));
+    return Stream.of(
+            untried.stream()
+                .map(
+                    it ->
+                        "Only a node can try the new fields of "
+                            + it
+                            + ": its services do not start here."),
             history.givenUpBy(build).stream().map(it -> "The build drops " + it + "."),
             history.unusedBy(build).stream()
                 .map(it -> "Going back: " + it + ". Its data is kept, unused."))
+        .flatMap(it -> it)
         .toList();
   }
 }

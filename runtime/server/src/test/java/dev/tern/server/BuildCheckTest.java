@@ -106,6 +106,31 @@ final class BuildCheckTest {
         .startsWith("The build drops the field Hero.gold");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"new java.util.Random(1).nextBytes(map);", "map[-1] = 1;"})
+  void oneIsNotFitWhoseNewFieldCannotBeRecorded(String filling, @TempDir Path later)
+      throws IOException {
+    String hero =
+        """
+        package built;
+        import dev.tern.api.*;
+        @Actor(Instances.SINGLE) public class Hero {
+          long gold;
+          byte[] map = Maps.draw();
+          @Update public void earn() {}
+        }
+        class Maps { static byte[] draw() { byte[] map = new byte[360_000]; %s return map; } }
+        """;
+    Path source = Files.writeString(later.resolve("Hero.java"), hero.formatted(filling));
+    String[] arguments = {"-proc:full", "-d", later.toString(), source.toString()};
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+    BuildCheck check = BuildCheck.after(List.of(app));
+
+    assertThatThrownBy(() -> check.requireFit(List.of(later)))
+        .isInstanceOf(BadConfig.class)
+        .hasMessageContaining("Hero.map cannot be recorded");
+  }
+
   @Test
   void aBuildIsFitWhoseLibraryIsInAJarOfItsOwn(@TempDir Path library) throws IOException {
     Files.move(

@@ -9,6 +9,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Answer.Flaw;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.RunStopped;
+import dev.tern.core.AbsentUpdate;
 import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import java.util.List;
@@ -58,6 +59,12 @@ public record AccessPolicy(Catalog catalog, List<AccessRule> rules) {
    */
   Answer.@Nullable Invalid objectionToInquiry(
       VerifiedToken pass, ActorMethod method, String key, long wallMs) {
+    // No rule can name an update that the build lacks.
+    if (method instanceof AbsentUpdate
+        && pass.validAt(wallMs)
+        && rules.stream().anyMatch(rule -> rule.mayHaveAllowed(pass.identity(), method, key))) {
+      return null;
+    }
     return method.kind() == ActorMethod.Kind.UPDATE
         ? objectionOfRules(pass, method, key, wallMs)
         : new Answer.Invalid(

@@ -2,6 +2,7 @@ package dev.tern.core.access;
 
 import dev.tern.api.Identity;
 import dev.tern.api.spi.ActorMethod;
+import java.util.HashSet;
 import java.util.Set;
 
 /**
@@ -24,6 +25,16 @@ public record AccessRule(String role, String actor, KeyPattern key, Set<String> 
 
   boolean allowsMove(Identity caller, ActorMethod method, String actorKey) {
     return methods.contains(MOVE) && reaches(caller, method, actorKey);
+  }
+
+  /** Whether it lets the caller do more than query this actor, in this build or another. */
+  boolean mayHaveAllowed(Identity caller, ActorMethod absent, String actorKey) {
+    Set<String> others = new HashSet<>(methods);
+    others.removeAll(Set.of(QUERIES, MOVE));
+    absent.type().methods().stream()
+        .filter(it -> it.kind() != ActorMethod.Kind.UPDATE || it.isInternal())
+        .forEach(it -> others.remove(it.name()));
+    return !others.isEmpty() && reaches(caller, absent, actorKey);
   }
 
   private boolean reaches(Identity caller, ActorMethod method, String actorKey) {

@@ -170,9 +170,12 @@ public final class AuthorizedConnection implements Peer {
       case Call it -> objection(it.actor(), it.method(), it.arguments(), it.moveHere());
       case Await it -> objectionToWatch(it.question());
       case Inquiry it ->
-          policy.catalog().method(it.actor(), it.receipt().method()) instanceof ActorMethod method
+          policy.catalog().methodOfReceipt(it.actor(), it.receipt().method())
+                  instanceof ActorMethod method
               ? policy.objectionToInquiry(pass, method, it.actor().key(), loop.wallMs())
               : policy.catalog().lacking(it.actor());
+      case Track it when policy.catalog().type(it.actor().type()) == null ->
+          policy.catalog().lacking(it.actor());
       // A track writes to the actor's copy, so it is only for those who may update that actor.
       case Track it ->
           !lapsed() && policy.allowsAnUpdate(pass.identity(), it.actor()) ? null : NO_UPDATES;

@@ -229,7 +229,9 @@ public final class GuardedCaller implements Tern {
     try {
       UpdateReceipt own = scope.own(receipt);
       String inward = permitted(own).token();
-      if ((own.id().named() || admitsNumber(own.id().client(), given))
+      if (methodOf(own) == null) {
+        decline(given, policy.catalog().lacking(own.actor()));
+      } else if ((own.id().named() || admitsNumber(own.id().client(), given))
           && charging(0, given) instanceof Consumer<Answer> listener) {
         ask.accept(inward, outward(own.id(), listener));
       }
@@ -238,15 +240,14 @@ public final class GuardedCaller implements Tern {
     }
   }
 
+  private @Nullable ActorMethod methodOf(UpdateReceipt receipt) {
+    return policy.catalog().methodOfReceipt(receipt.actor(), receipt.method());
+  }
+
   private UpdateReceipt permitted(UpdateReceipt receipt) {
-    ActorMethod method = policy.catalog().method(receipt.actor(), receipt.method());
-    if (method == null) {
-      throw new Invalid(
-          Answer.Flaw.NOT_FOUND, "this node does not have the receipt's method; ask one that does");
-    }
-    Answer.Invalid objection =
-        policy.objectionToInquiry(pass, method, receipt.actor().key(), loop.wallMs());
-    if (objection != null) {
+    if (methodOf(receipt) instanceof ActorMethod method
+        && policy.objectionToInquiry(pass, method, receipt.actor().key(), loop.wallMs())
+            instanceof Answer.Invalid objection) {
       throw new Invalid(objection.flaw(), objection.reason());
     }
     return scope.inward(receipt);

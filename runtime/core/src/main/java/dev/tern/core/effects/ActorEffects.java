@@ -90,7 +90,7 @@ public final class ActorEffects {
   private final PresenceLeases leases;
   private final ActorPresence presence;
 
-  /** Whether this build has the type. If not, it could not save what comes of a turn. */
+  /** Whether this build has the type. If not, only its trades go on, which lock others. */
   private final boolean isHosted;
 
   private final Supplier<ActorTrades> newTrades;
@@ -328,10 +328,9 @@ public final class ActorEffects {
   /** Sends what is due to leave. */
   public void pursue() {
     dispatch();
-    if (!isHosted) {
-      return;
+    if (isHosted) {
+      agenda.keepTicking();
     }
-    agenda.keepTicking();
     if (trades != null) {
       trades.pursue();
     }
@@ -425,7 +424,7 @@ public final class ActorEffects {
     if (trades != null) {
       trades.settle();
     }
-    if (!isHeld()) {
+    if (isHosted && !isHeld()) {
       runDue();
     }
     if (trades != null) {
@@ -504,7 +503,7 @@ public final class ActorEffects {
   }
 
   void save() {
-    seat.saveAside(Objects.requireNonNull(seat.live().encode()));
+    seat.saveAside(isHosted ? Objects.requireNonNull(seat.live().encode()) : seat.savedState());
   }
 
   private long wallMs() {

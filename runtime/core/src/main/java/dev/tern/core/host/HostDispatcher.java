@@ -28,6 +28,7 @@ import dev.tern.core.shard.RunReplies;
 import dev.tern.core.sight.CallMeters;
 import dev.tern.core.state.StateRestore;
 import dev.tern.core.state.StoredState;
+import dev.tern.core.trade.TradeMessage;
 import dev.tern.core.watch.StandingQueries;
 import dev.tern.core.witness.RollbackDetector;
 import java.util.List;
@@ -128,7 +129,7 @@ final class HostDispatcher {
     switch (ask) {
       case CallMessage.Call call when from instanceof AuthorizedConnection && isOfTask(call) ->
           call.decline(from, ID_OF_A_TASK);
-      case CallMessage.Call call -> admit(from, call, null, OpenShard::call);
+      case CallMessage.Call call -> admit(from, call, methodOf(call), null, OpenShard::call);
       case CallMessage.Inquiry it -> {
         UpdateReceipt receipt = it.receipt();
         CallMessage.Call call =
@@ -142,7 +143,8 @@ final class HostDispatcher {
                 Request.ANY_VERSION,
                 false,
                 StoredState.NO_BYTES);
-        admit(from, call, null, (tenancy, attempt) -> tenancy.inquire(attempt, receipt));
+        ActorMethod update = catalog.methodOfReceipt(receipt.actor(), receipt.method());
+        admit(from, call, update, null, (tenancy, attempt) -> tenancy.inquire(attempt, receipt));
       }
       case CallMessage.Track track ->
           slots.deliver(track.actor().shard(), tenancy -> tenancy.track(track, from));
@@ -165,7 +167,12 @@ final class HostDispatcher {
     }
     if (envelope.body() instanceof ShardMessage.Forward forward) {
       site.stats().add(HostStats.Event.CALL_FROM_ABROAD);
-      admit(from, forward.call(), envelope, (tenancy, it) -> callFromAbroad(envelope, tenancy, it));
+      admit(
+          from,
+          forward.call(),
+          methodOf(forward.call()),
+          envelope,
+          (tenancy, it) -> callFromAbroad(envelope, tenancy, it));
       return;
     }
     if (envelope.body() instanceof ShardMessage.Watching watching) {
@@ -228,9 +235,10 @@ final class HostDispatcher {
   private void admit(
       Peer from,
       CallMessage.Call call,
+      @Nullable ActorMethod method,
       @Nullable ShardEnvelope forwardedIn,
       BiConsumer<OpenShard, CallAttempt> turn) {
-    if (open(from, call, methodOf(call), forwardedIn, site.loop().millis(), from)
+    if (open(from, call, method, forwardedIn, site.loop().millis(), from)
         instanceof CallAttempt attempt) {
       startInTurn(attempt, turn);
     }
@@ -323,7 +331,10 @@ final class HostDispatcher {
   private @Nullable ActorMethod methodOf(CallMessage.Call call) {
     ActorType<?> type = catalog.type(call.actor().type());
     if (type == null) {
-      return null;
+      // The answer needs no code, and an actor of another type is locked until it comes.
+      return call.method() == LetterBatch.METHOD && TradeMessage.isInquiry(call.arguments())
+          ? new LetterBatch.Method(catalog.typeOrStandIn(call.actor().type()))
+          : null;
     }
     if (StateRestore.of(type, call.method()) instanceof StateRestore it) {
       return it;

@@ -65,7 +65,7 @@ final class CallForwarder {
         forwarded.remove(ticket);
         CallAttempt attempt = sent.attempt();
         attempt.exposeForGood();
-        ownership.visit(attempt.call().actor(), home -> home.call(attempt));
+        ownership.visitAny(attempt.call().actor(), home -> home.call(attempt));
       }
     }
   }
@@ -102,7 +102,7 @@ final class CallForwarder {
           "the actor's region has left, and its heir does not know yet; try again");
       return;
     }
-    ownership.visit(
+    ownership.visitAny(
         attempt.call().actor(),
         home -> {
           home.correct(redirect.location());

@@ -32,7 +32,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
@@ -93,8 +92,7 @@ public final class Ownership {
     }
     // Only the catalog's own type has the services that its constructor takes.
     ActorId actor = attempt.call().actor();
-    OwnershipRecord home =
-        homes.activate(Objects.requireNonNull(catalog.type(actor.type())), actor);
+    OwnershipRecord home = homes.activate(typeOf(actor), actor);
     home.submit(attempt.place(), () -> home.call(attempt));
   }
 
@@ -194,9 +192,7 @@ public final class Ownership {
   }
 
   private ActorType<?> typeOf(ActorId actor) {
-    return catalog.type(actor.type()) instanceof ActorType<?> it
-        ? it
-        : new UnknownType(actor.type());
+    return catalog.typeOrStandIn(actor.type());
   }
 
   private boolean lacks(ActorId actor) {

@@ -274,6 +274,12 @@ public final class AddedFields {
     return value;
   }
 
+  /** Whether {@link #withValuesOf} may have to run the constructors of this type. */
+  public boolean lackValuesOf(ActorType<?> type) {
+    return find(type.storedName(), type.state()).stream()
+        .anyMatch(it -> !it.entry.value.isRecorded() && !it.field.isMigrated());
+  }
+
   private boolean hasAllValues() {
     return entries.stream().allMatch(it -> it.value.isRecorded() || it.notesMigration());
   }
@@ -282,7 +288,7 @@ public final class AddedFields {
   AddedFields withoutValues() {
     return new AddedFields(
         entries.stream()
-            .map(it -> it.value.isMade() ? new Entry(it.path, FrozenValue.HIDDEN) : it)
+            .map(it -> it.value.isMade() ? new Entry(it.path, it.value.hidden()) : it)
             .toList());
   }
 

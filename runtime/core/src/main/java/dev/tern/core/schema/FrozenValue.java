@@ -27,8 +27,8 @@ final class FrozenValue {
   /** Until a node has made it, the initial value in the code stands. */
   static final FrozenValue UNMADE = new FrozenValue(new byte[0]);
 
-  /** Stands for one that has been made, in what a client or an observer is shown. */
-  static final FrozenValue HIDDEN = new FrozenValue(new byte[] {0});
+  /** Begins one that is {@link #hidden}, and no compressed one. */
+  private static final byte HIDDEN = 0;
 
   /** The running build cannot make it, so what lacks the field is not read. */
   static final FrozenValue FAILED = new FrozenValue(new byte[] {1});
@@ -138,15 +138,26 @@ final class FrozenValue {
   }
 
   boolean isMade() {
-    return deflated.length > 1;
+    return deflated.length > 1 && !isHidden();
+  }
+
+  /** What a client or an observer is shown of one that has been made: only its size. */
+  FrozenValue hidden() {
+    return new FrozenValue(new Output().writeByte(HIDDEN).writeVarLong(sizeBytes()).toBytes());
+  }
+
+  private boolean isHidden() {
+    return deflated.length > 0 && deflated[0] == HIDDEN;
   }
 
   boolean isRecorded() {
-    return isMade() || equals(HIDDEN);
+    return isMade() || isHidden();
   }
 
   int sizeBytes() {
-    return deflated.length;
+    return isHidden() && deflated.length > 1
+        ? new Input(deflated, 1, deflated.length - 1).readVarInt()
+        : deflated.length;
   }
 
   AddedField field() {

@@ -81,7 +81,7 @@ public final class Delta {
       }
       int mismatch = Arrays.mismatch(to, at, to.length, from, source, from.length);
       int copied = mismatch < 0 ? to.length - at : mismatch;
-      out.writeBytes(to, written, at - written).writeVarLong(copied).writeVarLong(source);
+      writeRun(to, written, at, at + copied, source, out);
       shift = source - at;
       at += copied;
       written = at;
@@ -90,9 +90,16 @@ public final class Delta {
       return null;
     }
     if (written < to.length) {
-      out.writeBytes(to, written, to.length - written).writeVarLong(0).writeVarLong(0);
+      writeRun(to, written, to.length, to.length, 0, out);
     }
     return out.toBytes();
+  }
+
+  /**
+   * New bytes from {@code fresh} on, and from {@code copied} on those of the old {@code source}.
+   */
+  static void writeRun(byte[] to, int fresh, int copied, int end, int source, Output out) {
+    out.writeBytes(to, fresh, copied - fresh).writeVarLong(end - copied).writeVarLong(source);
   }
 
   /**

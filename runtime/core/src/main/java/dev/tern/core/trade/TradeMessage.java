@@ -61,6 +61,14 @@ public sealed interface TradeMessage {
     static final long DROP = 1;
   }
 
+  static boolean isInquiry(byte[] arguments) {
+    try {
+      return isOne(arguments) && of(arguments) instanceof Inquiry;
+    } catch (Malformed _) {
+      return false;
+    }
+  }
+
   static boolean isOne(byte[] arguments) {
     return arguments.length > 0 && arguments[0] == TAG;
   }

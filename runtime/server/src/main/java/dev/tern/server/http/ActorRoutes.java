@@ -22,7 +22,6 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -170,7 +169,10 @@ final class ActorRoutes {
   }
 
   ActorMethod methodOf(UpdateReceipt permitted) {
-    return Objects.requireNonNull(catalog.method(permitted.actor(), permitted.method()));
+    if (catalog.methodOfReceipt(permitted.actor(), permitted.method()) instanceof ActorMethod it) {
+      return it;
+    }
+    throw BadRequest.unavailable(catalog.lacking(permitted.actor()).reason());
   }
 
   /** {@code /v1/openapi.json} */

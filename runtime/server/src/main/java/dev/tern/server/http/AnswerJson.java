@@ -5,6 +5,7 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.codec.Shape;
+import dev.tern.core.AbsentUpdate;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.server.json.JsonCalls;
@@ -84,7 +85,11 @@ final class AnswerJson {
       throws IOException {
     json.writeStringField("status", "confirmed");
     result(method, answer.result(), json);
-    if (answer.result() == null && method.result() != Shape.Primitive.VOID) {
+    boolean dropped =
+        method instanceof AbsentUpdate
+            ? answer.result() == null || answer.result().length > 0
+            : answer.result() == null && method.result() != Shape.Primitive.VOID;
+    if (dropped) {
       json.writeBooleanField("resultDropped", true);
     }
     version(answer.version(), answer.staleMs(), json);
@@ -120,7 +125,7 @@ final class AnswerJson {
   private static void result(ActorMethod method, byte @Nullable [] result, JsonGenerator json)
       throws IOException {
     json.writeFieldName("result");
-    if (result == null) {
+    if (result == null || method instanceof AbsentUpdate) {
       json.writeNull();
     } else {
       JsonCalls.writeResult(method, result, json);

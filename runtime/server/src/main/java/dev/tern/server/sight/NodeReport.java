@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -151,7 +150,7 @@ record NodeReport(
   }
 
   private static ClusterOverview.HotActor describe(ObservedNode subject, HotActors.Spot spot) {
-    ActorType<?> type = Objects.requireNonNull(subject.catalog().type(spot.actor().type()));
+    ActorType<?> type = subject.catalog().typeOrStandIn(spot.actor().type());
     return new ClusterOverview.HotActor(
         type.name(),
         spot.actor().key(),

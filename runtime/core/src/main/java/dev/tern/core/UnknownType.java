@@ -1,4 +1,4 @@
-package dev.tern.core.ownership;
+package dev.tern.core;
 
 import dev.tern.api.Context;
 import dev.tern.api.Instances;
@@ -8,16 +8,15 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.codec.Shape;
-import dev.tern.core.Check;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands for a type that this build lacks, so that its actors can be handed over as the bytes that
- * are stored. Nothing may run on them.
+ * Stands for a type that this build lacks, so that its actors can see their trades through, and be
+ * handed over as the bytes that are stored. Nothing may run on them.
  */
-record UnknownType(int id) implements ActorType<Object> {
+public record UnknownType(int id) implements ActorType<Object> {
   @Override
   public String name() {
     return "%08x".formatted(id);
