@@ -34,7 +34,7 @@ final class OldTaskTest {
   private static final int NEWER_BYTES = 19;
 
   /** Disk format 7 follows that flag with a digest, and sets a bit in it. */
-  private static final int DIGEST_BYTES = 9;
+  private static final int DIGEST_BYTES = 11;
 
   private static final int HAS_DIGEST = 0x40;
 
