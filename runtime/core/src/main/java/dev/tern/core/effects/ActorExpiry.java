@@ -7,11 +7,11 @@ import dev.tern.core.ActorId;
 import dev.tern.core.shard.ExpiryTerms;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.ClientOutcomes;
+import dev.tern.core.state.Effect;
 import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.RecordedUpdate;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The reminders that the runtime itself sets at the end of one actor's life. A deletion cannot be
@@ -81,11 +81,10 @@ final class ActorExpiry {
     begin(REQUEST, delayMs, 0);
   }
 
-  /** The same, of an actor that may have been deleted so once before a restore. */
-  void deleteAgainAfter(long delayMs) {
-    deleteAfter(delayMs);
-    Reminder set = Objects.requireNonNull(agenda.find(REQUEST));
-    agenda.add(new Reminder(REQUEST, set.dueMs(), set.letter().with(Send.Doubt.REPEATED)));
+  /** A deletion that may have been made before a restore. It takes over the doubt of the first. */
+  static List<Effect> repeated(ActorId id, Effect.LaterDeletion asked) {
+    Send deletion = new Send(id, RecordedUpdate.DELETE, new Term(0, 0, 0, 0).toBytes(), null);
+    return List.of(new Reminder(REQUEST, 1, 0, deletion.with(Send.Doubt.REPEATED)), asked);
   }
 
   /** Has the actor saved once more, when the outcomes of its last calls can be dropped. */

@@ -258,11 +258,12 @@ final class ActorTrades implements TradingActor {
     long beganNanos = shard.site().loop().nanos();
     for (TradeRecord trade : missed) {
       TradeRecord.Share own = trade.shareOf(id());
+      long agoMs = trade.ageMs(shard.site().regionClock().nowMs());
       if (participant.releaseFor(trade) instanceof byte[] held) {
-        change(held, mailbag::setLettersAside);
+        change(held, asked -> mailbag.setLettersAside(asked, agoMs));
       } else if (own.canRunAgain()) {
         if (shard.site().loop().nanos() - beganNanos < LONGEST_REDO_NANOS && runAgain(trade)) {
-          effects.take(mailbag.setLettersAside(seat.live().takeEffects()), seat.live());
+          effects.take(mailbag.setLettersAside(seat.live().takeEffects(), agoMs), seat.live());
         } else {
           mailbag.rejected(
               new Send(id(), own.part().method(), own.part().arguments(), null),

@@ -177,14 +177,35 @@ final class OutgoingLetters {
     channels.values().forEach(LetterChannel::doubt);
   }
 
-  /** Keeps as dead the letters of an update that may have run before, and returns the rest. */
-  List<Effect> setLettersAside(List<Effect> asked) {
+  /**
+   * Takes the effects of an update that may have run before. It keeps as dead each letter that may
+   * have been sent since, at once or after a delay, and returns what is left to do.
+   *
+   * @param agoMs the longest that the earlier run may lie back
+   */
+  List<Effect> setLettersAside(List<Effect> asked, long agoMs) {
+    long nowMs = shard.site().regionClock().nowMs();
+    List<Effect> left = new ArrayList<>();
     for (Effect effect : asked) {
-      if (effect instanceof Send letter) {
-        rejected(letter, DeadLetter.Cause.RESTORED);
+      switch (effect) {
+        case Send letter -> rejected(letter, DeadLetter.Cause.RESTORED);
+        case Effect.Reminder it when it.schedule() != null ->
+            left.add(it.dueMs() <= nowMs ? it.nextAfter(nowMs) : it);
+        case Effect.Reminder it when it.termEndMs() <= agoMs ->
+            left.add(setAside(it.name(), it.letter()));
+        case Effect.Timer it when it.delayMs() <= agoMs ->
+            left.add(setAside(it.name(), it.letter()));
+        case Effect.LaterDeletion it when it.delayMs() <= agoMs ->
+            left.addAll(ActorExpiry.repeated(id, it));
+        default -> left.add(effect);
       }
     }
-    return asked.stream().filter(it -> !(it instanceof Send)).toList();
+    return left;
+  }
+
+  private Effect setAside(String name, Send letter) {
+    rejected(letter, DeadLetter.Cause.RESTORED);
+    return new Effect.Cancellation(name);
   }
 
   /**

@@ -34,6 +34,9 @@ record OwnLetters(
 
   private static final int TRY_AGAIN_MS = 5000;
 
+  /** How long ago an update may have run that is repeated after the restore of one actor. */
+  private static final long ONLY_THE_STATE_WENT_BACK = Long.MAX_VALUE;
+
   /**
    * Returns whether some that were due when the alarm rang are left for the next turn. Any others
    * ring again. One that cannot run yet keeps its place, and those after it go on.
@@ -71,7 +74,7 @@ record OwnLetters(
     int fired = 0;
     for (; fired < FIRINGS_A_TURN && timers.anyDue() && effects.mayFire(fired == 0); fired++) {
       Effect.Timer timer = timers.takeDue();
-      if (fire(timer.letter(), false)) {
+      if (fire(timer.letter(), false, 0)) {
         shard.site().stats().add(HostStats.Event.TIMER_FIRED);
       } else {
         timers.start(new Effect.Timer(timer.name(), TRY_AGAIN_MS, timer.letter()));
@@ -92,7 +95,11 @@ record OwnLetters(
       }
       if (it.letter().method() == RecordedUpdate.DELETE || PresenceLeases.isLease(it)) {
         Send repeated = it.letter().with(Send.Doubt.REPEATED);
-        agenda.add(new Reminder(it.name(), it.dueMs(), it.termEndMs(), repeated));
+        long ranOutMs =
+            it.termEndMs() == Reminder.NO_TERM && PresenceLeases.isLease(it)
+                ? shard.clock().nowMs() - (nowMs - it.dueMs())
+                : it.termEndMs();
+        agenda.add(new Reminder(it.name(), it.dueMs(), ranOutMs, repeated));
       } else if (!it.isTick()) {
         useUp(it);
         mailbag.rejected(it.letter(), DeadLetter.Cause.RESTORED);
@@ -103,7 +110,10 @@ record OwnLetters(
   /** Runs a letter of the actor to itself for a caller. Null if it cannot have its turn yet. */
   @Nullable Answer runForCaller(Send own) {
     return canRun(own)
-        ? withEffects(own, new LetterRunner(shard, id, seat).runForCaller(turnOf(own)))
+        ? withEffects(
+            own,
+            ONLY_THE_STATE_WENT_BACK,
+            new LetterRunner(shard, id, seat).runForCaller(turnOf(own)))
         : null;
   }
 
@@ -122,12 +132,12 @@ record OwnLetters(
     if (due.phase() == Reminder.Phase.UNJOINED) {
       return joinAgain(due);
     }
-    boolean fired = fire(due.letter(), due.schedule() != null);
+    boolean fired = fire(due.letter(), due.schedule() != null, mayHaveRunAgoMs(due));
     shard.site().stats().add(HostStats.Event.REMINDER_FIRED, fired ? 1 : 0);
     return fired;
   }
 
-  /** If that is rejected, so will the watcher's next report be, which ends his watch. */
+  /** If that stays rejected, so will the watcher's next report be, which ends his watch. */
   private boolean joinAgain(Reminder lease) {
     if (!(leases.joiningOf(lease) instanceof Send joining)) {
       return true;
@@ -135,6 +145,8 @@ record OwnLetters(
     Answer answer = runForCaller(joining);
     if (answer instanceof Answer.Confirmed && !seat.live().deleted()) {
       leases.grant(lease.name(), lease.letter(), 0);
+    } else if (answer instanceof Answer.Rejected) {
+      leases.retryAfterALeave(lease);
     }
     return answer != null && !(answer instanceof Answer.Refused);
   }
@@ -161,7 +173,7 @@ record OwnLetters(
   /** A deletion has no fallback and cannot be a dead letter, so one that fails is tried again. */
   private void expire(Reminder due) {
     if (expiry.ripe(due, seat.live().version())
-        && LetterRunner.failure(run(due.letter())) != null) {
+        && LetterRunner.failure(run(due.letter(), -1)) != null) {
       expiry.tryAgain(due);
     }
   }
@@ -170,12 +182,12 @@ record OwnLetters(
    * Returns false if the actor's own letter cannot have its turn yet. It must then go back under
    * its name, where it can still be cancelled or replaced.
    */
-  private boolean fire(Send letter, boolean repeats) {
+  private boolean fire(Send letter, boolean repeats, long agoMs) {
     if (!letter.to().equals(id)) {
       mailbag.add(letter);
       return true;
     }
-    Answer answer = canRun(letter) ? run(letter) : null;
+    Answer answer = canRun(letter) ? run(letter, agoMs) : null;
     if (answer == null || answer instanceof Answer.Refused) {
       return false;
     }
@@ -192,8 +204,9 @@ record OwnLetters(
     return letterbox.canOpen(own.method()) && !dead.holds(own);
   }
 
-  private Answer run(Send own) {
-    return withEffects(own, new LetterRunner(shard, id, seat).run(List.of(turnOf(own))).getFirst());
+  private Answer run(Send own, long agoMs) {
+    return withEffects(
+        own, agoMs, new LetterRunner(shard, id, seat).run(List.of(turnOf(own))).getFirst());
   }
 
   private LetterRunner.Turn turnOf(Send own) {
@@ -202,13 +215,30 @@ record OwnLetters(
         id, seat.live().version(), own.method(), own.arguments(), own.player(), roomBytes);
   }
 
-  private Answer withEffects(Send own, Answer answer) {
+  /** The term of a lease says when it ran out, if the restore of its region found it overdue. */
+  private long mayHaveRunAgoMs(Reminder due) {
+    return due.termEndMs() == Reminder.NO_TERM
+        ? ONLY_THE_STATE_WENT_BACK
+        : shard.clock().nowMs() - due.termEndMs();
+  }
+
+  /** If the letter is repeated, {@code agoMs} is the longest that its first run may lie back. */
+  private Answer withEffects(Send own, long agoMs, Answer answer) {
     if (answer instanceof Answer.Confirmed) {
       List<Effect> asked = seat.live().takeEffects();
+      if (own.doubt() == Send.Doubt.REPEATED && agoMs == ONLY_THE_STATE_WENT_BACK) {
+        asked = asked.stream().filter(it -> !changesAReminder(it)).toList();
+      }
       effects.take(
-          own.doubt() == Send.Doubt.REPEATED ? mailbag.setLettersAside(asked) : asked, seat.live());
+          own.doubt() == Send.Doubt.REPEATED ? mailbag.setLettersAside(asked, agoMs) : asked,
+          seat.live());
     }
     return answer;
+  }
+
+  private boolean changesAReminder(Effect effect) {
+    return effect instanceof Effect.Cancellation
+        || (effect instanceof Reminder it && agenda.find(it.name()) != null);
   }
 
   private long wallMs() {

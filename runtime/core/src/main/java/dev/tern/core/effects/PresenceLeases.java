@@ -117,8 +117,8 @@ final class PresenceLeases {
   }
 
   /**
-   * Has those whom only an earlier state knows leave it, and then those whom it lacks join. Both
-   * updates have run before, so their letters are set aside.
+   * Has those whom an earlier state lacks join it, and then those whom only it knows leave, so that
+   * it is not empty in between. Both updates have run before, so their letters are set aside.
    */
   void goBackTo(List<Reminder> earlier) {
     renameThoseOfOtherBuilds();
@@ -132,12 +132,29 @@ final class PresenceLeases {
     renameThoseOfOtherBuilds();
     for (Reminder it : present) {
       if (agenda.find(it.name()) == null) {
-        agenda.add(it.dueAt(nowMs).in(Phase.UNJOINED));
+        agenda.add(it.dueAt(nowMs - 2).in(Phase.UNJOINED));
       } else {
         agenda.add(it.phase() == Phase.UNJOINED ? it.dueAt(nowMs + TERM_MS).in(Phase.USUAL) : it);
       }
     }
     agenda.keepAlarm();
+  }
+
+  /** Gives one who could not join again another try after the next leave, if any is to come. */
+  void retryAfterALeave(Reminder unjoined) {
+    long nowMs = nowMs();
+    all().stream()
+        .filter(
+            it ->
+                it.phase() == Phase.EXTENDED
+                    && it.dueMs() > unjoined.dueMs()
+                    && it.dueMs() <= nowMs)
+        .findFirst()
+        .ifPresent(
+            leaving -> {
+              agenda.add(leaving.dueAt(unjoined.dueMs() - 1));
+              agenda.add(unjoined);
+            });
   }
 
   /** What an unjoined lease must run. Null if this build has no such presence. */

@@ -271,7 +271,8 @@ public final class TradeCoordinator {
       return failureOf(actor.id(), outcome);
     }
     trade.votes.addFirst(actor.shareOf(trade.parts.getFirst(), 0));
-    TradeRecord committed = new TradeRecord(trade.round, List.copyOf(trade.votes));
+    TradeRecord committed =
+        new TradeRecord(trade.round, List.copyOf(trade.votes), trade.age.wallMs());
     trade.round = 0;
     announce(committed);
     actor.apply(Objects.requireNonNull(it.result()), committed);

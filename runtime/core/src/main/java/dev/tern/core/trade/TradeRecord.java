@@ -5,6 +5,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.TradePart;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Location;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -13,8 +14,17 @@ import java.util.List;
  *
  * @param round names the trade
  * @param shares the coordinator's comes first
+ * @param beganMs by the coordinator's clock, or 0 if that is not known
  */
-public record TradeRecord(long round, List<Share> shares) {
+public record TradeRecord(long round, List<Share> shares, long beganMs) {
+  /** Stands where the count of shares would. Disk format 6 has no time. */
+  private static final int TIME_FOLLOWS = 0;
+
+  private static final long KEPT_MS = Duration.ofDays(7).toMillis();
+
+  /** By how much two regions' clocks may differ. */
+  private static final long CLOCK_SLACK_MS = 4000;
+
   /** The record of a part with more has none of them, and the part cannot be run again. */
   private static final int MOST_ARGUMENT_BYTES = 1 << 10;
 
@@ -58,6 +68,15 @@ public record TradeRecord(long round, List<Share> shares) {
     }
   }
 
+  public TradeRecord(long round, List<Share> shares) {
+    this(round, shares, 0);
+  }
+
+  /** The longest that its parts may have run before a time. */
+  public long ageMs(long nowMs) {
+    return beganMs == 0 ? KEPT_MS : nowMs - beganMs + CLOCK_SLACK_MS;
+  }
+
   public Share shareOf(ActorId actor) {
     return shares.stream().filter(it -> it.actor().equals(actor)).findAny().orElseThrow();
   }
@@ -71,11 +90,20 @@ public record TradeRecord(long round, List<Share> shares) {
   }
 
   public static TradeRecord read(Input in) {
-    return new TradeRecord(in.readLong(), in.readList(Share::read));
+    long round = in.readLong();
+    List<Share> shares = in.readList(Share::read);
+    if (!shares.isEmpty()) {
+      return new TradeRecord(round, shares);
+    }
+    long beganMs = in.readVarLong();
+    return new TradeRecord(round, in.readList(Share::read), beganMs);
   }
 
   public Output write(Output out) {
-    return out.writeLong(round).writeList(shares, Share::write);
+    return out.writeLong(round)
+        .writeVarLong(TIME_FOLLOWS)
+        .writeVarLong(beganMs)
+        .writeList(shares, Share::write);
   }
 
   public byte[] toBytes() {

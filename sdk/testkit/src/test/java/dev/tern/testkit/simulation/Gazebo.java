@@ -11,7 +11,10 @@ import dev.tern.api.UpdateContext;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Has two places, and lends the inn a coin for each that is taken. */
+/**
+ * Has two places, and lends the inn a coin for each that is taken. A brief one ends once it is
+ * empty.
+ */
 @Actor(Instances.MULTI)
 class Gazebo {
   private final List<String> visitors = new ArrayList<>();
@@ -35,6 +38,9 @@ class Gazebo {
   void depart(UpdateContext context, String player) {
     visitors.remove(player);
     context.send(InnRef.to("inn").add(-1));
+    if (visitors.isEmpty() && context.key().equals("brief")) {
+      context.delete();
+    }
   }
 
   @Query

@@ -10,6 +10,7 @@ import dev.tern.core.state.StateRestore;
 import dev.tern.testkit.cluster.Wiring;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -18,6 +19,8 @@ final class RestoredPresenceTest {
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private final StateReader reader =
       new StateReader((query, then) -> scenario.inWest.caller().query(query, 0, then));
+
+  private String key = "p";
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -46,14 +49,33 @@ final class RestoredPresenceTest {
         .isEqualTo(0L);
   }
 
+  @Test
+  void aRoomWhoseVisitorsHaveAllChangedIsNeitherEmptiedNorTooFull() {
+    key = "brief";
+    scenario.deploy(new Catalog(List.of(GazeboType.INSTANCE, InnType.INSTANCE)));
+    List<Runnable> first = List.of(visit("ana"), visit("bo"));
+    ActorRow earlier = row();
+    for (int i = 0; i < 2; i++) {
+      first.get(i).run();
+      scenario.world.runForMs(13_000);
+      visit("newcomer " + i);
+    }
+
+    scenario.settled(
+        scenario.inWest,
+        new StateRestore(GazeboType.INSTANCE).request(row(), earlier, row().version()));
+
+    assertThat(visitors()).asString().contains("newcomer 0", "newcomer 1");
+  }
+
   private Runnable visit(String name) {
-    Runnable stop = scenario.inWest.caller().watch(GazeboRef.Requests.visit("p", name), _ -> {});
+    Runnable stop = scenario.inWest.caller().watch(GazeboRef.Requests.visit(key, name), _ -> {});
     scenario.world.runForMs(2000);
     return stop;
   }
 
   private Object visitors() {
-    return scenario.confirmed(scenario.inWest, GazeboRef.Requests.visitors("p"));
+    return scenario.confirmed(scenario.inWest, GazeboRef.Requests.visitors(key));
   }
 
   private long lettersToTheInn() {
@@ -61,7 +83,7 @@ final class RestoredPresenceTest {
   }
 
   private ActorRow row() {
-    return await(reader.get(GazeboType.INSTANCE, "p", true));
+    return await(reader.get(GazeboType.INSTANCE, key, true));
   }
 
   private ActorRow scanned() {
