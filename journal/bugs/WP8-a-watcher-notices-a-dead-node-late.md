@@ -1,11 +1,15 @@
-# WP8. A client that only watches notices a dead node after 45 s
+# WP8. A client that only watched noticed a dead node after 45 s
 
-**Open.**
+**Fixed.**
 
 **Found by** A reading of Tern's defaults and documents.
 
-**Showed** The TypeScript and C# clients ping a node that owes them nothing only after that long, to save CPU. Meanwhile the player sees an old value.
+**Showed** A player whose node froze saw an old value for that long, though the failover took two seconds.
 
-**Left to try** Count an open watch as an answer that is owed.
+**Cause** To save CPU, the TypeScript and C# clients took a watch that had a value for one that is owed nothing.
 
-**Test** None.
+**Fix** An open watch counts as an answer that is owed, so a silent node is pinged after 2.5 s and given up after 5. A faster heartbeat from the node would cost it less, but would not fit a client's own `silenceMs`.
+
+**Cost** A ping and its answer every 2.5 s, for each socket that watches and is pushed nothing. That was one message in 40 s. The CPU was not measured again; [the earlier figures](../real-players.md) are for the same pings.
+
+**Test** "gives up a node that froze in seconds, if it watches" in `players.test.ts`, and `AWatcherGivesUpAFrozenNodeInSeconds` in C#.

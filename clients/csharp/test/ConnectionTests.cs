@@ -126,6 +126,18 @@ internal static class ConnectionTests
         }
     }
 
+    public static void AWatcherGivesUpAFrozenNodeInSeconds()
+    {
+        using var script = new Script();
+        using Watch watch = script.Single.Watching().Entries(_ => { });
+        ScriptedSocket socket = script.Asked();
+        socket.Answer(Value(1));
+
+        script.RunFor(5100);
+
+        Holds(socket.Closed, "it still waits for the node");
+    }
+
     private static string Value(int version) => $""" "mark":"m{version}","status":"confirmed","result":[],"version":{version} """;
 
     private static Task<string> TokenOf(string subject) =>

@@ -17,8 +17,8 @@ export interface ConnectionOptions {
   /** For Node before 22, which has none built in: pass the one from the `ws` package. */
   WebSocket?: new (url: string) => Socket;
   /**
-   * A node that owes an answer is pinged after so much silence, and given up after as much again.
-   * Default 2500. One that owes none is pinged after 18 times as much, up to 45 s.
+   * While a call or a watch is open, a node is pinged after so much silence, and given up after as much again.
+   * Default 2500. With none open, it is pinged after 18 times as much, up to 45 s.
    */
   silenceMs?: number;
 }
@@ -36,7 +36,7 @@ export interface Events {
   opened(endpoint: Endpoint): void;
   received(reply: Reply): void;
   dropped(): void;
-  /** Whether the node owes an answer. */
+  /** Whether any call or watch is open. */
   busy(): boolean;
   /** The node has told the region's time. */
   timeTold(): void;

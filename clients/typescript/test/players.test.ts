@@ -82,6 +82,18 @@ describe("a player's client", { timeout: 60_000 }, () => {
     assert.deepEqual([op, token, script.sockets.length], ["renew", "second", 1]);
   });
 
+  test("gives up a node that froze in seconds, if it watches", async (t) => {
+    const script = new Script(t, { silenceMs: 2500 });
+    script.client.actor(SingleLog, "k").watching().entries(() => {});
+    const socket = await script.asked();
+
+    socket.answer(`"mark":"m",${CONFIRMED}`);
+
+    const answeredMs = Date.now();
+    await eventually("the socket to be given up", () => socket.closed);
+    assert.ok(Date.now() - answeredMs < 40_000, "it waited as long as an idle client does");
+  });
+
   test("gives up a node that froze while nothing was awaited", async (t) => {
     const script = new Script(t, { silenceMs: 20 });
 

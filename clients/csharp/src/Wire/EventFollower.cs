@@ -77,7 +77,8 @@ namespace Tern.Wire
 
         private void Answered(Task<Events<T>> answer)
         {
-            if (answer.Exception?.InnerException is RefusedException)
+            // A query is in doubt if its node cannot read the result, as until it is upgraded.
+            if (answer.Exception?.InnerException is RefusedException or InDoubtException)
             {
                 lock (_session.Platform.Gate)
                 {

@@ -37,8 +37,6 @@ namespace Tern.Wire
             }
         }
 
-        public virtual bool AwaitsAnswer => true;
-
         protected Session Session { get; }
 
         public virtual void Begin(long id)

@@ -43,7 +43,7 @@ namespace Tern.Wire
         /// <summary>The keys of the calls that ended in doubt. That a repeat is refused does not settle them.</summary>
         public Recent<CallKey.Doubt> Doubted { get; } = new();
 
-        bool IConnectionListener.AwaitsAnswer => _open.Values.Any(it => it.AwaitsAnswer);
+        bool IConnectionListener.AwaitsAnswer => _open.Count > 0;
 
         public T Start<T>(T request)
             where T : Request

@@ -14,7 +14,6 @@ namespace Tern.Wire
         private Reply? _untold;
         private string? _mark;
         private bool _sent;
-        private bool _skipped;
 
         public WatchRequest(Session session, Action<JsonWriter> frame, Action<Reply> listener)
             : base(session, frame)
@@ -24,8 +23,6 @@ namespace Tern.Wire
         }
 
         public Watch Watch { get; }
-
-        public override bool AwaitsAnswer => _mark == null && !_skipped;
 
         public override void Attempt()
         {
@@ -56,7 +53,6 @@ namespace Tern.Wire
             else if (reply.Mark != null && reply.Status == "in_doubt")
             {
                 // The node could not read a value. Its mark is not kept, so the next node gives it again.
-                _skipped = true;
             }
             else
             {
