@@ -78,7 +78,7 @@ The backup says that it is cut short, and leaves the disks as they are.
 
 ## The tests
 
-Each case that was marked as expected to fail now passes, and asserts what rule 3 says: what is served, and what is noticed afterwards.
+The brief has no such limit, so each bug has a case that is expected to fail. Beside it, another asserts what rule 3 says: what is served, and what is noticed afterwards.
 
 | bug | test | asserts |
 | --- | --- | --- |

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The database of a cluster's only region loses its last update, and hosts die with it. */
 final class DatabaseGoesBackTest {
@@ -243,6 +244,24 @@ final class DatabaseGoesBackTest {
   @Test
   void threeThatAnOperatorHadStruckOffCannotKnowUntilOneOfTheTwoIsBack() {
     DatabaseRegion it = new DatabaseRegion(5);
+    SimNode host = startOnlyThreeThatWereStruckOff(it);
+    assertThat(it.look()).isInstanceOf(Answer.Confirmed.class);
+    assertThat(it.log()).containsExactly(1L, 2L);
+
+    host.start();
+    it.assertStops();
+  }
+
+  @Test
+  @ExpectedToFail("S164")
+  void andByThreeThatAnOperatorHadStruckOff() {
+    DatabaseRegion it = new DatabaseRegion(5);
+    startOnlyThreeThatWereStruckOff(it);
+
+    assertThat(it.look()).isNotInstanceOf(Answer.Confirmed.class);
+  }
+
+  private static SimNode startOnlyThreeThatWereStruckOff(DatabaseRegion it) {
     SimNode host = it.hostOfPurse();
     List<SimNode> three = it.others().subList(0, 3);
     three.forEach(SimNode::crash);
@@ -255,10 +274,6 @@ final class DatabaseGoesBackTest {
     it.region.store().putBack(late);
     three.forEach(SimNode::start);
     it.world.runForMs(10_000);
-    assertThat(it.look()).isInstanceOf(Answer.Confirmed.class);
-    assertThat(it.log()).containsExactly(1L, 2L);
-
-    host.start();
-    it.assertStops();
+    return host;
   }
 }

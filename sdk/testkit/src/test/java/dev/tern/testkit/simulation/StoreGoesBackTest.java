@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The west's store is put back to a copy that holds only the first update of a purse. */
 final class StoreGoesBackTest {
@@ -165,6 +166,20 @@ final class StoreGoesBackTest {
   /** Rule 3 of the fault model (K7): no trace is left, so this is a power cut like any other. */
   @Test
   void theOnlyRegionOfAClusterCannotKnowIfAllItsHostsRestartToo() {
+    Answer read = readInAnOnlyRegionThatWentBack();
+    assertThat(read).isInstanceOf(Answer.Confirmed.class);
+    assertThat(Objects.requireNonNull(HistoryRecorder.sight(read)).log()).containsExactly(1L);
+  }
+
+  @Test
+  @ExpectedToFail("K7")
+  void theOnlyRegionOfAClusterConfirmsNoOldState() {
+    if (readInAnOnlyRegionThatWentBack() instanceof Answer.Confirmed read) {
+      assertThat(Objects.requireNonNull(HistoryRecorder.sight(read)).log()).containsExactly(1L, 2L);
+    }
+  }
+
+  private Answer readInAnOnlyRegionThatWentBack() {
     World world = new World(1);
     SimCluster cluster = new SimCluster(world, Simulation.PROBES, Wiring.DIRECT);
     SimRegion only = cluster.start(new RegionShape("only", 1, 1, 1, 1 << 20));
@@ -186,9 +201,7 @@ final class StoreGoesBackTest {
     only.nodes().forEach(SimNode::start);
     world.runForMs(15_000);
 
-    Answer read = settled.apply(SingleProbeRef.Requests.look(PURSE));
-    assertThat(read).isInstanceOf(Answer.Confirmed.class);
-    assertThat(Objects.requireNonNull(HistoryRecorder.sight(read)).log()).containsExactly(1L);
+    return settled.apply(SingleProbeRef.Requests.look(PURSE));
   }
 
   private void restartOn(SimStore.Copy copy) {

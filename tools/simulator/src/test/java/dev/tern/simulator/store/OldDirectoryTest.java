@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The founding region comes back on disks from when it held all of the directory. */
 final class OldDirectoryTest {
@@ -29,6 +30,8 @@ final class OldDirectoryTest {
   private static final int AMERICA = 3;
   private static final int CLAIMS = 40;
   private static final int TIMINGS = 40;
+  private static final SimLinks.Cut APART =
+      (from, to) -> from.region().equals("eu") != to.region().equals("eu");
 
   /** G60. */
   @Test
@@ -137,6 +140,18 @@ final class OldDirectoryTest {
         });
   }
 
+  @Test
+  @ExpectedToFail("G61")
+  void norIsTheNameGivenToThatRegionItselfBeforeItHearsOfTheOthers() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          StoreMachine own = cluster.machines.getFirst();
+          List<Location> told = new ArrayList<>();
+          goBack(cluster, episodes, () -> {}, () -> told.addAll(claims(cluster, own, 1)));
+          assertThat(told).doesNotContain(new Location(1, 1));
+        });
+  }
+
   /** Rule 3 of the fault model (G61): to itself it is a cluster of one region that restarted. */
   @Test
   void thatRegionIsGivenATakenNameUntilItHearsOfTheOthersAndThenKnowsIt() {
@@ -202,26 +217,42 @@ final class OldDirectoryTest {
         });
   }
 
+  @Test
+  @ExpectedToFail("G110")
+  void norBeforeTheCutHasHealed() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          StoreMachine asia = goBackInACut(cluster, episodes);
+          List<Location> told = claims(cluster, cluster.machines.getFirst(), 1);
+          told.addAll(claims(cluster, asia, ASIA));
+          assertThat(told.stream().distinct()).as("the owners").hasSize(1);
+        });
+  }
+
+  private static StoreMachine goBackInACut(StoreCluster cluster, StoreEpisodes episodes) {
+    cluster.quiet = true;
+    cluster.world.runForMs(3_000);
+    List<SimDisk> copies = cluster.machines.stream().map(it -> it.disk.copy()).toList();
+    StoreMachine asia = join(cluster, episodes, "as");
+    join(cluster, episodes, "us");
+    cluster.world.runForMs(20_000);
+    cluster.links.add(APART);
+    putBack(cluster.machines, copies);
+    cluster.world.runForMs(20_000);
+    return asia;
+  }
+
   /** Rule 3 of the fault model (G110): neither directory has heard of the other's grant. */
   @Test
   void butBeforeTheCutHasHealedBothGrantItAndThenTheTrueOneStands() {
     ScriptedStore.play(
         (cluster, episodes) -> {
-          cluster.quiet = true;
-          cluster.world.runForMs(3_000);
-          List<SimDisk> copies = cluster.machines.stream().map(it -> it.disk.copy()).toList();
-          StoreMachine asia = join(cluster, episodes, "as");
-          join(cluster, episodes, "us");
-          cluster.world.runForMs(20_000);
-          SimLinks.Cut apart = (from, to) -> from.region().equals("eu") != to.region().equals("eu");
-          cluster.links.add(apart);
-          putBack(cluster.machines, copies);
-          cluster.world.runForMs(20_000);
+          StoreMachine asia = goBackInACut(cluster, episodes);
           assertThat(claims(cluster, cluster.machines.getFirst(), 1))
               .containsOnly(new Location(1, 1));
           assertThat(claims(cluster, asia, ASIA)).containsOnly(new Location(ASIA, 1));
 
-          cluster.links.remove(apart);
+          cluster.links.remove(APART);
           assertOneDirectory(cluster);
           assertThat(ranSecondDirectory(cluster)).isNotEmpty();
           assertThat(claims(cluster, asia, ASIA)).containsOnly(new Location(ASIA, 1));

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is left of a group is read while none of it runs. */
 class StoppedReplicaTest {
@@ -100,6 +101,16 @@ class StoppedReplicaTest {
   /** Rule 3 of the fault model (O40). After a crash, real tables too are behind the log. */
   @Test
   void anEntryThatIsOnNoDiskEndsTheHistoryBeforeItAndThatIsKnown() throws IOException {
+    assertThat(historyWithTheSixthEntryDamaged()).containsExactly(1L, 2L, 3L, 4L, 5L);
+  }
+
+  @Test
+  @ExpectedToFail("O40")
+  void anEntryThatNoTableHasYetDoesNotCostThoseAfterIt() throws IOException {
+    assertThat(historyWithTheSixthEntryDamaged()).contains(20L);
+  }
+
+  private List<Long> historyWithTheSixthEntryDamaged() throws IOException {
     Address self = new Address("eu", "eu-1", 7000, 0);
     Path folder = root.resolve("replica");
     ReplicatedStateMachine.Opener opener = it -> new Ledger(it, () -> false);
@@ -131,8 +142,9 @@ class StoppedReplicaTest {
     try (StoppedReplica damaged =
         new StoppedReplica(folder, root.resolve("copy"), self, BackgroundJobs.threads(), opener)) {
       StoppedReplica mended = StoppedReplica.histories(List.of(damaged)).getFirst();
-      assertThat(((Ledger) mended.replay()).numbers()).containsExactly(1L, 2L, 3L, 4L, 5L);
+      List<Long> history = ((Ledger) mended.replay()).numbers();
       assertThat(mended.isCutShort()).isTrue();
+      return history;
     }
   }
 
