@@ -291,7 +291,7 @@ final class GuestStores implements GuestDesk, AutoCloseable {
       }
       if (plan.site() == region && (!of.standing().gone() || lingers)) {
         wanted.put(promoted, of);
-      } else if (!of.standing().gone() && (plan.region() == region || plan.spare() == region)) {
+      } else if (!of.standing().gone() && plan.since(region) != 0) {
         wanted.put(GuestId.at(region, of.id(), plan), of);
       }
     }
