@@ -1,5 +1,7 @@
 # M8. One idempotency key was applied twice if it was sent through two regions
 
+**Partly fixed.** The key is applied once, but a tentative view can show its update twice until the verdict.
+
 **Showed** A keyed update of a multi-instance actor, repeated through another region, was in the log twice, with no fault (P-2). So was a key
 that a leaving region sent away, if its heir took it before it had heard of the leave (P-3).
 
@@ -20,3 +22,7 @@ The keys move with their actor, which lengthens a handover. Keys that an older b
 **Found by** The reviewers of `675720e5`.
 
 **Old keys** A tester repeated keys of `675720e5` through another region after the upgrade, and 514 of 844 were applied again. That release kept them only in the region that took them. [The guide](../../docs/operating/upgrades.md#versions-of-tern) says to repeat them there. To pass them to the sequencer at the upgrade was not tried, and no test shows this, since it takes the old release.
+
+**Twice in a view** A copy is sent states, and not the keys of the updates in them. So it cannot tell that its prefix already has a key which another region took, and applies it on top. The same goes for [M13](M13-a-rejoined-region-refuses-updates.md).
+Only two things would prevent that: to refuse keys while cut off, against promise 5, or to send every key to every following region and store it there, all those of 15 minutes with a copy's first state.
+The second was not built. `ExceptionsAtCopiesTest#aKeyThatAnotherRegionHasHadConfirmedIsNotShownTwice` is expected to fail.

@@ -195,6 +195,11 @@ public final class Caller implements Tern {
     }
   }
 
+  /** Gives, in this turn, the tentative answers that are held back from calls made by then. */
+  public void stopAwaitingVerdicts(long madeByMs) {
+    watched.stopAwaitingVerdicts(madeByMs);
+  }
+
   /** As {@link #callOnce(Request, boolean, Consumer)}, under a named id given from outside. */
   public void callOnce(
       Request request, CallId id, boolean awaitVerdict, Consumer<Answer> listener) {

@@ -10,10 +10,13 @@ import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +48,8 @@ final class WatchedUpdates {
   private final Loop loop;
   private final Routes routes;
   private final RequestTracker courier;
+  private final Queue<Watch> byDeadline =
+      new PriorityQueue<>(Comparator.comparingLong(it -> it.untilMs));
   private final long deadlineMs;
 
   /** Calls that repeat an idempotency key share an entry. */
@@ -149,6 +154,14 @@ final class WatchedUpdates {
     }
   }
 
+  /** See {@link Caller#stopAwaitingVerdicts}. */
+  void stopAwaitingVerdicts(long madeByMs) {
+    while (byDeadline.peek() instanceof Watch oldest
+        && (oldest.ended || oldest.untilMs - deadlineMs <= madeByMs)) {
+      byDeadline.remove().end(Objects.requireNonNull(oldest.tentative));
+    }
+  }
+
   private Watch add(Key key, int method, Interest interest, Consumer<Answer> listener) {
     Watch watch = new Watch(key, method, interest, listener);
     List<Watch> same = watches.computeIfAbsent(key, _ -> new ArrayList<>(1));
@@ -176,6 +189,7 @@ final class WatchedUpdates {
 
   private void sweep() {
     long nowMs = loop.millis();
+    stopAwaitingVerdicts(nowMs - deadlineMs);
     for (Watch watch : all()) {
       watch.look(nowMs);
     }
@@ -223,7 +237,10 @@ final class WatchedUpdates {
       }
       switch (interest) {
         case BOTH -> PendingCall.tell(listener, withReceipt);
-        case VERDICT_BY_DEADLINE -> untilMs = openedMs + deadlineMs;
+        case VERDICT_BY_DEADLINE -> {
+          untilMs = openedMs + deadlineMs;
+          byDeadline.add(this);
+        }
         case FIRST -> end(withReceipt);
       }
     }
@@ -232,9 +249,7 @@ final class WatchedUpdates {
       if (ended || receipt == null) {
         return;
       }
-      if (tentative != null && nowMs >= untilMs) {
-        end(tentative);
-      } else if (nowMs >= inquireAtMs && !inquiring && !courier.full()) {
+      if (nowMs >= inquireAtMs && !inquiring && !courier.full()) {
         courier.questions.submit(this);
       }
     }

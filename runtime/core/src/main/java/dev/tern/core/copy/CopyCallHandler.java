@@ -383,12 +383,9 @@ record CopyCallHandler(
         return invalid;
       }
     }
+    record(update, position, answer);
     if (attempt != null && TaskKeyStamp.isOn(attempt)) {
-      // A neighbour would pass it on without the hold on its key, which is only in the batch.
-      receipts.answers().awaitOpenCommit();
-      append(update, position, answer);
-    } else {
-      record(update, position, answer);
+      receipts.answers().addStamp(update.id(), TaskKeyStamp.on(attempt.call()));
     }
     return answer;
   }
@@ -441,6 +438,8 @@ record CopyCallHandler(
                     marks.hasNext() ? marks.next() : null,
                     update.id().named() ? (Answer.Tentative) answers.next() : stillQueued()));
     numbered.restore(part.updates());
+    TaskStorage records = TaskStorage.inRegion(shard, copy.id());
+    part.stamps().forEach(it -> it.stamp().leave(shard, records, it.key()));
     shard.site().stats().add(HostStats.Event.UPDATE_RECOVERED, part.updates().count());
   }
 

@@ -2,10 +2,13 @@ package dev.tern.core.copy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.StreamPosition;
 import dev.tern.core.sequencer.UpdateBatch;
+import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.core.state.RecordedUpdate;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,14 +23,27 @@ import org.jspecify.annotations.Nullable;
  *     {@link #OF_A_LOADED_COPY}
  * @param marks the positions to which they raise their streams' marks
  * @param answers those of the named ones, which a repeat is given again
+ * @param stamps those of tasks, whose holds on their keys must be journaled with them
  */
 record TailPart(
     ActorId actor,
     UpdateBatch updates,
     long base,
     List<StreamPosition> marks,
-    List<Answer> answers) {
+    List<Answer> answers,
+    List<Stamp> stamps) {
   static final long OF_A_LOADED_COPY = -1;
+
+  record Stamp(CallId key, TaskKeyStamp stamp) {
+    static Stamp read(Input in) {
+      return new Stamp(CallId.read(in), new TaskKeyStamp(in.readLong()));
+    }
+
+    void write(Output out) {
+      key.write(out);
+      out.writeLong(stamp.number());
+    }
+  }
 
   static TailPart read(byte[] bytes) {
     UpdateBatch updates = UpdateBatch.of(bytes);
@@ -37,7 +53,8 @@ record TailPart(
         updates,
         in.readLong(),
         in.readList(StreamPosition::read),
-        in.readList(AnswerCodec::read));
+        in.readList(AnswerCodec::read),
+        in.readList(Stamp::read));
   }
 
   /** Gives {@code append} in order what each part has beyond the journal's end. */
@@ -57,10 +74,16 @@ record TailPart(
 
   private TailPart after(long position) {
     UpdateBatch rest = updates.after(position);
-    int[] named = {0};
-    rest.forEach((update, _) -> named[0] += update.id().named() ? 1 : 0);
+    List<CallId> keys = new ArrayList<>();
+    rest.forEach((update, _) -> keys.add(update.id()));
+    keys.removeIf(it -> !it.named());
     return new TailPart(
-        actor, rest, base, marks, answers.subList(answers.size() - named[0], answers.size()));
+        actor,
+        rest,
+        base,
+        marks,
+        answers.subList(answers.size() - keys.size(), answers.size()),
+        stamps.stream().filter(it -> keys.contains(it.key())).toList());
   }
 
   /** A part being filled. */
@@ -69,6 +92,7 @@ record TailPart(
     private final long base;
     private final List<StreamPosition> marks = new ArrayList<>(1);
     private final List<Answer> answers = new ArrayList<>(0);
+    private final List<Stamp> stamps = new ArrayList<>(0);
 
     Builder(long first, long base) {
       this.updates = new UpdateBatch.Builder(first);
@@ -92,6 +116,10 @@ record TailPart(
       }
     }
 
+    void add(Stamp stamp) {
+      stamps.add(stamp);
+    }
+
     byte[] close(ActorId actor) {
       return updates
           .close(
@@ -99,6 +127,7 @@ record TailPart(
                 actor.write(out);
                 out.writeLong(base);
                 out.writeList(marks, StreamPosition::write).writeList(answers, AnswerCodec::write);
+                out.writeList(stamps, Stamp::write);
               })
           .bytes();
     }

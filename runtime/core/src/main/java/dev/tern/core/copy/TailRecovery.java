@@ -20,10 +20,14 @@ import java.util.Map;
 public final class TailRecovery {
   private static final int LOADED_WITHIN_MS = 30_000;
 
+  /** A store that has gone back is found out by then. It should leave no marks with others. */
+  private static final int UNUSED_WRITES_AFTER_MS = 5000;
+
   private final Shard shard;
   private final Catalog catalog;
   private final Activations<Copy> copies;
   private final List<Runnable> waiting = new ArrayList<>(0);
+  private boolean mustWrite;
   private boolean done;
 
   public TailRecovery(Shard shard, Catalog catalog, Activations<Copy> copies) {
@@ -55,6 +59,7 @@ public final class TailRecovery {
       turn.run();
     } else {
       waiting.add(turn);
+      writeIfDue();
     }
   }
 
@@ -73,12 +78,20 @@ public final class TailRecovery {
     if (!byActor.isEmpty()) {
       shard.schedule(LOADED_WITHIN_MS, this::releaseOnceStored);
     }
-    if (found.mayLackSome()) {
-      // No later epoch may bring back an update that the views of this one go without.
+    mustWrite = found.mayLackSome();
+    if (!mustWrite) {
+      finish();
+    } else {
+      shard.schedule(waiting.isEmpty() ? UNUSED_WRITES_AFTER_MS : 0, this::writeIfDue);
+    }
+  }
+
+  /** No later epoch may bring back an update that the views of this one go without. */
+  private void writeIfDue() {
+    if (mustWrite) {
+      mustWrite = false;
       shard.meta().saveClockIfAheadS(-1);
       shard.afterCommit(this::finish);
-    } else {
-      finish();
     }
   }
 

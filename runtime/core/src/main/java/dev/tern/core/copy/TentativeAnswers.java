@@ -2,6 +2,7 @@ package dev.tern.core.copy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.StreamPosition;
 import dev.tern.core.mirror.JournalMirror;
@@ -9,6 +10,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.CommitPipeline;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.core.shard.UnjournaledKeys;
 import dev.tern.core.state.RecordedUpdate;
 import java.util.ArrayDeque;
@@ -132,6 +134,9 @@ final class TentativeAnswers {
   /** Oldest first. An update is of no use to a successor without those before it. */
   private final ArrayDeque<Group> groups = new ArrayDeque<>(1);
 
+  /** The newest of those, until they are late. */
+  private final ArrayDeque<Group> unoffered = new ArrayDeque<>(1);
+
   /** Groups that have given all their answers but those that are held for the store. */
   private final ArrayDeque<Group> awaitingStore = new ArrayDeque<>(0);
 
@@ -195,11 +200,9 @@ final class TentativeAnswers {
     }
   }
 
-  /** As {@link #await}, for an update that no neighbour is to hold. */
-  void awaitOpenCommit() {
-    Group group = open(awaitOpenBatch());
-    group.offered = true;
-    group.declined = true;
+  /** Says that the update which has just been awaited bears a task's stamp. */
+  void addStamp(CallId key, TaskKeyStamp stamp) {
+    Objects.requireNonNull(groups.getLast().unsent).add(new TailPart.Stamp(key, stamp));
   }
 
   /** Gives an answer that shows every update so far, once they are all safe. */
@@ -230,6 +233,7 @@ final class TentativeAnswers {
     Group group = new Group(commit);
     newest = group;
     groups.add(group);
+    unoffered.add(group);
     lookSoon();
     return group;
   }
@@ -262,12 +266,10 @@ final class TentativeAnswers {
   }
 
   private void offerAll() {
-    for (Group group : groups) {
-      if (!group.offered) {
-        group.offered = true;
-        long commit = Math.min(group.takenBy(), shard.openCommit());
-        mirror.offer(shard.number(), shard.epoch(), commit, group);
-      }
+    while (unoffered.poll() instanceof Group group) {
+      group.offered = true;
+      long commit = Math.min(group.takenBy(), shard.openCommit());
+      mirror.offer(shard.number(), shard.epoch(), commit, group);
     }
   }
 
@@ -292,6 +294,9 @@ final class TentativeAnswers {
     while (groups.peek() instanceof Group oldest
         && (oldest.journaled() || (oldest.mayLeave(nowMs) && shard.tenure().held()))) {
       groups.remove();
+      if (!oldest.offered) {
+        unoffered.remove();
+      }
       oldest.send(oldest.held);
       if (!oldest.heldForStore.isEmpty()) {
         awaitingStore.add(oldest);

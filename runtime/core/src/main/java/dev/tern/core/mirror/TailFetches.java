@@ -17,8 +17,8 @@ import java.util.function.BiConsumer;
 
 /**
  * Asks the region's hosts what they hold for the shards that have just opened here. A silent one
- * may only be paused, so it is asked for as long as it may hold something and is not known to be
- * dead.
+ * may only be paused. Unless it is known to be dead, it is asked the longer, the likelier it is to
+ * hold what no other does.
  */
 final class TailFetches {
   private static final int ASK_EVERY_MS = 100;
@@ -31,6 +31,9 @@ final class TailFetches {
    * and not time, so that a pause of this loop is not taken for the silence of another.
    */
   private static final int MOST_ROUNDS = 100;
+
+  /** For a dead host's neighbour, if the other has answered. That was sent the same parts. */
+  private static final int SECOND_NEIGHBOUR_ROUNDS = 18;
 
   private static final int LEAST_ROUNDS = 3;
 
@@ -89,8 +92,7 @@ final class TailFetches {
     if (!(open.get(fetch) instanceof Open it)) {
       return;
     }
-    if (round == MOST_ROUNDS
-        || it.silent().stream().noneMatch(host -> round < LEAST_ROUNDS || worthAsking(host))) {
+    if (it.silent().isEmpty() || (round >= LEAST_ROUNDS && round >= roundsFor(it.silent()))) {
       end(fetch, it);
       return;
     }
@@ -101,8 +103,12 @@ final class TailFetches {
     loop.scheduleMs(ASK_EVERY_MS, () -> ask(fetch, round + 1));
   }
 
-  private boolean worthAsking(Address host) {
-    return mayBeAlive(host) && holders.all().contains(host);
+  private int roundsFor(Set<Address> silent) {
+    List<Address> living = silent.stream().filter(this::mayBeAlive).toList();
+    if (!living.isEmpty() && holders.includeAllNeighboursOfAny(silent)) {
+      return MOST_ROUNDS;
+    }
+    return living.stream().anyMatch(holders::isNeighbourOfDropped) ? SECOND_NEIGHBOUR_ROUNDS : 0;
   }
 
   private boolean mayBeAlive(Address host) {

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which hosts hold this one's updates, and which may hold those of a shard's last owner. */
@@ -28,6 +29,8 @@ final class TailHolders {
   private final ArrayDeque<FormerHosts> former = new ArrayDeque<>(0);
   private List<MembershipStatus.Host> present;
   private @Nullable Set<Address> all;
+  private final Set<Address> ofDropped = new HashSet<>(0);
+  private @Nullable List<List<Address>> pairs;
 
   TailHolders(Loop loop, Cluster cluster) {
     this.loop = loop;
@@ -59,15 +62,43 @@ final class TailHolders {
     if (all == null) {
       all = new LinkedHashSet<>(addressesOf(present));
       Set<Address> listed = Set.copyOf(all);
+      ofDropped.clear();
+      pairs = null;
       for (FormerHosts then : former) {
         for (Address host : addressesOf(then.hosts())) {
           if (!listed.contains(host)) {
-            all.addAll(neighboursOf(host, then.hosts()));
+            List<Address> neighbours = neighboursOf(host, then.hosts());
+            all.addAll(neighbours);
+            ofDropped.addAll(neighbours);
           }
         }
       }
     }
     return all;
+  }
+
+  boolean isNeighbourOfDropped(Address host) {
+    return all().contains(host) && ofDropped.contains(host);
+  }
+
+  /** Whether another host, present or lately dropped, has no neighbour but among these. */
+  boolean includeAllNeighboursOfAny(Set<Address> hosts) {
+    if (Collections.disjoint(all(), hosts)) {
+      return false;
+    }
+    if (pairs == null) {
+      pairs =
+          Stream.concat(Stream.of(present), former.stream().map(FormerHosts::hosts))
+              .flatMap(
+                  then ->
+                      addressesOf(then).stream()
+                          .filter(host -> !host.equals(cluster.address()))
+                          .map(host -> neighboursOf(host, then)))
+              .filter(it -> !it.isEmpty())
+              .distinct()
+              .toList();
+    }
+    return pairs.stream().anyMatch(hosts::containsAll);
   }
 
   private void forgetOld() {

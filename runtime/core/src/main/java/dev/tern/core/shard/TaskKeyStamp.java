@@ -43,13 +43,18 @@ public record TaskKeyStamp(long number) {
     return attempt.call().id().named() && attempt.call().floor() != 0 && !attempt.isQuery();
   }
 
+  /** That of a call which {@linkplain #isOn has one}. */
+  public static TaskKeyStamp on(Call call) {
+    return new TaskKeyStamp(call.floor() >>> 1);
+  }
+
   /** For a call that a keyed task has made, the day on which that began, or 0 if it bears none. */
   public static OptionalInt dayOfCallingTask(Call call) {
     if (call.id().awaited()) {
       return OptionalInt.of(call.id().day());
     }
     return call.id().named() && call.floor() != 0
-        ? OptionalInt.of(new TaskKeyStamp(call.floor() >>> 1).day())
+        ? OptionalInt.of(on(call).day())
         : OptionalInt.empty();
   }
 
@@ -83,7 +88,7 @@ public record TaskKeyStamp(long number) {
   /** Stamps an attempt's postmark, or answers the attempt if that is too old. */
   public static void check(Shard shard, CallAttempt attempt, TaskStorage records, Runnable then) {
     Call call = attempt.call();
-    TaskKeyStamp postmark = new TaskKeyStamp(call.floor() >>> 1);
+    TaskKeyStamp postmark = on(call);
     records.recall(
         postmark.holdId(call.id()),
         hold -> {
@@ -107,11 +112,15 @@ public record TaskKeyStamp(long number) {
       attempt.answer(AnswerCodec.OLD_POSTMARK);
     } else if (stamp == null || stamp.term() == StoredOutcome.Term.AWAITED) {
       // One that was released is met only by a late attempt, which nobody would release again.
-      CallId key = attempt.call().id();
-      records.keep(
-          stampId(key), new StoredOutcome(shard.clockS(), 0, STAMP, 0, StoredOutcome.Term.AWAITED));
-      records.keep(holdId(key), OutcomeHolds.holdOn(key, shard.clockS()));
+      leave(shard, records, attempt.call().id());
     }
+  }
+
+  /** Puts the stamp, and the hold on a key, in the open batch. */
+  public void leave(Shard shard, TaskStorage records, CallId key) {
+    records.keep(
+        stampId(key), new StoredOutcome(shard.clockS(), 0, STAMP, 0, StoredOutcome.Term.AWAITED));
+    records.keep(holdId(key), OutcomeHolds.holdOn(key, shard.clockS()));
   }
 
   private static boolean inForce(Shard shard, @Nullable StoredOutcome hold) {

@@ -107,7 +107,8 @@ Connection: close\r
                           gateway,
                           new LoadShedder(
                               gateway.endpoint(),
-                              () -> gateway.routes().region() != 0 && operations.warm()),
+                              () -> gateway.routes().region() != 0 && operations.warm(),
+                              madeByMs -> gateway.caller().stopAwaitingVerdicts(madeByMs)),
                           actors,
                           access,
                           budget,

@@ -7,6 +7,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,10 @@ final class LoadShedder {
   /** Passes on a call's first response, and then holds nothing of it. */
   private static final class Watched implements Consumer<Response> {
     final long cameAtMs;
+
+    /** By when it had been passed to the caller. */
+    long madeByMs = Long.MAX_VALUE;
+
     private @Nullable Consumer<Response> respond;
 
     Watched(long cameAtMs, Consumer<Response> respond) {
@@ -68,6 +73,7 @@ final class LoadShedder {
 
   private final Loop loop;
   private final BooleanSupplier started;
+  private final LongConsumer stopAwaitingVerdicts;
   private boolean looking;
   private long wantedAtMs;
 
@@ -78,6 +84,7 @@ final class LoadShedder {
   private final Queue<Watched> watched =
       new PriorityQueue<>(Comparator.comparingLong(it -> it.cameAtMs));
 
+  private @Nullable Watched newest;
   private int coldCalls = COLD_CALLS;
 
   /** The worst recent lag that was not negligible, or 0. */
@@ -85,7 +92,9 @@ final class LoadShedder {
 
   private long lagAtMs;
 
-  LoadShedder(Loop loop, BooleanSupplier started) {
+  /** {@code stopAwaitingVerdicts} has the calls made by a time give any tentative answer now. */
+  LoadShedder(Loop loop, BooleanSupplier started, LongConsumer stopAwaitingVerdicts) {
+    this.stopAwaitingVerdicts = stopAwaitingVerdicts;
     this.loop = loop;
     this.started = started;
   }
@@ -138,6 +147,8 @@ final class LoadShedder {
     if (behindMs > NEGLIGIBLE_MS || lagMs > 0 || coldCalls > 0) {
       coldCalls = Math.max(0, coldCalls - 1);
       Watched call = new Watched(wantedAtMs - behindMs, respond);
+      newestIsMade(wantedAtMs);
+      newest = call;
       watched.add(call);
       return call;
     }
@@ -167,8 +178,20 @@ final class LoadShedder {
   private void giveUpOldCalls(long nowMs, long expectedLagMs) {
     // One lag may pass before the next look, and another before the client has the response.
     long oldestMs = nowMs - DEADLINE_MS + Math.min(2 * expectedLagMs, MOST_SLACK_MS);
+    newestIsMade(nowMs);
     while (watched.peek() instanceof Watched call && call.cameAtMs <= oldestMs) {
-      watched.remove().accept(OUT_OF_TIME);
+      watched.remove();
+      if (call.respond != null) {
+        stopAwaitingVerdicts.accept(call.madeByMs);
+        call.accept(OUT_OF_TIME);
+      }
+    }
+  }
+
+  private void newestIsMade(long nowMs) {
+    if (newest != null) {
+      newest.madeByMs = nowMs;
+      newest = null;
     }
   }
 }

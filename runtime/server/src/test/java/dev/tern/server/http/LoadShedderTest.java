@@ -4,12 +4,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
 class LoadShedderTest {
   private final SlowLoop loop = new SlowLoop();
   private final List<Response> responses = new ArrayList<>();
-  private final LoadShedder punctuality = new LoadShedder(loop, () -> true);
+  private LongConsumer caller = _ -> {};
+  private final LoadShedder punctuality =
+      new LoadShedder(loop, () -> true, it -> caller.accept(it));
+
+  @Test
+  void aCallThatIsGivenUpGetsTheTentativeAnswerThatWasHeldBack() {
+    Response tentative = Response.failure(202, "tentative", "");
+    Consumer<Response> respond = Objects.requireNonNull(punctuality.admit(0, responses::add));
+    loop.nowMs = 30;
+    caller =
+        madeByMs -> {
+          if (madeByMs >= 30) {
+            respond.accept(tentative);
+          }
+        };
+    keepUpUntil(400);
+    loop.turnAt(800);
+    loop.turnAt(1200);
+
+    assertThat(responses).containsExactly(tentative);
+  }
 
   @Test
   void theWaitOfAConnectionToBeAdoptedIsTakenOffItsFirstCall() {

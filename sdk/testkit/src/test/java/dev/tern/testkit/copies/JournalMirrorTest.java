@@ -23,10 +23,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tentative answer waits for the journal, or for a neighbour's memory if that is late. */
 final class JournalMirrorTest {
   private static final int SYNC_MS = 600;
+
+  /** How the host's second neighbour fares. */
+  enum Other {
+    WELL,
+    PAUSED,
+    CUT
+  }
 
   private final TickerCluster ticker = new TickerCluster(1, 3);
   private final World world = ticker.world;
@@ -62,23 +70,47 @@ final class JournalMirrorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void theyOutliveTheirHostThoughTheOnlyNeighbourThatHasThemIsPaused(int which) {
-    TickerCluster five = new TickerCluster(1, 5);
-    List<SimNode> nodes = new ArrayList<>(five.near.nodes());
-    Collections.rotate(nodes, -nodes.indexOf(five.owner()));
+  @CsvSource({
+    "0, 1500, CUT",
+    "1, 1500, CUT",
+    "0, 8000, PAUSED",
+    "0, 15000, WELL",
+    "1, 15000, WELL"
+  })
+  void theyOutliveTheirHostThoughANeighbourIsPaused(int which, int pauseMs, Other otherIs) {
+    TickerCluster seven = new TickerCluster(1, 7);
+    List<SimNode> nodes = new ArrayList<>(seven.near.nodes());
+    Collections.rotate(nodes, -nodes.indexOf(seven.owner()));
     SimProcess host = nodes.getFirst().process();
     SimProcess other = nodes.get(2 - which).process();
-    five.cut((from, to) -> from == host && (to == other || to == five.near.store().process()));
-    assertThat(five.call(five.client, five.tick(false)))
+    seven.cut((from, to) -> from == host && to == seven.near.store().process());
+    seven.cut((from, to) -> from == host && to == other && otherIs == Other.CUT);
+    assertThat(seven.call(seven.client, seven.tick(false)))
         .singleElement()
         .isInstanceOf(Answer.Tentative.class);
 
-    nodes.get(1 + which).process().pause(5000);
+    nodes.get(1 + which).process().pause(pauseMs);
+    if (otherIs == Other.PAUSED) {
+      other.pause(pauseMs);
+    }
     nodes.getFirst().crash();
-    five.world.runForMs(20_000);
+    seven.world.runForMs(20_000);
 
-    assertThat(five.latest(TickerRef.Requests.ticks(KEY))).isOne();
+    assertThat(seven.latest(TickerRef.Requests.ticks(KEY))).isOne();
+  }
+
+  @Test
+  void soDoThoseThatFollowATasksUpdateUnderAKeyOfItsOwn() {
+    SimNode host = ticker.owner();
+    cutFromStore(host);
+    long floor = new TaskKeyStamp(1).asFloor(false);
+    host.callAsTask(ticker.tick(false), CallId.named("pay-out"), floor, _ -> {});
+    world.runForMs(300);
+    answerUnjournaled(3);
+    host.crash();
+    world.runForMs(15_000);
+
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(4);
   }
 
   @Test
@@ -201,7 +233,7 @@ final class JournalMirrorTest {
     SimNode ofTask = neighboursOf(host).get(which);
     cutFromStore(host);
     ofTask.callAsTask(tick, key, stamp.asFloor(false), _ -> {});
-    world.runForMs(20);
+    world.runForMs(CommitPipeline.SLOW_MS + 50);
     List.of(host, ofTask).forEach(SimNode::crash);
     List.of(host, ofTask).forEach(SimNode::start);
     world.runForMs(90 * 60_000);
@@ -278,6 +310,18 @@ final class JournalMirrorTest {
                     .isInstanceOfSatisfying(
                         Answer.Rejected.class, no -> assertThat(no.lost()).isTrue()));
     assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isZero();
+  }
+
+  /** Promise 5 has them answered without a disk. */
+  @Test
+  @ExpectedToFail("KN24")
+  void evenThoseOutliveAPowerCut() {
+    answerUnjournaled(3);
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    world.runForMs(20_000);
+
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(3);
   }
 
   private List<List<Answer>> answerUnjournaled(int count) {

@@ -79,7 +79,9 @@ final class UnsavedViewTest {
     assertThat(ticker.call(ticker.client, ticker.tick(false)))
         .hasExactlyElementsOfTypes(Answer.Tentative.class);
     ticker.cut((from, to) -> !from.region().equals(to.region()));
-    ownerOf(KEY).crash();
+    // The neighbours would give the successor that version.
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
     ticker.cluster.links().remove(stall);
     world.runForMs(15_000);
 

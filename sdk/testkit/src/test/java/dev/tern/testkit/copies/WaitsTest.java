@@ -27,6 +27,22 @@ final class WaitsTest {
   }
 
   @Test
+  void aWaitForAVerdictCanBeEndedEarly() {
+    ticker.cut((from, to) -> !from.region().equals(to.region()));
+    List<Answer> older = new ArrayList<>();
+    List<Answer> newer = new ArrayList<>();
+    ticker.client.caller().callOnce(ticker.tick(false), true, older::add);
+    world.runForMs(200);
+    ticker.client.caller().stopAwaitingVerdicts(Long.MAX_VALUE);
+    ticker.client.caller().callOnce(ticker.tick(false), true, newer::add);
+    world.runForMs(200);
+    ticker.client.caller().stopAwaitingVerdicts(Long.MIN_VALUE);
+
+    assertThat(older).hasExactlyElementsOfTypes(Answer.Tentative.class);
+    assertThat(newer).isEmpty();
+  }
+
+  @Test
   void forTheCopyToLoadAndThenForItsSequencer() {
     long calls = ticker.cluster.count(HostStats.Event.CALL);
     send(TickerRef.Requests.headline(COLD));

@@ -60,6 +60,31 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
         .isEqualTo(first instanceof Answer.Tentative ? List.of(0L, 1L, 2L) : List.of(0L, 2L));
   }
 
+  /** The machine is busy as the copy is loaded again. The sequencer then confirms the update. */
+  @Test
+  @ExpectedToFail("M17")
+  void anAcceptedUpdateThatIsStoppedTwiceIsStillInTheView() {
+    scenario.deploy(new Catalog(List.of(new StoppableType<>(MultiProbeType.INSTANCE, this))));
+    scenario.partition();
+    scenario.settled(scenario.inEast, append(1));
+    runsToStop = 2;
+    restart(scenario.east);
+
+    assertThat(viewInEast()).containsExactly(0L, 1L);
+  }
+
+  @Test
+  @ExpectedToFail("M8")
+  void aKeyThatAnotherRegionHasHadConfirmedIsNotShownTwice() {
+    Request keyed = append(1).withIdempotencyKey("k");
+    scenario.settled(scenario.inWest, keyed);
+    world.runForMs(2000);
+    scenario.partition();
+    scenario.settled(scenario.inEast, keyed);
+
+    assertThat(viewInEast()).containsExactly(0L, 1L);
+  }
+
   @Test
   void theCallsBehindOneThatIsStoppedAreServed() {
     scenario.deploy(new Catalog(List.of(new StoppableType<>(MultiProbeType.INSTANCE, this))));

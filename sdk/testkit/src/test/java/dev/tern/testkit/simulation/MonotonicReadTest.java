@@ -15,12 +15,14 @@ import dev.tern.testkit.tasks.Job;
 import dev.tern.testkit.tasks.OutsideWorld;
 import dev.tern.testkit.tasks.SharedWalletRef;
 import dev.tern.testkit.tasks.SharedWalletType;
+import dev.tern.testkit.tasks.WalletRef;
 import dev.tern.testkit.tasks.WalletType;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A caller is not shown less of a multi-instance actor than it has been told. */
 final class MonotonicReadTest {
@@ -110,6 +112,26 @@ final class MonotonicReadTest {
     assertThat(version(scenario.call(scenario.inWest, task.withIdempotencyKey("last")).getFirst()))
         .isEqualTo(3);
     assertThat(version(scenario.call(scenario.inWest, look).getFirst())).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail("W60")
+  void andForWhatATaskHasDoneToAnotherActor() {
+    scenario.deploy(
+        new Catalog(
+            List.of(MultiProbeType.INSTANCE, WalletType.INSTANCE, SharedWalletType.INSTANCE),
+            List.of(),
+            Services.NONE.with(OutsideWorld.class, new OutsideWorld(world.random()))));
+    Request look = SharedWalletRef.Requests.postings("pool").withView(View.CONFIRMED);
+    Request task =
+        WalletRef.Requests.work(
+            "w", new Job(1, "", List.of(new Job.Branch(Job.Kind.POOL, "", ""))));
+    scenario.settled(scenario.inEast, task.withIdempotencyKey("first"));
+    scenario.settled(scenario.inWest, look);
+    scenario.west.store().slowDown(800);
+    scenario.call(scenario.inWest, task.withIdempotencyKey("second"));
+
+    assertThat(version(scenario.call(scenario.inWest, look).getFirst())).isEqualTo(2);
   }
 
   @Test
