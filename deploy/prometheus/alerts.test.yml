@@ -20,6 +20,7 @@ tests:
       - { series: 'tern_replica_caught_up{region="a",group="shards-1",instance="2"}', values: 1x70 }
       - { series: 'tern_host_call_total{job="tern"}', values: 0+1000x70 }
       - { series: 'tern_refusals_total{job="tern",reason="overloaded"}', values: 0+20x70 }
+      - { series: 'tern_gateway_failed_calls_total{job="tern",region="a"}', values: 0+20x70 }
       - { series: 'tern_call_seconds_bucket{le="0.5"}', values: 0+90x70 }
       - { series: 'tern_call_seconds_bucket{le="1.0"}', values: 0+100x70 }
       - { series: 'tern_call_seconds_bucket{le="+Inf"}', values: 0+100x70 }
@@ -37,6 +38,7 @@ tests:
       - { series: 'tern_store_disk_problems', values: 1x70 }
       - { series: 'tern_replica_failed_checks_total', values: 0x60 1x10 }
       - { series: 'tern_store_kept_folders', values: 1x70 }
+      - { series: 'tern_certificates_expire_in_seconds', values: 86400x70 }
       - { series: 'tern_quarantine_bans', values: 1x70 }
       - { series: 'tern_dead_letters{region="a"}', values: 1x70 }
       - { series: 'tern_stuck_tasks{region="a"}', values: 1x70 }
@@ -59,6 +61,7 @@ tests:
           - { labels: '{alertname="TernReplicaMissing"}', value: 1 }
           - { labels: '{alertname="TernReplicaBehind"}', value: 1 }
           - { labels: '{alertname="TernCallsRefused"}', value: 1 }
+          - { labels: '{alertname="TernCallsFailing"}', value: 1 }
           - { labels: '{alertname="TernCallsSlow"}', value: 1 }
           - { labels: '{alertname="TernCommitsSlow"}', value: 1 }
           - { labels: '{alertname="TernLoopSaturated"}', value: 1 }
@@ -71,6 +74,7 @@ tests:
           - { labels: '{alertname="TernDiskFailing"}', value: 1 }
           - { labels: '{alertname="TernReplicaStopped"}', value: 1 }
           - { labels: '{alertname="TernDataKept"}', value: 1 }
+          - { labels: '{alertname="TernCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="TernCallsQuarantined"}', value: 1 }
           - { labels: '{alertname="TernDeadLetters"}', value: 1 }
           - { labels: '{alertname="TernStuckTasks"}', value: 1 }

@@ -95,6 +95,14 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Over 1% of calls are refused as {{ $labels.reason }}" }
 
+      - alert: TernCallsFailing
+        expr: >-
+          sum by (job, region) (rate(tern_gateway_failed_calls_total[5m]))
+          > on (job) group_left 0.01 * sum by (job) (rate(tern_host_call_total[5m]))
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Over 1% of all calls fail at the HTTP and WebSocket ports of {{ $labels.region }}" }
+
       - alert: TernCallsSlow
         expr: >-
           histogram_quantile(0.99, sum by (region, type, method, le) (rate(tern_call_seconds_bucket[5m]))) > 0.5
@@ -158,6 +166,11 @@ groups:
         expr: tern_replica_failed_checks_total > 0
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.group }} on {{ $labels.instance }} broke an invariant, and has stopped" }
+
+      - alert: TernCertificateExpiring
+        expr: tern_certificates_expire_in_seconds < 14 * 86400
+        labels: { severity: warning }
+        annotations: { summary: "A certificate of {{ $labels.instance }} expires in under two weeks" }
 
       - alert: TernCallsQuarantined
         expr: max by (region) (tern_quarantine_bans) > 0

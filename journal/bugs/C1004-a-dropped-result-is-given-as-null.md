@@ -1,6 +1,6 @@
 # C1004. A result that was no longer kept was given as null
 
-**Partly fixed.** By reading, TypeScript's `tentative()` still gives null for a dropped result. That has no test.
+**Fixed.**
 
 **Found by** A test of the clients from outside.
 
@@ -8,7 +8,7 @@
 
 **Cause** In JSON, a result that was dropped and one that is null looked the same.
 
-**Fix** Such an answer has `"resultDropped": true`, unless the method is `void`. C# then throws `UnreadableResultException`, as it did for value types. TypeScript throws `ResultDropped`, and from a verdict only when its `result` is read.
+**Fix** Such an answer has `"resultDropped": true`, unless the method is `void`. C# then throws `UnreadableResultException`, as it did for value types. TypeScript throws `ResultDropped`, and from a verdict or a first answer only when its `result` is read.
 The `result` stays in the JSON, so that programs which require the field go on working.
 
 **Test** `HttpServerTest#aResultThatIsNoLongerKeptIsToldFromNull`, `AResultThatIsNoLongerKeptIsNotGivenAsNull` in C#, and its like in `scripted.test.ts`.

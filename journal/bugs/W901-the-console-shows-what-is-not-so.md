@@ -1,6 +1,6 @@
-# W901. The console and the sample game show some things that are not so
+# W901. The console and the sample game showed some things that were not so
 
-**Open.**
+**Fixed.**
 
 **Found by** A trial in Chromium, as a new user would.
 
@@ -20,6 +20,20 @@
 | W910 | In a cut, play as `constructor`, or under a name of 25 characters. Or open the game as `localhost`. | The mark "on the way", or the reason. | Nothing, or "reconnecting…" for good. |
 | W911 | Look at a map whose keys look like numbers. | The stored order. | Another order. |
 
-**Left to try** Show what is not known as unknown, and clear a panel when its actor changes.
+**Cause and fix**
 
-**Test** None.
+| id | cause | fix |
+| --- | --- | --- |
+| W901 | Only hosts counted calls. | Gateways count the calls that fail (`tern_gateway_failed_calls_total`, and the alert `TernCallsFailing`). The charts add as many as exceed the hosts' own failures, so none counts twice. A Java client's call that reaches no node cannot be counted. |
+| W902 | A look-up cleared only the state. | It clears both. |
+| W903 | The state was read once. | It is read again after a failure or a new version, unless it is very long, and says when it was read. |
+| W904 | Totals were sums of whoever answered. | Each names the regions and nodes that it lacks. |
+| W905 | Staleness is an upper bound, and was 0 for a copy that was not following. | It is shown as "up to", or "never up to date". After a failover the true age is not known. |
+| W906 | The page warned only of catches that were 2 s old. | It warns of any that has no answer. |
+| W907 | HTML folds white space, and a field drops newlines. | Such keys are shown and typed as JSON strings, and long ones wrap. |
+| W908 | The map ignored `through`. | It marks the link. |
+| W909 | The console's own read of the state counted as refused calls. | It does not. |
+| W910 | An inherited property, an objection that was not shown, and a socket that fails with no reason. | A `Map`, a hint, and a line that names the page's origin. |
+| W911 | `JSON.parse` orders such keys. | The text is indented as it came. |
+
+**Test** `console.test.ts` and `cluster.test.ts` have a case in Chromium for each. `ManySocketsTest#callsThatNoHostAnswersAreCountedAsFailed` and `MetricsIntervalTest` hold W901 instead, and `InspectedActorTest` W909.

@@ -1,5 +1,7 @@
 # X10. A player could use up a task's idempotency key, and skip its charge
 
+**Partly fixed.**
+
 **Showed** A task charged under the key `mallory/17`. The player first spent nothing under a call id of his choosing, and the charge was taken for a repeat.
 
 **Cause** `SubjectCallIds.inward` hashed `subject/client` just as an idempotency key is hashed.
@@ -8,8 +10,12 @@
 
 **Test** `SubjectCallIdsTest#aPlayerCannotPickAnIdThatBecomesThatOfATasksKey` fails without the fix. In the first case, run again on a real node, he was charged.
 
-**Cost** In a secured cluster, a player's retry across this upgrade is a new call, and his earlier receipts are not found. Let players' calls end before it.
+**Across the upgrade** In a secured cluster that changed every key's id, so a retry across the upgrade from disk format 3 was applied again.
+A node now knows when it left that format. A subject's key that may be older is in doubt and does not run (`RenamedKeys`, `RenamedSubjectKeyTest`).
+So for 15 minutes after that one upgrade, a key that a program gives works only over HTTP with its date. Calls without one are served.
 
-**Attacked** By reading. The fix holds. A retry across the upgrade is applied again, as its cost says.
+We rejected a look under the old id too, which would keep the unsafe hash in the product, and a start that waits out the 15 minutes, which stops all calls.
+
+**Left** A subject's receipt of format 3 is looked for under the new id, and its update may then be called lost. Let tentative updates settle before that upgrade. Nothing in such a receipt shows its format.
 
 **Found by** The reviewers of `675720e5`.

@@ -1,6 +1,6 @@
 # X905. One unreadable entry of a JWKS kept a retired key trusted
 
-**Partly fixed.**
+**Fixed.**
 
 **Found by** A test of bad input and limits from outside.
 
@@ -9,8 +9,7 @@
 **Cause** `PublishedKeys` had the library parse the set as a whole, and took its failure for an outage. A file of `keys` was read in the same way.
 
 **Fix** `LoginKeySet` reads each entry by itself, for both, and passes over those that it cannot use, with a warning. A published set with no usable key retires them all.
-A file with only such entries is still taken for a mistake: it stops a start, and a running node keeps what it had.
+A weak key in a file, or a mistake in any other file of keys, still failed a whole reload. Now a running node leaves out each key that will not do, and takes up the rest (`TokenKeys.readAgain`).
+Only a file that is no JWKS at all keeps its own earlier keys, since it may be half written. Any such mistake still stops a start.
 
-**Left** By reading, an RSA key of under 2,048 bits in a file of keys still fails that whole reload, so a key that the same change retired stays trusted. That has no test yet.
-
-**Test** `LoginKeysTest#aJwksUriIsFollowedThroughAnOutageAndARotation` and `#aKeyThatCannotBeReadIsPassedOver`.
+**Test** `LoginKeysTest#aJwksUriIsFollowedThroughAnOutageAndARotation` and `#aKeyThatCannotBeReadIsPassedOver`, and `#aRetiredKeyStopsWorkingWhateverElseIsWrong`.

@@ -17,6 +17,8 @@ if (!region) {
   throw new Error(`there is no region ${asked}`);
 }
 
+let everConnected = false;
+
 // The client repeats a catch under one key, so it counts once however long that takes.
 const tern = new Tern({
   nodes: region.nodes,
@@ -27,20 +29,22 @@ const festival = tern.actor(Festival, query.get("festival") ?? "midsummer");
 
 // The tentative view has this region's catches at once. The confirmed one says which are saved.
 let shown: Reading<Scores> | undefined;
-let saved: Scores = {};
+let saved = new Map<string, number>();
 festival.watching().scores((reading) => {
   shown = reading;
   drawScores();
 });
 festival.withView("confirmed").watching().scores((reading) => {
-  saved = reading.result;
+  saved = new Map(Object.entries(reading.result));
   drawScores();
 });
 
+/** The catches that leaving the page might lose. */
+const unanswered = new Set<object>();
 /** The catches that have long had no answer, and what the player is told when there are none. */
 const overdue = new Set<object>();
 let news = "";
-addEventListener("beforeunload", (event) => overdue.size > 0 && event.preventDefault());
+addEventListener("beforeunload", (event) => unanswered.size > 0 && event.preventDefault());
 
 void watchForStaleScores();
 element("#who").textContent = `${player}, in ${region.name}`;
@@ -62,21 +66,27 @@ function releaseLantern(ageS: number): void {
 }
 
 async function land(lantern: object): Promise<void> {
+  unanswered.add(lantern);
   const slow = setTimeout(() => {
     overdue.add(lantern);
     drawHint();
   }, SLOW_MS);
   const answered = () => {
     clearTimeout(slow);
+    unanswered.delete(lantern);
     overdue.delete(lantern);
     drawHint();
   };
   news = "";
   try {
     const caught = await festival.tentatively().catchLantern(player);
-    // From here on the board shows it as on the way.
+    // From here on the board shows it as on the way, unless it failed on this region's view.
+    const warning = caught.objection && `That one will probably get away: ${caught.objection}`;
+    news = warning || news;
     answered();
     await caught.verdict;
+    if (news === warning) news = "";
+    drawHint();
   } catch (failure) {
     // Any other failure says for certain that the catch was not counted.
     news =
@@ -111,7 +121,7 @@ function drawScores(): void {
   const best = Object.entries(shown?.result ?? {}).sort(([, a], [, b]) => b - a);
   const rows = best.map(([name, score]) => {
     const row = element<HTMLTemplateElement>("#row").content.children[0]!.cloneNode(true) as Element;
-    const pending = shown?.tentative ? score - (saved[name] ?? 0) : 0;
+    const pending = shown?.tentative ? score - (saved.get(name) ?? 0) : 0;
     row.classList.toggle("own", name === player);
     element(".name", row).textContent = name;
     element(".score", row).textContent = String(score);
@@ -122,7 +132,10 @@ function drawScores(): void {
 }
 
 function drawLink(node?: string): void {
-  element("#link").textContent = node ? `through ${new URL(node).host}` : "reconnecting…";
+  everConnected ||= node !== undefined;
+  // A browser does not say why a socket failed.
+  const trouble = everConnected ? "reconnecting…" : `No node answers. Is the cluster up, and does it allow ${location.origin}?`;
+  element("#link").textContent = node ? `through ${new URL(node).host}` : trouble;
   element("#link").classList.toggle("up", node !== undefined);
 }
 

@@ -250,6 +250,64 @@ describe("on two regions of three nodes", () => {
     assert.deepEqual({ ...(await festival.scores()) }, { Ana: 1 });
   });
 
+  /** The game, before a node that answers a call as it is told, and whose region has one catch of the player's on the way. */
+  async function playCutOff(t: TestContext, player: string, answer?: object): Promise<Page> {
+    const [site, browser] = await Promise.all([serve(cluster.dir, 0), launchChromium()]);
+    t.after(() => Promise.all([site.close(), browser.close()]));
+    const page = await browser.newPage();
+    // The node is played in the page, since a route would fail if it were busy as the browser closes.
+    await page.addInitScript(({ name, toCatch }) => {
+      class Node extends EventTarget {
+        constructor() {
+          super();
+          setTimeout(() => this.dispatchEvent(new Event(name === "unwelcome" ? "close" : "open")));
+        }
+
+        send(text: string): void {
+          const { id, op, view, method } = JSON.parse(text);
+          const say = (fields: object) =>
+            setTimeout(() => this.dispatchEvent(new MessageEvent("message", { data: JSON.stringify({ id, ...fields }) })));
+          if (op === "hello" || op === "ping") say({ status: "ok", region: "west", regionId: 1 });
+          else if (op === "watch" && view) say({ status: "confirmed", mark: "m", result: {} });
+          else if (op === "watch") say({ status: "tentative", mark: "m", result: { [name]: 1 } });
+          else if (method === "catchLantern" && toCatch) say(toCatch);
+        }
+
+        close(): void {}
+      }
+      Reflect.set(globalThis, "WebSocket", Node);
+    }, { name: player, toCatch: answer });
+    await page.goto(`${site.url}/play.html?player=${player}`);
+    return page;
+  }
+
+  test("in Chromium, a player is warned against leaving as soon as a catch is unanswered", async (t) => {
+    const page = await playCutOff(t, "Ana");
+    await page.locator("#link.up").waitFor();
+
+    const mayLeave = await page.evaluate(() => {
+      document.querySelector<HTMLElement>(".lantern")!.click();
+      return dispatchEvent(new Event("beforeunload", { cancelable: true }));
+    });
+
+    assert.equal(mayLeave, false);
+  });
+
+  test("in Chromium, a player of any name sees what is on the way, and why a catch will not count", async (t) => {
+    const page = await playCutOff(t, "constructor", { status: "tentative", receipt: "r", objection: "the festival is full" });
+    await page.getByText("1 on the way").waitFor();
+
+    await page.locator(".lantern:enabled").last().press("Enter");
+
+    await page.locator("#hint", { hasText: "the festival is full" }).waitFor();
+  });
+
+  test("in Chromium, a page that no node lets in names its origin", async (t) => {
+    const page = await playCutOff(t, "unwelcome");
+
+    await page.locator("#link", { hasText: new URL(page.url()).origin }).waitFor();
+  });
+
   test("calls and watches carry on when the client's node is killed", async (t) => {
     const visited = new Set<string>();
     const west = connect(t, WEST, { onConnection: (it) => it && visited.add(it.node) });

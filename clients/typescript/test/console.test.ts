@@ -128,6 +128,79 @@ describe("the console, on three regions under TLS and tokens", () => {
     await observing.locator("#state", { hasText: "Only a token with the role admin" }).waitFor();
   });
 
+  test("one actor's state never stands under another's name", async (t) => {
+    const page = await open(t, 0, tokens.admin);
+    await eventually("an entry", () => call(page, 0, "SingleLog/second/append", ["of the second"], "once"));
+    await lookUp(page, "SingleLog", "first");
+    await fact(page, "Owner", "none yet");
+    await page.route("**/v1/inspect/**", () => {});
+
+    await lookUp(page, "SingleLog", "second");
+
+    await page.locator("#state", { hasText: "of the second" }).waitFor();
+    assert.doesNotMatch(await page.locator("#actor").innerText(), /first|none yet/);
+  });
+
+  test("a state follows its actor, and says when it was read", async (t) => {
+    const page = await open(t, 0, tokens.admin);
+    await lookUp(page, "SingleLog", "late");
+    await page.locator("#state", { hasText: "there is no such actor" }).waitFor();
+
+    for (const entry of ["born", "grown"]) {
+      await eventually("an entry", () => call(page, 0, "SingleLog/late/append", [entry], entry));
+      await page.locator("#state", { hasText: entry }).waitFor();
+    }
+    await page.locator("#state-time", { hasText: /^Read at \d/ }).waitFor();
+  });
+
+  test("a map whose keys look like numbers keeps its order", async (t) => {
+    const page = await open(t, 0, tokens.admin);
+    for (const name of ["9", "10"]) await eventually("a catch", () => call(page, 0, "Festival/digits/catchLantern", [name], name));
+
+    await lookUp(page, "Festival", "digits");
+
+    await page.locator("#state", { hasText: /"10": 1,\s+"9": 1/ }).waitFor();
+  });
+
+  /** Has the page given the real report, with its own region's part changed. */
+  async function alterReport(page: Page, change: (report: Record<string, object[]>) => void): Promise<void> {
+    await page.route("**/v1/cluster*", async (route) => {
+      const json = await (await route.fetch({ headers: { Authorization: `Bearer ${tokens.observer}` } })).json();
+      change(json.regions.find((region: { name: string }) => region.name === json.region).report);
+      await route.fulfill({ json });
+    });
+  }
+
+  test("keys that look alike are told apart, and each is looked up as it is", async (t) => {
+    const page = await open(t, 0);
+    const keys = ["a b", "a  b", "a b ", "a\u00a0b", "a\nb", '"a b"', `${"long".repeat(30)}1`];
+    await alterReport(page, (report) => {
+      report["hottest"] = keys.map((key) => ({ type: "Player", key, node: "n", callsPerSecond: 5 }));
+    });
+    const buttons = page.locator("#hottest button");
+    await buttons.filter({ hasText: "long1" }).waitFor();
+    assert.equal(new Set((await buttons.allInnerTexts()).map((it) => it.replace(/\s/g, " ").trim())).size, keys.length);
+    assert.ok(await buttons.evaluateAll((all) => all.every((it) => it.scrollWidth <= it.clientWidth)));
+
+    await buttons.nth(4).click();
+    const asked = page.waitForRequest("**/v1/admin/actors/**");
+    await page.getByRole("button", { name: "Look up" }).click();
+
+    assert.equal(new URL((await asked).url()).searchParams.get("key"), "a\nb");
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  });
+
+  test("a link that a third region relays is marked so", async (t) => {
+    const page = await open(t, 0);
+
+    await alterReport(page, (report) => {
+      report["links"] = report["links"]!.map((link, at) => (at === 0 ? { ...link, through: "elsewhere" } : link));
+    });
+
+    await page.locator(".label.relayed", { hasText: "elsewhere" }).waitFor();
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  });
+
   test("a press of the mouse that spans a refresh is a click", async (t) => {
     const page = await open(t, 0);
     await page.getByRole("button", { name: cluster.region(1).nodes[0]!.name }).hover();
@@ -143,6 +216,7 @@ describe("the console, on three regions under TLS and tokens", () => {
     const [first, second, far] = [0, 1, 2].map((index) => cluster.region(index).name) as [string, string, string];
     const [outside, inside] = await Promise.all([open(t, 0), open(t, 2)]);
     await eventually("a sequencer", () => call(outside, 0, "MultiLog/log/append", ["a"], "a"));
+    await eventually("another", () => call(outside, 0, "MultiLog/unheard/append", ["a"], "a"));
     await eventually("a copy", () => call(inside, 2, "MultiLog/log/entries?view=latest", []));
     await eventually("its first push", () => call(inside, 2, "MultiLog/log/entries", []));
 
@@ -162,6 +236,14 @@ describe("the console, on three regions under TLS and tokens", () => {
     await fact(inside, "Pending updates", "2");
     await inside.locator("[data-field=backlog] output", { hasText: /^2$/ }).waitFor();
     await screenshot(inside, "console-cut-off");
+    await lookUp(outside, "MultiLog", "log");
+    await outside.locator("#actor dl div", { hasText: "Pending updates" }).getByText(`without ${far}`).waitFor();
+    await outside.locator("[data-field=backlog]").getByText(`without ${far}`).waitFor();
+    await inside.locator("#actor").getByText(/copy, (never )?up to/).waitFor();
+    await eventually("a new copy", () => call(inside, 2, "MultiLog/unheard/append?wait=tentative", ["b"], "b"));
+    await lookUp(inside, "MultiLog", "unheard");
+    await inside.locator("#actor").getByText("copy, never up to date").waitFor();
+    await lookUp(inside, "MultiLog", "log");
 
     await cluster.fault("heal");
     await verdict(inside, "All is well");
@@ -171,16 +253,13 @@ describe("the console, on three regions under TLS and tokens", () => {
 
   test("among 200 nodes, the silent one is named and the page stays short", async (t) => {
     const page = await open(t, 0);
-    // The real report, with its first region's one node repeated.
-    await page.route("**/v1/cluster*", async (route) => {
-      const json = await (await route.fetch({ headers: { Authorization: `Bearer ${tokens.observer}` } })).json();
-      const { report } = json.regions.find((region: { name: string }) => region.name === json.region);
-      report.nodes = Array.from({ length: 200 }, (_, index) => ({
-        ...report.nodes[0],
+    await alterReport(page, (report) => {
+      const [node] = report["nodes"]!;
+      report["nodes"] = Array.from({ length: 200 }, (_, index) => ({
+        ...node,
         name: `many-${index}`,
         state: index === 137 ? "SILENT" : "READY",
       }));
-      await route.fulfill({ json });
     });
 
     await page.locator(".node", { hasText: "many-137" }).getByText("silent").waitFor();

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tern.core.Formats;
+import dev.tern.core.access.RenamedKeys;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.SecurityConfig;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
 
 /** A node's folder, locked against other processes and marked against other nodes. */
@@ -26,6 +28,7 @@ final class DataFolder implements AutoCloseable {
   private static final String MARK = "belongs-to@";
 
   private static final String FORMAT = "format@";
+  private static final int FORMAT_WITH_OTHER_IDS = 3;
   private static final String BUILD = "served-with@";
 
   /** A process that was just killed holds its lock for a moment longer. */
@@ -141,6 +144,19 @@ final class DataFolder implements AutoCloseable {
                       : "take a backup with the release that wrote it, and restore that into a new cluster"));
     }
     return found;
+  }
+
+  /** The marks of earlier formats stay, so the next one's time is that of the upgrade. */
+  RenamedKeys renamedKeys() {
+    if (Files.notExists(path.resolve(FORMAT + FORMAT_WITH_OTHER_IDS))) {
+      return RenamedKeys.NONE;
+    }
+    return new RenamedKeys(
+        IntStream.rangeClosed(FORMAT_WITH_OTHER_IDS + 1, Formats.DISK.newest())
+            .mapToLong(it -> path.resolve(FORMAT + it).toFile().lastModified())
+            .filter(it -> it != 0)
+            .findFirst()
+            .orElse(0));
   }
 
   /** The fingerprint of the schema that this node last served with. */

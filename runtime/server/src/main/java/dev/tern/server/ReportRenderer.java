@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +31,11 @@ final class ReportRenderer implements AutoCloseable {
 
   private final TrafficCounters traffic;
   private final StallMonitor stalls;
+  private final DoubleSupplier certificatesLastS;
   private volatile @Nullable NodeMetrics metrics;
 
-  ReportRenderer(TrafficCounters traffic, StallMonitor stalls) {
+  ReportRenderer(TrafficCounters traffic, StallMonitor stalls, DoubleSupplier certificatesLastS) {
+    this.certificatesLastS = certificatesLastS;
     this.stalls = stalls;
     this.traffic = traffic;
   }
@@ -50,7 +53,7 @@ final class ReportRenderer implements AutoCloseable {
         () -> {
           NodeMetrics made = metrics;
           if (made == null) {
-            made = new NodeMetrics(subject, traffic, stalls);
+            made = new NodeMetrics(subject, traffic, stalls, certificatesLastS);
             metrics = made;
           }
           return made.scrape();

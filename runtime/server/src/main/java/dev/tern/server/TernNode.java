@@ -76,7 +76,7 @@ public final class TernNode implements AutoCloseable {
       }
       DataFolder folder = DataFolder.open(config);
       stops.push(folder::close);
-      NodeAuthentication access = new NodeAuthentication(config, catalog);
+      NodeAuthentication access = new NodeAuthentication(config, catalog, folder.renamedKeys());
       stops.push(access::close);
       if (config.security() instanceof SecurityConfig security) {
         SubjectPrefixFile.checkAndNote(config.dataDir(), security.issuers());
@@ -111,7 +111,8 @@ public final class TernNode implements AutoCloseable {
         stops.push(spans::close);
         parts.hosts().forEach(it -> it.traceWith(spans));
       }
-      ReportRenderer reporter = new ReportRenderer(transport.traffic(), stalls);
+      ReportRenderer reporter =
+          new ReportRenderer(transport.traffic(), stalls, access::certificatesLastS);
       stops.push(reporter::close);
       identity = parts.identity();
       standby =

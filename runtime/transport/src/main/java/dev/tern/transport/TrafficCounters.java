@@ -20,7 +20,19 @@ public final class TrafficCounters {
   private final List<LongAdder> throttled =
       Stream.of(RateLimiter.Limit.values()).map(_ -> new LongAdder()).toList();
 
+  private final LongAdder failedCalls = new LongAdder();
+
   TrafficCounters() {}
+
+  /** Those of a loop's whole transport. */
+  public static TrafficCounters of(Endpoint loop) {
+    return loop.transport().traffic();
+  }
+
+  /** Calls over HTTP and WebSockets that were refused or left in doubt, by a host or before one. */
+  public LongAdder failedCalls() {
+    return failedCalls;
+  }
 
   /** How often a client was refused, paused or dropped for going past a limit. */
   @SuppressWarnings("EnumOrdinal")

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Judges calls: by the caller's pass, then the rules, then the application's interceptors. */
-public record AccessPolicy(Catalog catalog, List<AccessRule> rules) {
+public record AccessPolicy(Catalog catalog, List<AccessRule> rules, RenamedKeys renamedKeys) {
   public static final Answer.Invalid INTERNAL =
       new Answer.Invalid(
           Flaw.FORBIDDEN, "the method is @Internal, so only the application's actors may call it");
@@ -31,6 +31,10 @@ public record AccessPolicy(Catalog catalog, List<AccessRule> rules) {
       new Answer.Invalid(Flaw.FORBIDDEN, "an interceptor failed to end; see the node's log");
 
   private static final Logger LOG = LoggerFactory.getLogger(AccessPolicy.class);
+
+  public AccessPolicy(Catalog catalog, List<AccessRule> rules) {
+    this(catalog, rules, RenamedKeys.NONE);
+  }
 
   /** Why a call or a watch may not go on, or null if it may. */
   public Answer.@Nullable Invalid objection(

@@ -150,6 +150,9 @@ public final class AuthorizedConnection implements Peer {
       throw new Malformed("only nodes may send " + sent.getClass().getSimpleName());
     }
     Answer objection = objectionOfRules(ask);
+    if (objection == null && ask instanceof Call call && mayBeRenamed(call)) {
+      objection = RenamedKeys.DOUBT;
+    }
     if (objection == null && !Role.SERVICE.isHeldBy(pass.identity())) {
       objection = objectionOfLimits(ask);
       // He may use a number again, or out of order, so his tasks lend none to their updates.
@@ -189,6 +192,13 @@ public final class AuthorizedConnection implements Peer {
         ? OwnPresence.objection(
             new InterceptedCall(pass.identity(), query, it.actor().key(), it.arguments()))
         : objection;
+  }
+
+  private boolean mayBeRenamed(Call call) {
+    return call.id().named()
+        && !call.id().drawn()
+        && !scope.isShared()
+        && policy.renamedKeys().mayIncludeKeyOfCall(call.bornMs());
   }
 
   private boolean lacksId(Call call) {

@@ -289,7 +289,7 @@ public final class Copy extends Activation {
             prefix.version(),
             journal.accepted() - journal.resolved(),
             journal.waitedMs(),
-            subscription.current() ? subscription.staleMs() : 0);
+            subscription.staleMs());
   }
 
   /** Where the copy takes its sequencer to be. */

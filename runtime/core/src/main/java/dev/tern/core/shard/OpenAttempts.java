@@ -2,6 +2,7 @@ package dev.tern.core.shard;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.data.StateQuery;
 import dev.tern.core.port.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,10 @@ public final class OpenAttempts {
     attempt.older = null;
     attempt.newer = null;
     held.take(-attempt.heldBytes);
+    if (attempt.method() instanceof StateQuery it && it.id() == StateQuery.GET) {
+      // An operator's look at a state, as from the console, must not raise a warning by itself.
+      return;
+    }
     if (answer instanceof Answer.Refused refused) {
       stats.refused(refused.cause());
     } else if (answer instanceof Answer.InDoubt) {

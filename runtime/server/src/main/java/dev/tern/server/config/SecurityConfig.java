@@ -24,7 +24,8 @@ public record SecurityConfig(
     List<IssuerConfig> issuers,
     String audience,
     List<AccessRule> rules) {
-  private static final Set<String> RULE_FIELDS = Set.of("role", "actor", "key", "methods");
+  private static final Set<String> RULE_FIELDS =
+      Set.of("role", "actor", "key", "methods", "issuers");
 
   /**
    * Null if there is no such table. Half of one is an error: tokens without certificates would let
@@ -39,6 +40,9 @@ public record SecurityConfig(
     }
     Path certificate = settings.secretPath("security.certificate", base, null);
     Path key = settings.secretPath("security.key", base, null);
+    List<IssuerConfig> issuers = IssuerConfig.read(settings, base);
+    List<AccessRule> rules = settings.list("security.rules", List.of(), SecurityConfig::rule);
+    checkSharedClaims(issuers, rules);
     return new SecurityConfig(
         settings.secretPath("security.authority", base, null),
         certificate,
@@ -46,9 +50,23 @@ public record SecurityConfig(
         settings.secretPath("security.http_certificate", base, certificate),
         settings.secretPath("security.http_key", base, key),
         settings.secretPath("security.token_keys", base, null),
-        IssuerConfig.read(settings, base),
+        issuers,
         settings.get("security.audience", cluster, ValueParsers::text),
-        settings.list("security.rules", List.of(), SecurityConfig::rule));
+        rules);
+  }
+
+  private static void checkSharedClaims(List<IssuerConfig> issuers, List<AccessRule> rules) {
+    if (issuers.stream().map(it -> it.subjectPrefixAmong(issuers)).distinct().count() < 2) {
+      return;
+    }
+    for (AccessRule rule : rules) {
+      if (rule.key().mixesIssuers()) {
+        throw new BadConfig(
+            "security.rules: the key of a rule for "
+                + rule.actor()
+                + " has a claim that any of your login services could give its own players. Add issuers = [\"https://login.example\"] to the rule, with all those that you trust for that claim");
+      }
+    }
   }
 
   private static AccessRule rule(Object value) {
@@ -56,15 +74,23 @@ public record SecurityConfig(
         && RULE_FIELDS.containsAll(fields.keySet())
         && fields.get("actor") instanceof String actor
         && fields.get("key") instanceof String key
-        && fields.get("methods") instanceof List<?> methods) {
+        && fields.get("methods") instanceof List<?> methods
+        && (!fields.containsKey("issuers")
+            || (fields.get("issuers") instanceof List<?> some && !some.isEmpty()))) {
       return new AccessRule(
           fields.containsKey("role") ? ValueParsers.text(fields.get("role")) : AccessRule.ANY,
           actor,
-          KeyPattern.parse(key),
-          methods.stream().map(ValueParsers::text).collect(Collectors.toUnmodifiableSet()));
+          KeyPattern.parse(key)
+              .trusting(
+                  fields.get("issuers") instanceof List<?> issuers ? texts(issuers) : Set.of()),
+          texts(methods));
     }
     throw new IllegalArgumentException(
         "expected entries such as { actor = \"Player\", key = \"{sub}\", methods = [\"*\"] },"
             + " each with a role or without");
+  }
+
+  private static Set<String> texts(List<?> values) {
+    return values.stream().map(ValueParsers::text).collect(Collectors.toUnmodifiableSet());
   }
 }

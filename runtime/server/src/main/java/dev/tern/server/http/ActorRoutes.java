@@ -11,8 +11,10 @@ import dev.tern.api.spi.Trace;
 import dev.tern.api.spi.Utf8;
 import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
+import dev.tern.core.NumberedKey;
 import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.access.GuardedCaller;
+import dev.tern.core.access.RenamedKeys;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.server.json.JsonCalls;
@@ -76,7 +78,8 @@ final class ActorRoutes {
             .withTrace(Trace.parse(headers.get("traceparent")));
     List<String> dates = headers.getAll(KeyDates.HEADER);
     request =
-        dated(request, dates.isEmpty() ? null : String.join(",", dates), BadRequest::malformed);
+        dated(
+            pass, request, dates.isEmpty() ? null : String.join(",", dates), BadRequest::malformed);
     ActorMethod method = request.method();
     boolean awaitVerdict = target.choice("wait", WAITS).equals("confirmed");
     Consumer<Answer> listener = answer -> respond.accept(AnswerJson.of(method, answer));
@@ -117,19 +120,38 @@ final class ActorRoutes {
    * A request with the date that its client gave, if any. {@code ifAhead} makes the error for one
    * in the future.
    */
-  Request dated(Request request, @Nullable String given, Function<String, BadRequest> ifAhead) {
+  Request dated(
+      VerifiedToken pass,
+      Request request,
+      @Nullable String given,
+      Function<String, BadRequest> ifAhead) {
     if (given == null) {
+      if (policy.renamedKeys().mayIncludeKeyOfCall(gateway.endpoint().wallMs())
+          && isRenamed(pass, request)) {
+        throw BadRequest.inDoubt(RenamedKeys.DOUBT.reason());
+      }
       if (request.method().kind() != ActorMethod.Kind.QUERY && pauses.justPaused()) {
         throw BadRequest.unavailable("this node has just been paused; try again");
       }
       return request;
     }
     long keyDateMs = KeyDates.parse(given, request.idempotencyKey());
+    if (policy.renamedKeys().mayInclude(keyDateMs) && isRenamed(pass, request)) {
+      throw BadRequest.inDoubt(RenamedKeys.DOUBT.reason());
+    }
     long nowMs = timeMs();
     if (KeyDates.objection(keyDateMs, nowMs) instanceof String objection) {
       throw ifAhead.apply(objection);
     }
     return KeyDates.dated(request, keyDateMs, nowMs);
+  }
+
+  /** Whether its key is of a kind among the {@link RenamedKeys}. */
+  private static boolean isRenamed(VerifiedToken pass, Request request) {
+    return request.idempotencyKey() instanceof String key
+        && request.method().kind() != ActorMethod.Kind.QUERY
+        && NumberedKey.of(request) == null
+        && (!pass.identity().isAnonymous() || key.chars().anyMatch(it -> it > Byte.MAX_VALUE));
   }
 
   /** The time by which the region dates calls. */

@@ -7,6 +7,7 @@ import io.netty.handler.codec.TooLongFrameException;
 final class BadRequest extends RuntimeException {
   private static final long serialVersionUID = 1;
   private static final int UNAVAILABLE = 503;
+  private static final int IN_DOUBT = 504;
 
   private final int code;
 
@@ -48,11 +49,18 @@ final class BadRequest extends RuntimeException {
     return new BadRequest(UNAVAILABLE, reason);
   }
 
+  /** For one that may repeat a call whose outcome cannot be found. */
+  static BadRequest inDoubt(String reason) {
+    return new BadRequest(IN_DOUBT, reason);
+  }
+
   Response response() {
     String reason = String.valueOf(getMessage());
-    return code == UNAVAILABLE
-        ? Response.unavailable(reason)
-        : Response.failure(code, "invalid", reason);
+    return switch (code) {
+      case UNAVAILABLE -> Response.unavailable(reason);
+      case IN_DOUBT -> Response.failure(code, "in_doubt", reason);
+      default -> Response.failure(code, "invalid", reason);
+    };
   }
 
   static BadRequest unreadable(Throwable cause) {

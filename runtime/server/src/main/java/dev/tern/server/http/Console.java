@@ -22,7 +22,8 @@ final class Console {
   static {
     FILES.put("/", load("index.html", "text/html"));
     FILES.put("/console/style.css", load("style.css", "text/css"));
-    for (String script : List.of("main", "dom", "map", "charts", "nodes", "state", "actors")) {
+    for (String script :
+        List.of("main", "dom", "map", "charts", "nodes", "state", "actors", "keys")) {
       FILES.put("/console/" + script + ".js", load(script + ".js", "text/javascript"));
     }
   }

@@ -113,8 +113,13 @@ final class Router {
       Consumer<Response> respond) {
     if (target.isUnder("actors", 3)) {
       require(HttpMethod.POST, request);
-      if (punctuality.admit(waitedMs, respond) instanceof Consumer<Response> inTime) {
-        actors.call(pass, target, request.headers(), body, inTime);
+      if (punctuality.admit(waitedMs, it -> respond.accept(gateway.counted(it)))
+          instanceof Consumer<Response> inTime) {
+        try {
+          actors.call(pass, target, request.headers(), body, inTime);
+        } catch (BadRequest e) {
+          inTime.accept(e.response());
+        }
       }
     } else if (target.isUnder("receipts", 1)) {
       require(HttpMethod.GET, request);

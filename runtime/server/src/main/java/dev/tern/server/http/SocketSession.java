@@ -311,7 +311,8 @@ final class SocketSession {
   private Request dated(Request request, SocketMessage message) {
     boolean given = message.fields().hasNonNull(KeyDates.FIELD);
     String date = given ? message.fields().get(KeyDates.FIELD).asText() : null;
-    return door.actors().dated(request, date, BadRequest::unavailable);
+    return door.actors()
+        .dated(Objects.requireNonNull(pass), request, date, BadRequest::unavailable);
   }
 
   /**
@@ -410,7 +411,7 @@ final class SocketSession {
 
     void first(Response response) {
       answered = true;
-      send(id, response);
+      send(id, door.gateway().counted(response));
     }
   }
 }

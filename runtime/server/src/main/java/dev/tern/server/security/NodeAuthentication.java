@@ -5,6 +5,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.core.Catalog;
 import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.access.AccessRule;
+import dev.tern.core.access.RenamedKeys;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.IssuerConfig;
@@ -16,6 +17,7 @@ import dev.tern.transport.RateLimits;
 import dev.tern.transport.ReloadingFiles;
 import dev.tern.transport.Tls;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
@@ -32,9 +34,11 @@ public final class NodeAuthentication implements ClientAuthenticator, AutoClosea
   private static final Logger LOG = LoggerFactory.getLogger(NodeAuthentication.class);
   private static final long RELOAD_EVERY_MS = 1000;
 
+  private record Certified(Tls tls, Instant until) {}
+
   private record Secured(
-      ReloadingFiles<Tls> node,
-      ReloadingFiles<Tls> web,
+      ReloadingFiles<Certified> node,
+      ReloadingFiles<Certified> web,
       TrustedKeys keys,
       TokenVerifier tokens,
       ScheduledExecutorService reloader) {}
@@ -46,8 +50,13 @@ public final class NodeAuthentication implements ClientAuthenticator, AutoClosea
 
   /** Throws {@link BadConfig} if a certificate or a key is not usable. */
   public NodeAuthentication(NodeConfig config, Catalog catalog) {
+    this(config, catalog, RenamedKeys.NONE);
+  }
+
+  /** The same, for a node that serves calls. */
+  public NodeAuthentication(NodeConfig config, Catalog catalog, RenamedKeys renamed) {
     SecurityConfig security = config.security();
-    policy = new AccessPolicy(catalog, security == null ? List.of() : security.rules());
+    policy = new AccessPolicy(catalog, security == null ? List.of() : security.rules(), renamed);
     rates = config.limits();
     files = OpenFiles.hereWith(config.network().maxSockets());
     secured = security == null ? null : secure(config.cluster(), security);
@@ -55,28 +64,30 @@ public final class NodeAuthentication implements ClientAuthenticator, AutoClosea
   }
 
   private static Secured secure(String cluster, SecurityConfig it) {
-    ReloadingFiles<Tls> node =
+    ReloadingFiles<Certified> node =
         follow(
             List.of(it.authority(), it.certificate(), it.key()),
             () -> {
               Pem.checkPair(cluster, it.certificate(), it.key());
               Pem.checkTrusted(it.authority(), it.certificate());
-              return Tls.ofNode(it.authority(), it.certificate(), it.key());
+              return new Certified(
+                  Tls.ofNode(it.authority(), it.certificate(), it.key()),
+                  Pem.expiry(it.certificate(), it.authority()));
             });
-    ReloadingFiles<Tls> web =
+    ReloadingFiles<Certified> web =
         follow(
             List.of(it.httpCertificate(), it.httpKey()),
             () -> {
               Pem.checkPair(null, it.httpCertificate(), it.httpKey());
-              return Tls.ofWeb(it.httpCertificate(), it.httpKey());
+              return new Certified(
+                  Tls.ofWeb(it.httpCertificate(), it.httpKey()), Pem.expiry(it.httpCertificate()));
             });
-    ReloadingFiles<TokenKeys> keyFiles =
-        follow(
-            Stream.concat(Stream.of(it.tokenKeys()), it.issuers().stream().map(IssuerConfig::keys))
-                .filter(Objects::nonNull)
-                .toList(),
-            () -> TokenKeys.read(it.tokenKeys(), it.issuers()));
-    TrustedKeys keys = new TrustedKeys(keyFiles, it.issuers());
+    List<Path> keyFiles =
+        Stream.concat(Stream.of(it.tokenKeys()), it.issuers().stream().map(IssuerConfig::keys))
+            .filter(Objects::nonNull)
+            .toList();
+    TrustedKeys keys =
+        using(keyFiles, () -> new TrustedKeys(keyFiles, it.tokenKeys(), it.issuers()));
     ScheduledExecutorService reloader =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tern-reload").daemon().factory());
@@ -95,8 +106,12 @@ public final class NodeAuthentication implements ClientAuthenticator, AutoClosea
   }
 
   private static <T> ReloadingFiles<T> follow(List<Path> files, Supplier<T> reader) {
+    return using(files, () -> new ReloadingFiles<>(files, reader));
+  }
+
+  private static <T> T using(List<Path> files, Supplier<T> reader) {
     try {
-      return new ReloadingFiles<>(files, reader);
+      return reader.get();
     } catch (IllegalArgumentException e) {
       throw new BadConfig("cannot use " + files + ": " + e.getMessage());
     }
@@ -146,12 +161,24 @@ public final class NodeAuthentication implements ClientAuthenticator, AutoClosea
 
   /** For the node's own port and its dials, or null if the cluster is open. */
   public @Nullable Supplier<Tls> nodeTls() {
-    return secured == null ? null : secured.node();
+    return secured instanceof Secured it ? () -> it.node().get().tls() : null;
   }
 
   /** For the HTTP port, or null if the cluster is open. */
   public @Nullable Supplier<Tls> webTls() {
-    return secured == null ? null : secured.web();
+    return secured instanceof Secured it ? () -> it.web().get().tls() : null;
+  }
+
+  /** Until the first of the certificates in use expires. In an open cluster it is infinite. */
+  public double certificatesLastS() {
+    if (secured == null) {
+      return Double.POSITIVE_INFINITY;
+    }
+    long untilS =
+        Math.min(
+            secured.node().get().until().getEpochSecond(),
+            secured.web().get().until().getEpochSecond());
+    return (double) (untilS - Instant.now().getEpochSecond());
   }
 
   @Override

@@ -33,6 +33,27 @@ final class Pem {
     return "-----BEGIN " + label + "-----\n" + lines + "\n-----END " + label + "-----\n";
   }
 
+  /** When the first of a chain expires. */
+  static Instant expiry(Path chainFile) {
+    return certificates(chainFile).stream().map(Pem::endOf).min(Instant::compareTo).orElseThrow();
+  }
+
+  /** The same, unless the authority that signed the chain expires sooner. */
+  static Instant expiry(Path chainFile, Path authorityFile) {
+    Instant ofChain = expiry(chainFile);
+    var signer = certificates(chainFile).getLast().getIssuerX500Principal();
+    return certificates(authorityFile).stream()
+        .filter(it -> it.getSubjectX500Principal().equals(signer))
+        .map(Pem::endOf)
+        .max(Instant::compareTo)
+        .filter(ofChain::isAfter)
+        .orElse(ofChain);
+  }
+
+  private static Instant endOf(X509Certificate certificate) {
+    return certificate.getNotAfter().toInstant();
+  }
+
   /** All that a file holds, of which there is at least one. */
   static List<X509Certificate> certificates(Path file) {
     try (InputStream in = Files.newInputStream(file)) {

@@ -38,6 +38,8 @@ final class TokenKeys {
   /** RFC 7518, section 3.3. */
   private static final int LEAST_RSA_BITS = 2048;
 
+  private static final String OPERATORS = "operators";
+
   /**
    * One key under one name, for one issuer.
    *
@@ -54,6 +56,7 @@ final class TokenKeys {
 
   private final Map<String, Signer> byId = new LinkedHashMap<>();
   private final Set<String> operatorThumbprints = new HashSet<>();
+  private final List<String> problems = new ArrayList<>();
   private final List<IssuerConfig> issuers;
 
   private TokenKeys(List<IssuerConfig> issuers) {
@@ -62,36 +65,88 @@ final class TokenKeys {
 
   /** Throws {@link IllegalArgumentException}, with no cause, which might quote a file. */
   static TokenKeys read(Path operatorKeys, List<IssuerConfig> issuers) {
+    TokenKeys keys = new TokenKeys(issuers).readAgain(operatorKeys);
+    if (!keys.problems.isEmpty()) {
+      throw new IllegalArgumentException(keys.problems.getFirst());
+    }
+    return keys;
+  }
+
+  /**
+   * What the files hold now. A key that will not do is left out, and a file that cannot be read
+   * keeps its keys as they are here. So no mistake keeps another key from being retired.
+   */
+  TokenKeys readAgain(Path operatorKeys) {
     TokenKeys keys = new TokenKeys(issuers);
-    Path reading = operatorKeys;
-    try {
-      keys.addOperators(operatorKeys);
-      for (int entry = 0; entry < issuers.size(); entry++) {
-        if (issuers.get(entry).keys() instanceof Path file) {
-          reading = file;
-          keys.addLoginFile(entry, issuers.get(entry), file);
-        }
+    if (!keys.addFile(
+        OPERATORS, operatorKeys, this, json -> keys.addOperators(operatorKeys, json, this))) {
+      keys.operatorThumbprints.addAll(operatorThumbprints);
+    }
+    for (int i = 0; i < issuers.size(); i++) {
+      int entry = i;
+      if (issuers.get(entry).keys() instanceof Path file) {
+        keys.addFile(ownerOf(entry), file, this, json -> keys.addLoginFile(entry, file, json));
       }
-      return keys;
-    } catch (IOException e) {
-      throw new IllegalArgumentException(reading + " cannot be read; check the path");
-    } catch (ParseException | JOSEException e) {
-      throw new IllegalArgumentException(
-          "expected a JWKS of RSA keys, EC keys, or secrets of at least 256 bits in " + reading);
+    }
+    return keys;
+  }
+
+  /** What was wrong with the files. None of it quotes them. */
+  List<String> problems() {
+    return List.copyOf(problems);
+  }
+
+  private interface KeyReader {
+    void read(String json) throws ParseException, JOSEException;
+  }
+
+  /** Returns false if the file cannot be read, so that its earlier keys stay. */
+  private boolean addFile(String owner, Path file, TokenKeys earlier, KeyReader reader) {
+    try {
+      reader.read(Files.readString(file));
+      return true;
+    } catch (IOException _) {
+      problems.add(file + " cannot be read; check the path");
+    } catch (ParseException | JOSEException | RuntimeException _) {
+      problems.add(expectedIn(file));
+    }
+    earlier.byId.values().stream()
+        .filter(it -> it.id().startsWith(owner + " "))
+        .forEach(it -> byId.put(it.id(), it));
+    return false;
+  }
+
+  private static String expectedIn(Path file) {
+    return "expected a JWKS of RSA keys, EC keys, or secrets of at least 256 bits in " + file;
+  }
+
+  private static String ownerOf(int entry) {
+    return "issuer " + entry;
+  }
+
+  private void addOperators(Path file, String json, TokenKeys earlier)
+      throws ParseException, JOSEException {
+    JWKSet set = JWKSet.parse(json);
+    for (JWK key : set.getKeys()) {
+      if (!OperatorKeys.includes(set, key) || earlier.hasLoginKey(key)) {
+        problems.add(
+            "%s has a key that is not known to be from 'tern certs', and every key there can make an admin. Move a login service's keys to a file of their own, and add %s. Then run 'tern certs --retire-token-keys', and copy its token-keys.json to the nodes"
+                .formatted(file, IssuerConfig.EXAMPLE));
+        continue;
+      }
+      operatorThumbprints.add(key.computeThumbprint().toString());
+      add(OPERATORS, file.toString(), key, null, _ -> true, SubjectSpace.ALL);
     }
   }
 
-  private void addOperators(Path file) throws IOException, ParseException, JOSEException {
-    JWKSet set = JWKSet.parse(Files.readString(file));
-    for (JWK key : set.getKeys()) {
-      if (!OperatorKeys.includes(set, key)) {
-        throw new IllegalArgumentException(
-            "%s has a key that is not known to be from 'tern certs', and every key there can make an admin. Move a login service's keys to a file of their own, and add %s. Then run 'tern certs --retire-token-keys', and copy its token-keys.json to the nodes"
-                .formatted(file, IssuerConfig.EXAMPLE));
+  private boolean hasLoginKey(JWK key) throws JOSEException {
+    for (Signer it : byId.values()) {
+      if (!it.id().startsWith(OPERATORS)
+          && it.description().computeThumbprint().equals(key.computeThumbprint())) {
+        return true;
       }
-      operatorThumbprints.add(key.computeThumbprint().toString());
-      add("operators", file.toString(), key, null, _ -> true, SubjectSpace.ALL);
     }
+    return false;
   }
 
   /**
@@ -113,15 +168,23 @@ final class TokenKeys {
   }
 
   /** Keys of other types are ignored, as RFC 7517 asks in section 5, unless there are only such. */
-  private void addLoginFile(int entry, IssuerConfig service, Path file)
-      throws IOException, ParseException, JOSEException {
-    LoginKeySet set = LoginKeySet.parse(Files.readString(file));
+  private void addLoginFile(int entry, Path file, String json) throws ParseException {
+    LoginKeySet set = LoginKeySet.parse(json);
     if (set.keys().isEmpty() && !set.passedOver().isEmpty()) {
-      throw new JOSEException("no usable key");
+      problems.add(expectedIn(file));
     }
-    set.warnOfPassedOver(file);
     for (JWK key : set.keys()) {
-      addLoginKey(entry, service, file.toString(), key);
+      try {
+        addLoginKey(entry, issuers.get(entry), file.toString(), key);
+      } catch (IllegalArgumentException e) {
+        problems.add(String.valueOf(e.getMessage()));
+      } catch (JOSEException | RuntimeException _) {
+        problems.add(expectedIn(file));
+      }
+    }
+    // Files with a problem are read again every second.
+    if (problems.isEmpty()) {
+      set.warnOfPassedOver(file);
     }
   }
 
@@ -133,7 +196,7 @@ final class TokenKeys {
               + " has a key that is also in token_keys, and so could make an admin. Give the operators a new one, with 'tern certs --rotate-token-key --retire-token-keys'");
     }
     SubjectSpace subjects = SubjectSpace.of(service, issuers);
-    add("issuer " + entry, source, key, service.issuer(), service.roles()::contains, subjects);
+    add(ownerOf(entry), source, key, service.issuer(), service.roles()::contains, subjects);
   }
 
   private void add(
@@ -185,6 +248,10 @@ final class TokenKeys {
       }
     }
     return signers;
+  }
+
+  boolean hasSameKeysAs(TokenKeys other) {
+    return byId.keySet().equals(other.byId.keySet());
   }
 
   boolean has(String id) {

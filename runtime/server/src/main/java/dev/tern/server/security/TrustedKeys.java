@@ -3,6 +3,7 @@ package dev.tern.server.security;
 import dev.tern.server.config.IssuerConfig;
 import dev.tern.transport.ReloadingFiles;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,18 +11,21 @@ import java.util.function.Supplier;
 
 /** A node's {@link TokenKeys} as they now are, in its files and at its login services. */
 final class TrustedKeys implements Supplier<TokenKeys>, AutoCloseable {
-  private final ReloadingFiles<TokenKeys> files;
+  private final ReloadingFiles<?> files;
   private final List<IssuerConfig> issuers;
 
   /** By the issuer's place in that list. */
   private final Map<Integer, PublishedKeys> published = new LinkedHashMap<>();
 
+  private volatile TokenKeys ofFiles;
   private volatile TokenKeys all;
 
-  TrustedKeys(ReloadingFiles<TokenKeys> files, List<IssuerConfig> issuers) {
-    this.files = files;
+  /** Throws {@link IllegalArgumentException} if anything is wrong with the files. */
+  TrustedKeys(List<Path> paths, Path operatorKeys, List<IssuerConfig> issuers) {
     this.issuers = issuers;
-    this.all = files.get();
+    this.ofFiles = TokenKeys.read(operatorKeys, issuers);
+    this.all = ofFiles;
+    this.files = new ReloadingFiles<>(paths, () -> readAgain(operatorKeys));
     for (int entry = 0; entry < issuers.size(); entry++) {
       if (issuers.get(entry).jwksUri() instanceof URI uri) {
         published.put(entry, new PublishedKeys(uri, this::combine));
@@ -37,11 +41,21 @@ final class TrustedKeys implements Supplier<TokenKeys>, AutoCloseable {
 
   /** Reads the files again, if they have changed. */
   void refresh() {
-    TokenKeys before = files.get();
     files.refresh();
-    if (!files.get().equals(before)) {
+  }
+
+  /** Takes up all that it can, and then throws if the files should be tried again. */
+  private TokenKeys readAgain(Path operatorKeys) {
+    TokenKeys read = ofFiles.readAgain(operatorKeys);
+    if (!read.hasSameKeysAs(ofFiles)) {
+      ofFiles = read;
       combine();
     }
+    if (!read.problems().isEmpty()) {
+      throw new IllegalArgumentException(
+          String.join("; ", read.problems()) + ". All their other changes are in force");
+    }
+    return read;
   }
 
   void noteUnknownKey() {
@@ -54,7 +68,7 @@ final class TrustedKeys implements Supplier<TokenKeys>, AutoCloseable {
   }
 
   private synchronized void combine() {
-    TokenKeys keys = files.get();
+    TokenKeys keys = ofFiles;
     for (Map.Entry<Integer, PublishedKeys> it : published.entrySet()) {
       keys = keys.with(it.getKey(), issuers.get(it.getKey()), it.getValue().keys());
     }

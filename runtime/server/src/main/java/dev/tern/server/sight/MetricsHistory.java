@@ -9,6 +9,7 @@ import dev.tern.core.sight.HotActors;
 import dev.tern.core.state.ActorFailures;
 import dev.tern.store.raft.StoreAdapters;
 import dev.tern.transport.Endpoint;
+import dev.tern.transport.TrafficCounters;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.Stream;
@@ -117,6 +118,8 @@ public final class MetricsHistory {
         (loop.wallMs() + MetricsInterval.MS / 4) / MetricsInterval.MS - 1,
         stats.count(HostStats.Event.CALL) - stats.count(HostStats.Event.CALL_FROM_ABROAD),
         stats.count(HostStats.Event.CALL_REFUSED) + stats.count(HostStats.Event.CALL_IN_DOUBT),
+        // They are counted for the whole node.
+        loop.id() == 0 ? TrafficCounters.of(loop).failedCalls().sum() : 0,
         stats.backlog(),
         HistogramCounts.of(host.meters().latencies().values()),
         HistogramCounts.of(List.of(stats.commits())),

@@ -10,12 +10,14 @@ import java.util.stream.Stream;
  *
  * @param number counts periods of the wall clock, so that nodes agree on it
  * @param failures attempts that were refused or left in doubt
+ * @param gatewayFailures calls over HTTP and WebSockets that ended so
  * @param backlog tentative updates with no verdict, at its end
  */
 record MetricsInterval(
     long number,
     long calls,
     long failures,
+    long gatewayFailures,
     long backlog,
     HistogramCounts latency,
     HistogramCounts commit,
@@ -45,6 +47,7 @@ record MetricsInterval(
         number,
         calls - earlier.calls,
         failures - earlier.failures,
+        gatewayFailures - earlier.gatewayFailures,
         backlog,
         latency.minus(earlier.latency),
         commit.minus(earlier.commit),
@@ -52,10 +55,12 @@ record MetricsInterval(
   }
 
   ClusterOverview.Point toPoint() {
+    // A gateway and a host may have counted the same failure. At least these reached no host.
+    long unhosted = Math.max(0, gatewayFailures - failures);
     return new ClusterOverview.Point(
         (number + 1) * MS,
-        perSecond(calls),
-        perSecond(failures),
+        perSecond(calls + unhosted),
+        perSecond(failures + unhosted),
         backlog,
         latency.quantileMs(0.5),
         latency.quantileMs(0.99),
@@ -68,6 +73,7 @@ record MetricsInterval(
         number,
         calls + other.calls,
         failures + other.failures,
+        gatewayFailures + other.gatewayFailures,
         backlog + other.backlog,
         latency.plus(other.latency),
         commit.plus(other.commit),

@@ -12,6 +12,7 @@ import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.node.DiskStatus;
 import dev.tern.transport.RateLimiter;
 import dev.tern.transport.TrafficCounters;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -98,7 +100,11 @@ public final class NodeMetrics implements AutoCloseable {
     }
   }
 
-  public NodeMetrics(ObservedNode subject, TrafficCounters traffic, StallMonitor stalls) {
+  public NodeMetrics(
+      ObservedNode subject,
+      TrafficCounters traffic,
+      StallMonitor stalls,
+      DoubleSupplier certificatesLastS) {
     this.subject = subject;
     this.traffic = traffic;
     this.region = Tags.of("region", subject.config().region());
@@ -114,6 +120,12 @@ public final class NodeMetrics implements AutoCloseable {
             new DiskSpaceMetrics(subject.config().dataDir().toFile()))
         .forEach(it -> it.bindTo(registry));
     subject.recorders().forEach(this::addHost);
+    Gauge.builder("tern.certificates.expire_in_seconds", certificatesLastS::getAsDouble)
+        .tags(region)
+        .register(registry);
+    registry
+        .more()
+        .counter("tern.gateway.failed_calls", region, traffic.failedCalls(), LongAdder::sum);
     for (Stall.Cause cause : Stall.Cause.values()) {
       registry
           .more()

@@ -9,6 +9,7 @@ import dev.tern.core.call.UpdateReceipt;
 import dev.tern.lanternfall.probe.MultiLogType;
 import dev.tern.server.Loopback;
 import dev.tern.transport.SlowClientBuffers;
+import dev.tern.transport.TrafficCounters;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
@@ -137,6 +138,18 @@ class ManySocketsTest {
 
       assertThat(readTo(player, "}\n")).contains(takesSuch ? "\"final\":true" : "invalid");
     }
+  }
+
+  @Test
+  void callsThatNoHostAnswersAreCountedAsFailed() throws Exception {
+    Socket player = knock();
+    answers(player, "hello");
+
+    say(player, "{'id':1,'op':'call','actor':'SingleLog','key':'silent','method':'entries'}");
+    Loopback.post(node.port, "/v1/actors/SingleLog/silent/entries", "");
+    readTo(player, "}\n");
+
+    assertThat(TrafficCounters.of(node.loop).failedCalls().sum()).isEqualTo(2);
   }
 
   @Test

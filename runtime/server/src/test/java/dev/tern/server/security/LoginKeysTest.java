@@ -22,6 +22,7 @@ import dev.tern.api.Identity;
 import dev.tern.api.Invalid;
 import dev.tern.core.Catalog;
 import dev.tern.core.access.VerifiedToken;
+import dev.tern.lanternfall.probe.MultiLogType;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.ConfigFile;
 import java.io.IOException;
@@ -40,6 +41,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that trusts the key of {@code tern certs} and a login service's, as its file says. */
 final class LoginKeysTest {
@@ -156,6 +160,68 @@ final class LoginKeysTest {
     Files.writeString(folder.resolve("login.json"), besideUnreadableKeys(login));
 
     assertThat(rolesOf(signed(login, "login"), LOGIN)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a weak key beside it", "no usable key", "another file unreadable"})
+  void aRetiredKeyStopsWorkingWhateverElseIsWrong(String mistake) throws Exception {
+    RSAKey next = new RSAKeyGenerator(2048).generate();
+    try (NodeAuthentication node = node(LOGIN)) {
+      VerifiedToken retired = node.admit(signed(login, "login"));
+      VerifiedToken admin = node.admit(admin());
+
+      switch (mistake) {
+        case "a weak key beside it" ->
+            write("login.json", new RSAKeyGenerator(1024, true).generate(), next);
+        case "no usable key" -> write("login.json", ED25519);
+        default -> {
+          Files.writeString(operators.publicKeys(), "{");
+          write("login.json", next);
+        }
+      }
+
+      for (int tries = 0; tries < 600 && retired.keyTrusted().getAsBoolean(); tries++) {
+        Thread.sleep(100);
+      }
+      assertThat(retired.keyTrusted().getAsBoolean()).isFalse();
+      assertThat(admin.keyTrusted().getAsBoolean()).isTrue();
+    }
+  }
+
+  @Test
+  void aNodeKnowsWhenItsCertificateExpires() throws Exception {
+    try (NodeAuthentication node = node("")) {
+      assertThat(node.certificatesLastS()).isBetween(80_000.0, 86_401.0);
+    }
+  }
+
+  @Test
+  void aRuleMustSayWhichOfSeveralIssuersItTrustsForAClaim() throws Exception {
+    String both =
+        LOGIN
+            + issuer("other")
+            + "[[security.rules]]\nactor = \"*\"\nkey = \"{aud}\"\nmethods = [\"*\"]\n";
+    assertRefusedAtStart(both, "Add issuers");
+
+    try (NodeAuthentication node = node(both + "issuers = [\"login\"]")) {
+      for (String issuer : List.of("login", "other")) {
+        VerifiedToken pass = node.admit(signed(login, issuer));
+        assertThat(
+                node.policy()
+                        .objectionWhateverTheArguments(pass, MultiLogType.APPEND, "game", false, 0)
+                    == null)
+            .isEqualTo(issuer.equals("login"));
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("K1001")
+  void aLoneIssuersPlayerIsNotTheServiceOfTheSameName() throws Exception {
+    String service = operators.token(Identity.of("ana", "service"), "game", Duration.ofHours(1));
+
+    assertThat(identityOf(signed(login, "login"), LOGIN).subject())
+        .isNotEqualTo(identityOf(service, LOGIN).subject());
   }
 
   @Test

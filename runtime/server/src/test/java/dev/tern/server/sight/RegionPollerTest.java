@@ -112,7 +112,7 @@ class RegionPollerTest {
             List.of(),
             List.of(),
             LongStream.range(0, MetricsInterval.KEPT)
-                .mapToObj(it -> new MetricsInterval(it, 100, 0, 0, some, some, some))
+                .mapToObj(it -> new MetricsInterval(it, 100, 0, 0, 0, some, some, some))
                 .toList());
     new StatusRpc(loop)
         .serve(

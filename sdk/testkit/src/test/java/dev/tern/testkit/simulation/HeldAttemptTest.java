@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An attempt is held on its way until its outcome has been forgotten, and then arrives. */
 final class HeldAttemptTest {
@@ -302,6 +303,34 @@ final class HeldAttemptTest {
     }
 
     assertThat(log(kind)).containsExactly(1L, 9L);
+  }
+
+  @Test
+  @ExpectedToFail("K16")
+  void norIfTheLeapIsToldOnlyOnceTheOutcomeHasGone() {
+    leapToldLate = true;
+    CallMessage.Call held = repeatInEastWhileCutOffAndAhead(Kind.SINGLE, false);
+    restartEast(0);
+    scenario.world.runForMs(35 * MINUTE_MS);
+    scenario.heal();
+    scenario.world.runForMs(MINUTE_MS);
+
+    deliver(scenario.inEast, held);
+
+    assertThat(log(Kind.SINGLE)).containsExactly(1L);
+  }
+
+  /** A node dates such a request as it arrives. */
+  @Test
+  @ExpectedToFail("K16")
+  void norIsAnHttpRequestThatBearsNoDate() {
+    Request undated = first(Kind.SINGLE, true);
+    scenario.settled(scenario.inWest, undated);
+    forget(Kind.SINGLE);
+
+    scenario.settled(scenario.inWest, undated);
+
+    assertThat(log(Kind.SINGLE)).containsExactly(1L, 9L);
   }
 
   /** As an HTTP caller with a right clock dates its calls. */

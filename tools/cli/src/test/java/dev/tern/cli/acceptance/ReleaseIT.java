@@ -76,6 +76,16 @@ class ReleaseIT {
   }
 
   @Test
+  void whatTheJvmLogsIsNeitherAnOptionNorPartOfACommandsOutput() throws Exception {
+    run(0, "tar", "-xzf", System.getProperty("tern.archive"), "--strip-components=1");
+    String tern = "JAVA_TOOL_OPTIONS=-Xlog:gc bin/tern ";
+
+    assertThat(run(0, "bash", "-c", tern + "node --config conf/node.toml --check"))
+        .contains("is valid");
+    assertThat(run(0, "bash", "-c", tern + "get --help 2>/dev/null")).doesNotContain("[gc");
+  }
+
+  @Test
   void theKubernetesExamplesConfigurationIsValidForEachPod() {
     Path file = Path.of("../..", "deploy", "kubernetes", "node.toml");
     for (String zone : List.of("a", "b", "c")) {

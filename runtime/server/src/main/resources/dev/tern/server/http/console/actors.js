@@ -1,6 +1,9 @@
-import { amount, byId, duration, facts, html, hue, redraw, table } from "./dom.js";
+import { amount, byId, duration, facts, html, hue, redraw, table, without } from "./dom.js";
+import { spell } from "./keys.js";
 
 const SHOWN = 7;
+/** A copy that has never heard from its sequencer counts as stale since 1970. */
+const NEVER_MS = 20 * 365 * 86_400_000;
 
 /** An actor that is called from several regions is one row, with a bar for each region's share. */
 export function showHottest(cluster, choose) {
@@ -15,7 +18,7 @@ export function showHottest(cluster, choose) {
   });
   const hottest = [...actors.values()].sort((a, b) => b.rate - a.rate).slice(0, SHOWN);
   const rows = hottest.map(({ type, key, rate, shares }) => [
-    html("button", { class: "key", title: `${type}/${key}`, "data-focus": `actor ${type}/${key}`, click: () => choose(type, key) }, html("span", { class: "quiet" }, `${type}/`), key),
+    html("button", { class: "key", "data-focus": `actor ${type}/${key}`, click: () => choose(type, key) }, html("span", { class: "quiet" }, `${type}/`), spell(key)),
     html("div", { class: "bar" }, shares.map((share) => drawShare(share, hottest[0].rate))),
     amount(rate),
   ]);
@@ -34,20 +37,27 @@ function drawShare({ index, node, callsPerSecond }, most) {
   return share;
 }
 
+export const heading = ({ type, key }) => html("h3", { class: "key" }, `${type}/${spell(key)}`);
+
 export function showActor(actor) {
-  const unseen = actor.regions.some((region) => !region.sighting);
+  const unseen = actor.regions.filter((region) => !region.sighting).map((region) => region.name);
   byId("actor").replaceChildren(
-    html("h3", { class: "key", title: `${actor.type}/${actor.key}` }, `${actor.type}/${actor.key}`),
+    heading(actor),
     facts({
       ...(actor.deleted && { State: "deleted" }),
-      Owner: actor.owner ?? (unseen ? "unknown" : "none yet"),
+      Owner: actor.owner ?? (unseen.length ? "unknown" : "none yet"),
       Version: actor.version ?? "–",
-      "Pending updates": actor.pending,
-      Generation: actor.generation,
+      "Pending updates": [html("span", {}, actor.pending), actor.instances === "MULTI" && without(unseen)],
+      Generation: actor.owner ? actor.generation : "–",
       Shard: actor.shard,
     }),
     table(["Region", "Host", "Holds", "Version", "Pending"], actor.regions.map((region) => describe(actor, region))),
   );
+}
+
+function describeCopy({ staleMs }) {
+  if (staleMs > NEVER_MS) return "copy, never up to date";
+  return staleMs ? `copy, up to ${duration(staleMs)} stale` : "copy";
 }
 
 function describe(actor, { name, sighting }) {
@@ -55,7 +65,7 @@ function describe(actor, { name, sighting }) {
   const { seat, copy } = sighting.dossier;
   const holds = [
     seat.resident && (actor.instances === "MULTI" ? "sequencer" : "the actor"),
-    copy && (copy.staleMs ? `copy, ${duration(copy.staleMs)} stale` : "copy"),
+    copy && describeCopy(copy),
   ].filter(Boolean);
   return [
     name,

@@ -1,4 +1,4 @@
-import { amount, byId, duration, html, hue, svg } from "./dom.js";
+import { amount, byId, duration, html, hue, isLive, svg, without } from "./dom.js";
 
 const PERIOD_MS = 2000;
 const WINDOW_MS = { least: 60_000, most: 300_000 };
@@ -54,9 +54,14 @@ function draw({ field, title, format, combine }, regions, series, endMs, spanMs)
     html("h2", {}, title, html("output", {}, format(latest.length ? combine(latest) : null))),
     html("small", {}, format(top), format === duration && ", log scale"),
     svg("svg", { viewBox: `0 0 ${SIZE.width} ${SIZE.height}`, preserveAspectRatio: "none" }, lines),
-    html("footer", {}, html("small", {}, `${duration(spanMs)} ago`), html("small", {}, "now")),
+    html("footer", {}, html("small", {}, `${duration(spanMs)} ago`), without(unheard(regions)), html("small", {}, "now")),
   );
 }
+
+/** The regions and nodes that the latest values lack. */
+const unheard = (regions) =>
+  regions.filter(isLive).flatMap(({ name, report }) =>
+    report ? report.nodes.filter((node) => node.state === "SILENT").map((node) => node.name) : [name]);
 
 /** The line breaks where nothing was measured. A lone point shows as a dot. */
 const pathOf = (points, place) =>

@@ -54,6 +54,14 @@ export function duration(ms) {
   return ms < 120_000 ? `${+(ms / 1000).toFixed(ms < 10_000 ? 1 : 0)} s` : `${Math.round(ms / 60_000)} min`;
 }
 
+/** Says what a total lacks, if anything. */
+export const without = (names) =>
+  names.length > 0 &&
+  html("small", { class: "bad" }, ` without ${names.slice(0, 3).join(", ")}${names.length > 3 ? ` and ${names.length - 3} more` : ""}`);
+
+/** Whether a region of the topology should be answering. */
+export const isLive = (region) => region.standing === "ACTIVE" || region.standing === "LEAVING";
+
 export const words = (constant) => constant.toLowerCase().replaceAll("_", " ");
 
 /** The class that gives a region its colour, by its place in the topology. */

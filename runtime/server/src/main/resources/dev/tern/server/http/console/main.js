@@ -1,15 +1,17 @@
-import { showActor, showHottest } from "./actors.js";
+import { heading, showActor, showHottest } from "./actors.js";
 import { remember, showCharts } from "./charts.js";
 import { byId, html } from "./dom.js";
+import { spell, unspell } from "./keys.js";
 import { showMap } from "./map.js";
 import { showNodes } from "./nodes.js";
-import { stateText } from "./state.js";
+import { stateOf } from "./state.js";
 
 const REFRESH_MS = 2000;
 const HISTORY_S = 300;
 
 /** When each region last reported, so that only what is missing of its history is asked for. */
 const heardAtMs = new Map();
+/** The actor that is looked up, and how far the page has got with it. */
 let inspected;
 
 function ask(path) {
@@ -80,8 +82,10 @@ function showVerdict(level, headline, more = []) {
 function choose(type, key) {
   const fields = byId("lookup").elements;
   fields.type.value = type;
-  fields.key.value = key;
+  fields.key.value = spell(key);
   inspected = { type, key };
+  byId("actor").replaceChildren(heading(inspected), html("p", { class: "quiet" }, "Asking the regions…"));
+  for (const id of ["state", "state-time"]) byId(id).textContent = "";
   void inspect();
   void readState(inspected);
 }
@@ -89,26 +93,37 @@ function choose(type, key) {
 /** A browser would take the keys "." and ".." out of a path. */
 const nameOf = ({ type, key }) => `${encodeURIComponent(type)}?key=${encodeURIComponent(key)}`;
 
-/** Once for each look-up, since a state may have megabytes. */
 async function readState(asked) {
-  byId("state").textContent = "";
-  const text = await ask(`v1/admin/actors/${nameOf(asked)}`).then(stateText).catch((failure) => failure.message);
-  if (asked === inspected) byId("state").textContent = text;
+  const { version } = asked;
+  asked.again = "never";
+  const { text, again } = await ask(`v1/admin/actors/${nameOf(asked)}`)
+    .then(stateOf)
+    .catch((failure) => ({ text: failure.message, again: "soon" }));
+  if (asked !== inspected) return;
+  Object.assign(asked, { again, readVersion: version });
+  byId("state").textContent = text;
+  byId("state-time").textContent = `Read at ${new Date().toLocaleTimeString()}`;
 }
 
 async function inspect() {
   const asked = inspected;
-  if (!asked) return;
+  if (!asked || asked.inspecting) return;
+  asked.inspecting = true;
   try {
     const actor = await get(`v1/inspect/${nameOf(asked)}`);
-    if (asked === inspected) showActor(actor);
+    if (asked !== inspected) return;
+    showActor(actor);
+    asked.version = actor.version;
+    if (asked.again === "soon" || (asked.again === "on change" && asked.readVersion !== actor.version)) void readState(asked);
   } catch (failure) {
-    if (asked === inspected) byId("actor").replaceChildren(html("p", { class: "bad" }, failure.message));
+    if (asked === inspected) byId("actor").replaceChildren(heading(asked), html("p", { class: "bad" }, failure.message));
+  } finally {
+    asked.inspecting = false;
   }
 }
 
 byId("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
-  choose(event.target.elements.type.value, event.target.elements.key.value);
+  choose(event.target.elements.type.value, unspell(event.target.elements.key.value));
 });
 void refresh(HISTORY_S);

@@ -1,4 +1,4 @@
-import { amount, byId, duration, hue, svg, words } from "./dom.js";
+import { amount, byId, duration, hue, isLive, svg, words } from "./dom.js";
 
 const CENTRE = { x: 260, y: 215 };
 const RING = { x: 200, y: 165 };
@@ -7,7 +7,7 @@ export function showMap(cluster) {
   const count = cluster.regions.length;
   const radius = Math.min(46, 330 / count);
   const places = cluster.regions.map((region, index) => ({ region, index, ...placeOf(index, count) }));
-  const live = places.filter((it) => it.region.standing === "ACTIVE" || it.region.standing === "LEAVING");
+  const live = places.filter((it) => isLive(it.region));
   const links = live.flatMap((from, at) => live.slice(at + 1).map((to) => linkBetween(from, to)));
   byId("map").replaceChildren(
     ...links.map(drawLine),
@@ -29,6 +29,8 @@ function linkBetween(from, to) {
     .filter(Boolean);
   const cut = views.find((view) => view.cut);
   if (cut) return { from, to, state: "cut", label: `✕ ${duration(cut.silenceMs)}` };
+  const through = views.find((view) => view.through)?.through;
+  if (through) return { from, to, state: "relayed", label: "relayed", hint: `through ${through}` };
   const measured = views.find((view) => view.roundTripMs >= 0);
   return { from, to, state: measured ? "whole" : "unknown", label: measured && duration(measured.roundTripMs) };
 }
@@ -36,7 +38,7 @@ function linkBetween(from, to) {
 const drawLine = ({ from, to, state }) =>
   svg("line", { class: `link ${state}`, x1: from.x, y1: from.y, x2: to.x, y2: to.y });
 
-function drawLabel({ from, to, state, label }) {
+function drawLabel({ from, to, state, label, hint }) {
   // Lines through the centre all meet there, so theirs are labelled off it.
   const central = Math.hypot((from.x + to.x) / 2 - CENTRE.x, (from.y + to.y) / 2 - CENTRE.y) < 1;
   const along = central && to.index - from.index > 1 ? 0.33 : 0.5;
@@ -44,6 +46,7 @@ function drawLabel({ from, to, state, label }) {
   return svg(
     "g",
     { class: `label ${state}`, transform: `translate(${x} ${y})` },
+    hint && svg("title", {}, hint),
     svg("rect", { x: -32, y: -10, width: 64, height: 20, rx: 10 }),
     svg("text", { y: 4 }, label),
   );
@@ -55,7 +58,7 @@ function drawRegion({ region, index, x, y }, radius, links, here) {
   const state = severed ? "severed" : region.report ? "" : "unseen";
   const nodes = region.report?.nodes;
   const ready = nodes?.filter((node) => node.state === "READY").length;
-  const rate = region.report?.history.at(-1)?.callsPerSecond ?? 0;
+  const rate = region.report?.history.at(-1)?.callsPerSecond;
   const caption = region.standing !== "ACTIVE" ? words(region.standing)
     : severed ? "cut off" : nodes ? `${amount(rate)} calls/s` : "out of sight";
   return svg(

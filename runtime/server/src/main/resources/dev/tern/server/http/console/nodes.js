@@ -51,7 +51,7 @@ function describeStandby({ phase, region, site }, shipping) {
 const rateOf = (node) => node.latest?.callsPerSecond ?? 0;
 
 const summary = (node) =>
-  node.state === "READY" ? `${amount(rateOf(node))}/s · ${duration(node.latest?.p99Ms)}` : words(node.state);
+  node.state === "READY" ? `${amount(node.latest?.callsPerSecond)}/s · ${duration(node.latest?.p99Ms)}` : words(node.state);
 
 function drawDetail(node) {
   if (node.state === "SILENT") return [html("p", { class: "bad" }, `${node.name} does not answer.`)];
@@ -61,7 +61,7 @@ function drawDetail(node) {
       Zone: node.zone,
       Shards: node.shards,
       "Actors at rest": amount(node.actors),
-      "Calls a second": amount(rateOf(node)),
+      "Calls a second": amount(node.latest?.callsPerSecond),
       "Latency, p50": duration(node.latest?.p50Ms),
       "Latency, p99": duration(node.latest?.p99Ms),
       Backlog: amount(node.latest?.backlog),
