@@ -8,8 +8,10 @@
 
 **Fix** The host goes on by the median for as long as the clock that was outvoted is not set. To keep the median for good would not do: two nodes that wake from a suspend would never catch up.
 
-**Left** A clock that goes wrong while fewer than three nodes are in touch is believed once the ten minutes are over. So is that of a node which starts then, and hears of no median.
+An old median also stands while the one other node's clock agrees with it. So a clock that goes wrong after the ten minutes is outvoted too.
 
-**Test** `WrongClockTest#aClockThatWasOutvotedStaysSoHoweverLongANodeIsDown` failed in all six cases.
+**Left** A node that hears no other, or that starts while only two are in touch, has no median. That is what is left of [E60](E60-a-clock-that-stays-wrong.md).
+
+**Test** `WrongClockTest#aClockThatWasOutvotedStaysSoHoweverLongANodeIsDown` failed in all six cases. `#aClockThatGoesWrongLongAfterANodeWentDownIsOutvotedToo` is for the second rule.
 
 **Found by** A review of [the region's clock](../region-clock.md).

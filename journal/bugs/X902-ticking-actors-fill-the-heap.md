@@ -1,6 +1,6 @@
 # X902. Ticking actors ended every node of a region, and again after a restart
 
-**Partly fixed.** The budget counts four times an actor's stored size. Actors of many small collections take more: in three runs they left 457 to 507 MB of a 537 MB heap in use, though no node ended. That has no test.
+**Fixed.**
 
 **Found by** A test of bad input and limits from outside.
 
@@ -13,6 +13,8 @@
 - An actor asks for `TimerRoom` at each update, and when a new host finds it: four times its stored size and 4 KiB, of a third of the loop's memory. With none, its ticks get an alarm like any reminder, its timers become reminders, and it rests.
   Each firing asks again. Large actors leave the last quarter to small ones.
 - `WakePacer` bounds the loads for alarms and outboxes, and the bytes of the actors so woken until their work is saved. So a disk with too many ticks is worked through, and each is put away as it is read.
+
+Four times the stored size was too little for many small collections: in three runs they left 457 to 507 MB of a 537 MB heap in use. So `ObjectWeight` estimates the objects from the bytes, whenever their size has changed by an eighth. It cannot see `transient` fields.
 
 We did not refuse the update that sets a tick. A failover, a state that grows and an old disk all pass the budget with no such update, so putting away was needed anyway, and a sequencer cannot refuse what a copy has answered.
 

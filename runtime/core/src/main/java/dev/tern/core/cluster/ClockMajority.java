@@ -43,14 +43,20 @@ final class ClockMajority {
 
   /**
    * Whether to go by the median and not by this host's clock. A clock that was found wrong has not
-   * become right because the others have fallen silent, so that holds until it is set.
+   * become right because the others have fallen silent, so that holds until it is set. An old
+   * median also stands while some other node's clock still agrees with it.
    */
   boolean outvotes(long ownOffsetMs, long steadyMs) {
     boolean stands =
         ageMs(steadyMs) != ClockReading.NO_MAJORITY
             || (foundAtMs != MembershipTimeouts.NEVER
-                && RegionClock.agree(ownOffsetMs, judgedOffsetMs));
+                && (RegionClock.agree(ownOffsetMs, judgedOffsetMs) || isSeconded(steadyMs)));
     return stands && !RegionClock.agree(ownOffsetMs, offsetMs());
+  }
+
+  private boolean isSeconded(long steadyMs) {
+    return others.values().stream()
+        .anyMatch(it -> it.fresh(steadyMs) && RegionClock.agree(it.offsetMs(), offsetMs()));
   }
 
   void heard(Address from, ClockReading theirs, long wallMs, long steadyMs) {

@@ -114,7 +114,7 @@ public final class ActorEffects {
     this.mailbag = new OutgoingLetters(post, id, activation, seat, dead, this::want);
     this.letterbox = new IncomingLetters(shard, type);
     this.turns = new LetterRunner(shard, id, seat);
-    this.room = new TimerRoom(shard.site().ticking(), activation);
+    this.room = new TimerRoom(shard.site().ticking(), activation, isHosted ? type : null, seat);
     this.agenda = new Reminders(post, id, room, this::remindersAreDue);
     this.expiry = new ActorExpiry(shard, type, id, agenda);
     this.timers = new ActorTimers(shard, activation, this::want);
@@ -287,6 +287,7 @@ public final class ActorEffects {
     if (!needsRoom()) {
       room.release();
     }
+    room.reweigh();
   }
 
   /** For an actor that leaves memory. */

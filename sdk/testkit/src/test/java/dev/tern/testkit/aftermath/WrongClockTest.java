@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three nodes, of which one has a wrong wall clock. Each hosts some of the actors. */
 final class WrongClockTest {
@@ -118,6 +119,32 @@ final class WrongClockTest {
     town.world.runForMs(13 * 60_000);
     node(town, (wrong + 1) % 3).start();
     town.world.runForMs(20_000);
+
+    assertThat(fired(town)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aClockThatGoesWrongLongAfterANodeWentDownIsOutvotedToo(int wrong) {
+    Town town = new Town(1, 3);
+    remindAll(town, HOUR_MS);
+    node(town, 0).crash();
+    town.world.runForMs(RegionClock.MEDIAN_KEPT_MS + 60_000);
+
+    node(town, wrong).process().stepWallClock(2 * HOUR_MS);
+    town.world.runForMs(2 * SETTLED_MS);
+
+    assertThat(fired(town)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("E60")
+  void aWrongClockOfOnlyTwoFiresNoReminderEarly() {
+    Town town = new Town(1, 2);
+    remindAll(town, HOUR_MS);
+
+    node(town, 0).process().stepWallClock(2 * HOUR_MS);
+    town.world.runForMs(2 * SETTLED_MS);
 
     assertThat(fired(town)).isZero();
   }

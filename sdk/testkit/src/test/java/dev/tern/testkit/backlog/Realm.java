@@ -9,17 +9,30 @@ import dev.tern.api.UpdateContext;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /** A state of any size, with a tick or a timer. */
 @Actor(Instances.SINGLE)
 public class Realm {
   private byte[] map = new byte[0];
+  private final List<Set<Byte>> tiles = new ArrayList<>();
   private int turns;
 
   @Update
   public void tickEvery(UpdateContext context, int periodMs, int mapBytes) {
     grow(mapBytes);
     context.repeat("turn", Recurrence.every(Duration.ofMillis(periodMs)), RealmRef.self().turn());
+  }
+
+  @Update
+  public void tileAndTick(UpdateContext context, int count) {
+    for (int i = 0; i < count; i++) {
+      tiles.add(new LinkedHashSet<>(List.of((byte) 1)));
+    }
+    tickEvery(context, 9000, 0);
   }
 
   @Update

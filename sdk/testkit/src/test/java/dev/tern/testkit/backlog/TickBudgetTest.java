@@ -8,6 +8,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -57,6 +58,15 @@ final class TickBudgetTest {
 
     assertThat(turnsIn(20_000)).allSatisfy(it -> assertThat(it).isBetween(2, 4));
     assertKeepsItsRate("small");
+  }
+
+  /** A set of one takes over 150 bytes of heap, and three when it is stored. */
+  @Test
+  void anActorOfManySmallCollectionsCountsForWhatTheyTake() {
+    callAll(key -> RealmRef.Requests.tileAndTick(key, 1000));
+
+    long keptAwake = REALMS - cluster.count(HostStats.Event.TICK_PUT_AWAY);
+    assertThat(keptAwake * 1000 * 150).isBetween(MEMORY_BYTES / 3L, (long) MEMORY_BYTES);
   }
 
   @Test
