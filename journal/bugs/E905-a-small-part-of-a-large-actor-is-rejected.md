@@ -1,17 +1,13 @@
-# E905. A large auction house cannot trade: a change of 100 bytes counts as over 1 MiB
+# E905. A change of 100 bytes in a large actor counted as over 1 MiB in a trade
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of a studio's own code from outside. The cause is from reading.
+**Found by** a test of a studio's own code from outside.
 
-**Class** other promise (a sound trade is rejected, at every try).
+**Showed** An auction house of 40,000 listings moved one from a map to a list. The trade was rejected at every try.
 
-**Promise** docs/trades.md, "A part may change 1 MiB of its actor's stored state", and its own example of an auction house as the first actor.
+**Cause** A part is measured by its delta. After a removal among records of one size, `Delta` went on matching their headers one record out of step, and so held every later record.
 
-**Takes** plain use. A house of 40,000 listings (under 3 MiB of the 8 allowed), whose part moves one listing from a map to a list.
+**Fix** Before a part is rejected, `DeltaSearch` looks again, for the matches that reach furthest. Saves and pushes keep the quick search, since they can fall back on the whole state.
 
-**Expected** confirmed. **Got** `rejected`, "a part of a trade may change 1048576 bytes of its actor", for listings 1, 2, 3 and 4,000; 20,000 and 39,999 pass.
-
-**Cause** `core/effects/ActorTrades.java` measures the change by `Delta.between`. After a removal among records of one size, `core/state/Delta.java` keeps matching the field headers "in step", one record off, and never has the 256 unmatched bytes that would make it look elsewhere. So the delta holds every later record. By reading, such actors' saves and pushes are as large.
-
-**Test** `./tern bugs E905` is expected to fail.
+**Test** `DeltaSearchTest`.

@@ -20,6 +20,7 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.state.Delta;
+import dev.tern.core.state.DeltaSearch;
 import dev.tern.core.state.Effect;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.LiveState;
@@ -223,7 +224,8 @@ final class ActorTrades implements TradingActor {
     }
     LiveState live = seat.live();
     byte[] delta =
-        Delta.between(seat.savedState(), Objects.requireNonNull(live.encode()), MOST_CHANGED_BYTES);
+        DeltaSearch.between(
+            seat.savedState(), Objects.requireNonNull(live.encode()), MOST_CHANGED_BYTES);
     List<Effect> asked = live.takeEffects();
     seat.revert();
     return delta == null
@@ -333,7 +335,8 @@ final class ActorTrades implements TradingActor {
   @Override
   public void send(ActorId to, TradeMessage message, Consumer<Answer> then) {
     Consumer<Answer> pinned = activation.pinned(then);
-    if (post.catalog().type(to.type()) instanceof ActorType<?> other) {
+    if (post.catalog().type(to.type()) != null || message instanceof TradeMessage.Inquiry) {
+      ActorType<?> other = post.catalog().typeOrStandIn(to.type());
       post.caller()
           .call(
               Request.of(new LetterBatch.Method(other), to.key(), message.toBytes())

@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A build gives no final answer for lack of code, and does not wait for code that it needs not. */
 final class LackingBuildTest {
@@ -81,7 +80,6 @@ final class LackingBuildTest {
 
   /** The trades begin 5 ms apart, so that the build changes at each stage of one. */
   @Test
-  @ExpectedToFail("U909")
   void aTradeIsSeenThroughWithoutTheTypeOfItsFirstActor() {
     deploy(BUYER, STALL);
     for (int i = 0; i < BUYERS; i++) {
