@@ -143,9 +143,24 @@ final class SchemaComparison {
     }
     for (StoredMethod task : old.tasks()) {
       String path = old.name() + "." + task.name();
-      named(now.tasks(), StoredMethod::name, task.name())
-          .ifPresent(
-              same -> compareParameters(path, "a task", task.parameters(), same.parameters()));
+      Optional<StoredMethod> same = named(now.tasks(), StoredMethod::name, task.name());
+      if (same.isPresent()) {
+        compareParameters(path, "a task", task.parameters(), same.get().parameters());
+      } else if (named(now.updates(), StoredMethod::name, task.name()).isPresent()) {
+        stranded(
+            "This build makes the task %s an update, so the retry of a run that is half done would be applied on top of it"
+                .formatted(path),
+            "Keep the task, and give the update another name");
+      } else if (drops(now.state().dropped(), task.name() + "()")) {
+        givenUp.add(
+            "the task %s. A run that has not ended stays half done, and is listed as stuck"
+                .formatted(path));
+      } else {
+        carried(
+            "This build lacks the task %s, of which runs may be half done".formatted(path),
+            "Keep it until nothing calls it and its runs have ended. Then mark %s @Dropped(\"%s()\")"
+                .formatted(now.state().name(), task.name()));
+      }
     }
   }
 
