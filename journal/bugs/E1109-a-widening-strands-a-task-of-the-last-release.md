@@ -1,17 +1,15 @@
-# E1109. A widening strands the tasks that the last release left unfinished
+# E1109. A widening stranded the tasks that the last release left unfinished
 
-**Open.** No fix has been tried.
+**Partly fixed.** Such a task is still stuck if that first build also drops or reorders a field of its arguments, or reorders the keys of an `EnumMap` in them.
+The value of a dropped field is gone, so no build can come to the logged hash. So it is if the build widens more than a few of many fields.
 
-**Found by** A test of recent fixes from outside. The cause is from reading.
+**Found by** a test of recent fixes from outside.
 
-**Class** lost data. The rest of E902; the release has E902 itself.
+**Showed** A task was under way when `77c1a9ed` was stopped, and the jar for the new release widened a number in its arguments. It stayed half done.
 
-**Promise** widening needs "Nothing"; a task that has begun ends.
+**Cause** A step of disk format 6 has only a hash of the calls' bytes.
 
-**Takes** a task under way when 77c1a9ed is stopped, and a new jar (which must be compiled anew anyway) that widens a number of its arguments. With the same types, all 11 shapes of task that were tried finish by themselves.
+**Fix** `EarlierFingerprints` writes the arguments again with one field narrower, then two, and so on, until they give that hash, or it has hashed 8 MiB.
+It also leaves out the marks of dropped fields, which that format lacks, and which would else strand a task whose types had not changed at all.
 
-**Expected** it finishes; or a row in CHANGELOG's "Before you upgrade": change no argument's type until the old release's tasks have ended.
-
-**Cause** TaskStep.hasCallsOf: a step of disk format 6 has no digest, only the fingerprint of bytes.
-
-**Test** `./tern bugs E1109` is expected to fail.
+**Test** `TaskAcrossBuildsTest#soIsOneThatDiskFormat6LoggedAfterAWidening` and `#unlessItWouldPassOtherValues`. `#orAfterADrop` is expected to fail.

@@ -1,6 +1,6 @@
 # E902. A change of types that needs nothing stranded the tasks under way
 
-**Partly fixed.** A step that disk format 6 logged is still compared by its bytes (E1109), which no later build can make again. A task that makes a call for each constant of an enum is stuck once they are reordered, until that is undone (E1107): it does make other calls.
+**Partly fixed.** What is left is in [E1107](E1107-reordered-constants-strand-a-task.md) and [E1109](E1109-a-widening-strands-a-task-of-the-last-release.md).
 
 **Found by** a test of a studio's game from outside.
 

@@ -54,6 +54,10 @@ final class TaskCalls implements TaskContext {
   private final Catalog catalog;
   private final CallNumbers numbers = new CallNumbers();
   private int piecesOfWork;
+
+  /** Null unless the task began under disk format 6 or older. */
+  private @Nullable EarlierFingerprints earlier;
+
   private int mintedKeys;
   private long fingerprint;
   private @Nullable RandomGenerator random;
@@ -101,8 +105,25 @@ final class TaskCalls implements TaskContext {
     return numbers;
   }
 
+  /** Call this before the code starts, with the steps that it is to be told again. */
+  void expect(List<TaskStep> steps) {
+    numbers.expect(steps);
+    if (!steps.isEmpty() && steps.getFirst().digest() == null) {
+      earlier = new EarlierFingerprints(catalog, fingerprint);
+    }
+  }
+
+  /** Whether the code has made just the calls that it had by the next of those steps. */
+  boolean hasCallsOf(TaskStep step) {
+    boolean meanTheSame =
+        step.digest() instanceof CallsDigest logged
+            ? logged.agreesWith(digest())
+            : earlier != null && earlier.match(step.fingerprint());
+    return isOrderKnown() && (meanTheSame || fingerprint == step.fingerprint());
+  }
+
   /** Only their order tells two pieces of work apart, so they may have changed places unseen. */
-  boolean isOrderKnown() {
+  private boolean isOrderKnown() {
     return !numbers.hasGap() && (piecesOfWork < 2 || !numbers.wereReordered());
   }
 
@@ -165,7 +186,7 @@ final class TaskCalls implements TaskContext {
     content.writeByte(request.view().ordinal());
     if (request.method().kind() == ActorMethod.Kind.QUERY) {
       read(
-          new Content(Kind.READ, content, request),
+          new CallContent(Kind.READ, content, request),
           then -> caller.query(request, 0, then),
           watched);
       return;
@@ -175,7 +196,7 @@ final class TaskCalls implements TaskContext {
     boolean toTask = request.method().kind() == ActorMethod.Kind.TASK;
     TaskCall update =
         number(
-            new Content(toCopy ? Kind.REGIONAL_UPDATE : Kind.UPDATE, content, request),
+            new CallContent(toCopy ? Kind.REGIONAL_UPDATE : Kind.UPDATE, content, request),
             (it, then) -> {
               CallId current = Objects.requireNonNull(it.id);
               if (toTask && it.doubtful) {
@@ -243,7 +264,7 @@ final class TaskCalls implements TaskContext {
 
   @Override
   public void inquire(String receipt, Consumer<Answer> listener) {
-    Content content = new Content(Kind.READ, new Output().writeString(receipt), null);
+    CallContent content = new CallContent(Kind.READ, new Output().writeString(receipt), null);
     read(content, then -> caller.inquire(receipt, then), listener);
   }
 
@@ -253,7 +274,7 @@ final class TaskCalls implements TaskContext {
     piecesOfWork++;
     TaskCall asked =
         number(
-            new Content(Kind.BLOCKING, new Output(), null),
+            new CallContent(Kind.BLOCKING, new Output(), null),
             (_, then) -> blocking.start(then),
             _ -> blocking.tell(),
             _ -> {});
@@ -302,46 +323,30 @@ final class TaskCalls implements TaskContext {
         .withBornMs(it.bornMs());
   }
 
-  private void read(Content content, Consumer<Consumer<Answer>> sender, Consumer<Answer> listener) {
+  private void read(
+      CallContent content, Consumer<Consumer<Answer>> sender, Consumer<Answer> listener) {
     onCall.accept(number(content, (_, then) -> sender.accept(then), listener, _ -> {}));
   }
 
   /** {@code inTurn} does what depends on the calls before this one. */
   private TaskCall number(
-      Content content,
+      CallContent content,
       TaskCall.Sender sender,
       Consumer<Answer> listener,
       Consumer<TaskCall> inTurn) {
     int mark = content.addTo(new CallsDigester(catalog, 0)).mark();
-    TaskCall asked = new TaskCall(numbers.numberFor(mark), content.kind, sender, listener);
+    TaskCall asked = new TaskCall(numbers.numberFor(mark), content.kind(), sender, listener);
     numbers.add(
         asked.number,
         mark,
         () -> {
           content.addTo(digester);
-          fingerprint = content.fingerprintAfter(fingerprint);
+          fingerprint = content.fingerprintAfter(fingerprint, (_, arguments) -> arguments);
+          if (earlier != null) {
+            earlier.add(content);
+          }
           inTurn.accept(asked);
         });
     return asked;
-  }
-
-  /** What a call is known by. The {@code heading} holds all but a request's arguments. */
-  private record Content(Kind kind, Output heading, @Nullable Request request) {
-    CallsDigester addTo(CallsDigester digester) {
-      digester.add(heading);
-      if (request != null) {
-        digester.addArguments(request.method(), request.arguments());
-      }
-      return digester;
-    }
-
-    /** Uses the heading up. */
-    long fingerprintAfter(long earlier) {
-      if (request != null) {
-        heading.writeRaw(request.arguments());
-      }
-      heading.writeByte(kind.ordinal()).writeLong(earlier);
-      return CallId.digestOf(heading.toBytes()).client() | 1;
-    }
   }
 }

@@ -91,7 +91,7 @@ final class TaskReplay {
           return;
         }
       }
-      if (!step.isAmendment() && !step.hasCallsOf(code)) {
+      if (!step.isAmendment() && !code.hasCallsOf(step)) {
         diverged();
         return;
       }

@@ -179,7 +179,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
       closer.answer(log.earlier().isEmpty() ? banned : QUARANTINED);
       return;
     }
-    code.numbers().expect(log.earlier());
+    code.expect(log.earlier());
     try {
       running = type.start(method(), new Input(first.call().arguments()), code);
     } catch (Malformed e) {

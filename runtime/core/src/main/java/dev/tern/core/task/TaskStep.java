@@ -76,13 +76,6 @@ record TaskStep(
     return new TaskStep(heard, fingerprint, sent, amended, ofCalls);
   }
 
-  /** Whether a run's code has made just the calls that this step's had. */
-  boolean hasCallsOf(TaskCalls code) {
-    return code.isOrderKnown()
-        && (fingerprint == code.fingerprint()
-            || (digest != null && digest.agreesWith(code.digest())));
-  }
-
   boolean isAmendment() {
     return !amended.isEmpty();
   }

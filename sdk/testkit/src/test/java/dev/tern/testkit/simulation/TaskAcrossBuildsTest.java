@@ -11,6 +11,8 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.testkit.cluster.SimNode;
@@ -59,6 +61,7 @@ final class TaskAcrossBuildsTest {
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private int runsOfWork;
+  private boolean logIsOfFormat6;
 
   @ParameterizedTest
   @CsvSource(
@@ -78,6 +81,35 @@ final class TaskAcrossBuildsTest {
   void itIsFinishedAfterAChangeOfTypes(String pattern, String replacement) {
     assertThat(endUnder(pattern, replacement)).isInstanceOf(Answer.Confirmed.class);
     assertThat(List.of(potions("ana"), potions("bo"))).containsExactly(7L, 13L);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          int (potions?) = | long $1 =
+          Crate\\(int      | Crate(long
+          short            | int
+          """)
+  void soIsOneThatDiskFormat6LoggedAfterAWidening(String pattern, String replacement) {
+    logIsOfFormat6 = true;
+
+    itIsFinishedAfterAChangeOfTypes(pattern, replacement);
+  }
+
+  @Test
+  @ExpectedToFail("E1109")
+  void orAfterADrop() {
+    soIsOneThatDiskFormat6LoggedAfterAWidening(
+        "(?s)(static final.*)String label.*?;", "@Dropped(\"label\") $1");
+  }
+
+  @Test
+  void unlessItWouldPassOtherValues() {
+    logIsOfFormat6 = true;
+
+    itMakesNoCallIfItWouldPassOtherValues("int potions = 3", "long potions = 4");
   }
 
   @ParameterizedTest
@@ -160,6 +192,19 @@ final class TaskAcrossBuildsTest {
     assertThat(endUnder(first, "GOLD, GEMS", "GEMS, GOLD")).isInstanceOf(Answer.Confirmed.class);
   }
 
+  @Test
+  void aBuildCannotLoseItUnawaresNorMakeItAnUpdate() {
+    String without = FIRST.substring(0, FIRST.indexOf("@Task"));
+    SchemaHistory history = SchemaHistory.NONE.with(build(FIRST).schema());
+    ActorType<?> dropping =
+        CompiledActors.type("@Dropped(\"ship()\")", "Trader", Instances.SINGLE, without);
+
+    assertThat(history.objection(build(without).schema())).contains("lacks the task Trader.ship");
+    assertThat(history.objection(build(without + "@Update void ship() {}").schema()))
+        .contains("makes the task Trader.ship an update");
+    assertThat(history.objection(new Catalog(List.of(dropping)).schema())).isEmpty();
+  }
+
   private Answer endUnder(String pattern, String replacement) {
     return endUnder(FIRST, pattern, replacement);
   }
@@ -178,6 +223,11 @@ final class TaskAcrossBuildsTest {
     assertThat(potions("ana")).isEqualTo(7);
 
     scenario.cluster.nodes().forEach(SimNode::crash);
+    if (logIsOfFormat6) {
+      scenario.world.runForMs(100);
+      TaskLogs.takeOutDigests(
+          scenario.west, ActorId.of(type(FIRST).id(), "ana"), CallId.named("once"));
+    }
     scenario.heal();
     scenario.deploy(build(second));
     scenario.world.runForMs(15_000);

@@ -1,0 +1,74 @@
+package dev.tern.testkit.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.shard.WallClocks;
+import dev.tern.testkit.cluster.SimRegion;
+import java.util.Arrays;
+
+/** Rewrites a task's log in the store of a region that is down. */
+final class TaskLogs {
+  private static final int HAS_DIGEST = 0x40;
+
+  private TaskLogs() {}
+
+  /** Leaves the steps of a task with an idempotency key as disk format 6 had them. */
+  static void takeOutDigests(SimRegion region, ActorId actor, CallId task) {
+    long seed = 0;
+    int index = 0;
+    while (region.store().peek(actor.shard(), keyOf(actor, task, seed, index)).orElse(null)
+        instanceof byte[] row) {
+      byte[] key = keyOf(actor, task, seed, index);
+      StoredOutcome stored = StoredOutcome.read(row);
+      Input step = new Input(requireNonNull(((Answer.Confirmed) stored.answer()).result()));
+      if (index++ == 0) {
+        seed = step.readLong();
+        step.readLong();
+        step.readVarInt();
+      }
+      Answer old = new Answer.Confirmed(0, withoutDigest(step));
+      region
+          .store()
+          .poke(
+              actor.shard(),
+              key,
+              new StoredOutcome(stored.keptAtS(), stored.method(), old, 0, stored.term())
+                  .toBytes());
+    }
+    assertThat(index).isPositive();
+  }
+
+  private static byte[] withoutDigest(Input step) {
+    for (int heard = step.readCount(); heard > 0; heard--) {
+      step.readVarInt();
+      AnswerCodec.read(step);
+      step.readBoolean();
+    }
+    step.readLong();
+    step.readVarInt();
+    WallClocks.Reading.read(step);
+    step.readVarLong();
+    boolean isAmendment = step.readCount() > 0;
+    if (isAmendment) {
+      return step.array();
+    }
+    byte[] old = Arrays.copyOf(step.array(), step.position() + 1);
+    old[step.position()] ^= HAS_DIGEST;
+    return old;
+  }
+
+  private static byte[] keyOf(ActorId actor, CallId task, long seed, int index) {
+    Output name = new Output().writeLong(seed).writeInt(index);
+    task.write(name);
+    return StoreKeys.outcome(actor, 0, CallId.digestOf(name.toBytes()));
+  }
+}
