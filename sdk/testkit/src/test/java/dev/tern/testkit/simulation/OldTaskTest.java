@@ -33,11 +33,6 @@ final class OldTaskTest {
    */
   private static final int NEWER_BYTES = 19;
 
-  /** Disk format 7 follows that flag with a digest, and sets a bit in it. */
-  private static final int DIGEST_BYTES = 11;
-
-  private static final int HAS_DIGEST = 0x40;
-
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
 
   @ParameterizedTest
@@ -143,9 +138,7 @@ final class OldTaskTest {
     byte[] key = StoreKeys.outcome(CROWN, 0, CallId.digestOf(name.toBytes()));
     StoredOutcome stored =
         StoredOutcome.read(scenario.west.store().peek(CROWN.shard(), key).orElseThrow());
-    byte[] step =
-        Arrays.copyOf(result(stored.answer()), result(stored.answer()).length - DIGEST_BYTES);
-    step[step.length - 1] ^= HAS_DIGEST;
+    byte[] step = TaskLogs.withoutDigest(result(stored.answer()), index);
     byte[] old =
         new Output()
             .writeRaw(Arrays.copyOf(step, step.length - lessBytes))

@@ -29,13 +29,9 @@ final class TaskLogs {
         instanceof byte[] row) {
       byte[] key = keyOf(actor, task, seed, index);
       StoredOutcome stored = StoredOutcome.read(row);
-      Input step = new Input(requireNonNull(((Answer.Confirmed) stored.answer()).result()));
-      if (index++ == 0) {
-        seed = step.readLong();
-        step.readLong();
-        step.readVarInt();
-      }
-      Answer old = new Answer.Confirmed(0, withoutDigest(step));
+      byte[] step = requireNonNull(((Answer.Confirmed) stored.answer()).result());
+      seed = index == 0 ? new Input(step).readLong() : seed;
+      Answer old = new Answer.Confirmed(0, withoutDigest(step, index++));
       region
           .store()
           .poke(
@@ -47,7 +43,12 @@ final class TaskLogs {
     assertThat(index).isPositive();
   }
 
-  private static byte[] withoutDigest(Input step) {
+  static byte[] withoutDigest(byte[] stored, int index) {
+    Input step = new Input(stored);
+    if (index == 0) {
+      step.skip(2 * Long.BYTES);
+      step.readVarInt();
+    }
     for (int heard = step.readCount(); heard > 0; heard--) {
       step.readVarInt();
       AnswerCodec.read(step);
@@ -59,9 +60,9 @@ final class TaskLogs {
     step.readVarLong();
     boolean isAmendment = step.readCount() > 0;
     if (isAmendment) {
-      return step.array();
+      return stored;
     }
-    byte[] old = Arrays.copyOf(step.array(), step.position() + 1);
+    byte[] old = Arrays.copyOf(stored, step.position() + 1);
     old[step.position()] ^= HAS_DIGEST;
     return old;
   }
