@@ -19,6 +19,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Two bad disks in one group. If any disk shows that, the group waits for an operator or loses
@@ -318,19 +319,31 @@ final class SilentLossesTest {
   /** Only one of the two members beyond the cut is declared gone. */
   @Test
   void aMemberThatWasDeclaredGoneLeadsNoSecondGroup() {
+    declareARunningMemberGone(_ -> new SimDisk(), ScriptedStore::startWithAllListed);
+  }
+
+  @Test
+  @ExpectedToFail("KN6")
+  void norDoesItIfNoConfigurationNamesItsFellow() {
+    declareARunningMemberGone(SimDisk::copy, (_, machine) -> startWithNoneListed(machine));
+  }
+
+  private static void declareARunningMemberGone(
+      UnaryOperator<SimDisk> putBack, BiConsumer<StoreCluster, StoreMachine> start) {
     play(
         (cluster, episodes) -> {
           List<StoreMachine> three = leaderFirst(cluster);
           StoreMachine given = three.get(0);
           StoreMachine emptied = three.get(1);
           StoreMachine replaced = three.get(2);
+          SimDisk earlier = putBack.apply(emptied.disk);
           List<String> beyond = List.of(given.self.name(), replace(cluster, replaced).self.name());
           cluster.links.add(
               (from, to) -> beyond.contains(from.name()) != beyond.contains(to.name()));
           emptied.halt(false);
-          emptied.disk = new SimDisk();
-          startWithAllListed(cluster, emptied);
-          startWithAllListed(cluster, replaced);
+          emptied.disk = earlier;
+          start.accept(cluster, emptied);
+          start.accept(cluster, replaced);
 
           for (int round = 0; round < 80; round++) {
             episodes.operator.declareGone(given);
