@@ -8,7 +8,7 @@
 
 **Cause** The command asked only the region's own seeds, from a new process that knew no way round. `tern promote` did not ask at all.
 
-**Fix** Before any fence, `SiteGuard` asks the owners of eight shards in every other region whom they have heard in the last 3 s. A region that is still heard after 4.5 s is alive, and both commands refuse.
+**Fix** Before any fence, `SiteGuard` asks the owners of eight shards in every other region whom they have heard in the last 3 s. A region that is still heard 4.5 s after the first answers is alive, and both commands refuse.
 `promote --accept-data-loss` goes ahead, for drills, unless the region keeps the standby of one that is silent.
 Teaching the command the relays would have missed a region that it cannot reach for reasons of its own, such as a firewall.
 

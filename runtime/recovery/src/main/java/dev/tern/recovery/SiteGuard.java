@@ -31,6 +31,7 @@ final class SiteGuard {
   private final RecoveryClient envoy;
   private final List<Region> suspects;
   private final List<Region> listeners;
+  private long answeredAtMs;
 
   private SiteGuard(RecoveryClient envoy, Topology topology, List<Region> suspects) {
     this.envoy = envoy;
@@ -47,7 +48,7 @@ final class SiteGuard {
     SiteGuard guard = new SiteGuard(envoy, topology, suspects);
     return suspects.isEmpty() || guard.listeners.isEmpty()
         ? completedFuture(suspects)
-        : guard.heardAfter(envoy.loop().millis() + ALIVE_AFTER_MS);
+        : guard.heardAfter(Long.MAX_VALUE);
   }
 
   /** For a fence that would stop another region than the command is about. */
@@ -61,10 +62,16 @@ final class SiteGuard {
     boolean last = envoy.loop().millis() >= deadlineMs;
     return RetryPolicy.retry(envoy.loop(), "ask the other regions whom they hear", this::heard)
         .thenCompose(
-            heard ->
-                heard.isEmpty() || last
-                    ? completedFuture(heard)
-                    : envoy.pauseMs(ASK_AGAIN_MS).thenCompose(_ -> heardAfter(deadlineMs)));
+            heard -> heard.isEmpty() || last ? completedFuture(heard) : askAgain(deadlineMs));
+  }
+
+  /**
+   * The time counts from the first answers, since a host that was paused hears old echoes as it
+   * wakes.
+   */
+  private CompletableFuture<List<Region>> askAgain(long deadlineMs) {
+    long byMs = Math.min(deadlineMs, answeredAtMs + ALIVE_AFTER_MS);
+    return envoy.pauseMs(ASK_AGAIN_MS).thenCompose(_ -> heardAfter(byMs));
   }
 
   private CompletableFuture<List<Region>> heard() {
@@ -86,6 +93,7 @@ final class SiteGuard {
   private CompletableFuture<List<RecoveryResponse.Heard>> ask(Region listener, int shard) {
     return envoy
         .ask(listener, shard, new RecoveryRequest.ListHeard(SILENT_AFTER_MS))
+        .whenComplete((it, _) -> answeredAtMs = it == null ? answeredAtMs : envoy.loop().millis())
         .handle((it, _) -> it instanceof RecoveryResponse.Heard heard ? List.of(heard) : List.of());
   }
 }
