@@ -75,7 +75,15 @@ public final class Backup {
     Instant startedAt = Instant.ofEpochMilli(envoy.loop().wallMs());
     return look(envoy, regions)
         .thenCompose(topology -> new Backup(envoy, folder, topology, regions).run(TRIES, progress))
-        .thenApply(backup -> backup.finish(cluster, startedAt));
+        .thenCompose(backup -> backup.announce(backup.finish(cluster, startedAt)));
+  }
+
+  /** The backup is sound whether or not its regions hear of it. */
+  private CompletableFuture<BackupManifest> announce(BackupManifest manifest) {
+    return ShardSweep.together(
+            regions.stream().filter(it -> inTransit == 0 && !untrusted.contains(it.id())).toList(),
+            it -> envoy.ask(it, 0, new RecoveryRequest.NoteBackup()).handle((_, _) -> it))
+        .thenApply(_ -> manifest);
   }
 
   /** A host's own topology may lack a region, which a backup of all would silently leave out. */
@@ -112,11 +120,18 @@ public final class Backup {
               if (!names.isEmpty() || away.equals(asked)) {
                 progress.accept(
                     "No answer from " + namesOf(away) + "; no letter is held meanwhile");
-                throw new TransientFailure("no answer from " + namesOf(away));
+                throw new TransientFailure(
+                    "no answer from " + namesOf(away) + adviceOnLeases(away));
               }
               progress.accept("No answer from " + namesOf(away) + ", which this backup will lack");
               regions = asked.stream().filter(it -> !away.contains(it)).toList();
             });
+  }
+
+  private static String adviceOnLeases(List<Topology.Region> away) {
+    return away.stream().anyMatch(it -> it.standby().lease().seconds() > 0)
+        ? "; a region whose lease has run out serves nothing, so stop its nodes and use 'tern backup --stopped'"
+        : "";
   }
 
   private static String namesOf(List<Topology.Region> regions) {

@@ -62,6 +62,7 @@ public final class RecoveryHandler {
       case RecoveryRequest.Propose it -> propose(it.next(), answer);
       case RecoveryRequest.ListHeard it ->
           enter(request.shard(), answer, _ -> answer.accept(heardWithin(it.withinMs())));
+      case RecoveryRequest.NoteBackup _ -> enter(request.shard(), answer, _ -> noteBackup(atOnce));
       case RecoveryRequest.Hold it ->
           enter(request.shard(), answer, contents -> hold(contents.shard(), it, atOnce));
       case RecoveryRequest.CheckCapture it ->
@@ -119,6 +120,11 @@ public final class RecoveryHandler {
                           new RecoveryResponse.Trouble(
                               "the directory does not answer (" + it.reason() + ")", false);
                     }));
+  }
+
+  private void noteBackup(Consumer<RecoveryResponse> answer) {
+    site.stats().noteBackup(site.loop().wallMs());
+    answer.accept(new RecoveryResponse.Done());
   }
 
   private RecoveryResponse heardWithin(int ms) {

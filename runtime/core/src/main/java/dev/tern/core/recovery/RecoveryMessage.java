@@ -52,6 +52,7 @@ public sealed interface RecoveryMessage extends Message {
         case RecoveryRequest.Bind it ->
             out.writeByte(8).writeVarLong(it.topologyVersion()).writeBoolean(it.serving());
         case RecoveryRequest.CheckCapture it -> out.writeByte(12).writeBoolean(it.awaitsStandby());
+        case RecoveryRequest.NoteBackup _ -> out.writeByte(20);
         case RecoveryRequest.ListTrades _ -> out.writeByte(9);
         case RecoveryRequest.ListHeard it -> out.writeByte(11).writeVarLong(it.withinMs());
         case RecoveryRequest.Redo it -> {
@@ -91,6 +92,7 @@ public sealed interface RecoveryMessage extends Message {
             case 10 -> redoFor(shard, in);
             case 11 -> new RecoveryRequest.ListHeard(in.readVarInt());
             case 12 -> new RecoveryRequest.CheckCapture(in.readBoolean());
+            case 20 -> new RecoveryRequest.NoteBackup();
             default -> throw new Malformed("unknown kind of errand");
           };
       return new Request(ticket, region, shard, errand);

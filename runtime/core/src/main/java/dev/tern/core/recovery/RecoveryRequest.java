@@ -18,6 +18,9 @@ public sealed interface RecoveryRequest {
   /** Asks a shard's owner which other regions have answered it lately. */
   record ListHeard(int withinMs) implements RecoveryRequest {}
 
+  /** Tells a shard's owner, for its metrics, that a backup of its region has been written. */
+  record NoteBackup() implements RecoveryRequest {}
+
   /** Has the directory install a topology, if its version is the next. */
   record Propose(Topology next) implements RecoveryRequest {}
 

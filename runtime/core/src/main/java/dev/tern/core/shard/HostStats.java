@@ -150,6 +150,7 @@ public final class HostStats {
   private final Histogram commits = new Histogram();
   private final Map<Integer, Histogram> confirmations = new HashMap<>();
   private long backlog;
+  private long backedUpWallMs;
 
   public void add(Event event) {
     counts[event.ordinal()]++;
@@ -185,6 +186,15 @@ public final class HostStats {
   /** Those waits, by region. Only the host's loop may read them. */
   public Map<Integer, Histogram> confirmations() {
     return confirmations;
+  }
+
+  public void noteBackup(long wallMs) {
+    backedUpWallMs = wallMs;
+  }
+
+  /** When this host was last told of a backup of its region, or 0. */
+  public long backedUpWallMs() {
+    return backedUpWallMs;
   }
 
   public void addBacklog(long updates) {
