@@ -4,8 +4,11 @@
 
 **Found by** A reading of Tern's defaults and documents.
 
-**Showed** A promotion copies what the spare holds 4 MB at a time. No command names a standby. The Kubernetes files lacked a port for a promoted region, and now have one.
+**Showed** A region that was starved of CPU as it began could measure its nearest region as far, and kept the standby that it then chose. The Kubernetes files lacked a port for a promoted region.
 
-**Left to try** Copy side by side, and choose again once round trips have settled.
+**Fix** They have one. For a minute after it has chosen, a region takes any that turns out to be nearer by a tenth, by [a succession](../standby-succession.md).
 
-**Test** None.
+**Remains** A promotion copies what the spare holds 4 MB at a time in each group, with two round trips for each. So it takes over 60 s if the standby was about a gigabyte behind. No design bounds that time, since the bytes must cross the link,
+but several pages could be under way at once.
+
+**Test** `SitesTest#aNewRegionThatChoseAFarStandbyTakesANearerOne`.

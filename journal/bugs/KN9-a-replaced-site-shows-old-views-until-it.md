@@ -1,13 +1,12 @@
 # KN9. A replaced site shows old views until it hears of its promotion
 
-**Open.**
+**Open.** No fix keeps promise 5.
 
 **Found by** A reading of the project's own records.
 
-**Showed** A replaced site shows its old views, and gives tentative answers that never get a verdict there, until it hears of the promotion; the seeds excuse stale views for some seconds after that too (promises 3 and 5).
+**Showed** An old site that is started again behind a cut shows its old views, and gives tentative answers that never get a verdict there. It confirms nothing. Once it hears, it stops, and the new site says of those receipts that they were lost.
 
-**Takes** several faults. **Evidence** sim.
+**Why no fix is possible** Take a region that is cut off, loses power, and starts again. In one run nothing else happens, and promise 5 has it serve tentative calls. In the other, the loss of power was a promotion's fence.
+It has the same disks and hears the same in both. Only a fence that keeps the machines off, or a cut that heals, tells them apart.
 
-**Left to try** None named.
-
-**Test** `./tern sim --kind standbys` (excuses it).
+**Test** `SitesTest#anOldSiteBehindACutAcceptsNoUpdateThatItCanNeverDecide` is expected to fail. The standby seeds excuse such views until the old site has stopped.

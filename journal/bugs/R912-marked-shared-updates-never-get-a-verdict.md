@@ -1,17 +1,14 @@
-# R912. After `tern standby off`, a pending update of a marked multi-instance class is applied but never gets its verdict
+# R912. After `tern standby off`, a pending update of a marked multi-instance class was applied but never got its verdict
 
-**Open.** No fix has been tried.
+**Fixed.**
 
-**Found by** A test of standbys from outside. The cause is from reading.
+**Found by** A test of standbys from outside.
 
-**Class** hang.
+**Showed** A cut-off region accepted a tentative update, standbys were turned off, and the cut healed. `tern get` showed it applied, but its receipt was refused for good, and the region could not leave.
 
-**Promise** promise 5, "After healing, each is confirmed or explicitly rejected".
+**Cause** The sequencer held every push of a marked class until a standby was ready. The check that refuses new marked updates refused questions about receipts too.
 
-**Takes** a tentative update in a cut-off region, `standby off`, and healing.
+**Fix** Where no standby is to come, the order is told at once. That is so once they are turned off, and in a region that all others have left. Such an update is then as safe as those that were confirmed before it.
+Only new calls are refused. To reject the pending ones instead would not do, since some are already ordered.
 
-**Expected** a verdict. **Got** `tern get` shows it applied, but its receipt is still `refused` 45 s after healing. `tern status` says "All is well". The region's leave then sticks at 1023 of 1024 shards.
-
-**Cause** `core/shard/ShardExit.java` holds every push of a marked class until the phase is `READY`, and drops it after 6 s. `HostStandby.objectionTo` refuses the receipt too.
-
-**Test** `./tern bugs R912` is expected to fail.
+**Test** `MarkedClassTest#anUpdateThatWasAcceptedBeforeStandbysWereTurnedOffGetsItsVerdict`.

@@ -2,13 +2,17 @@ package dev.tern.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tern.core.Limits;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Standby.Lease;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.recovery.RecoveryRequest;
+import dev.tern.core.recovery.RecoveryResponse;
+import dev.tern.core.store.Store;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** The changes of topology by which an operator turns standbys and leases on and off. */
 public final class Standbys {
@@ -18,12 +22,69 @@ public final class Standbys {
   public static final int LONGEST_LEASE_S = 3600;
 
   private static final int SHARDS_AT_ONCE = 256;
+  private static final int ASK_AGAIN_MS = 250;
 
   private Standbys() {}
 
   /** Has every region choose a standby, or drop it and its lease. It does not wait for that. */
   public static CompletableFuture<Topology> turn(RecoveryClient envoy, boolean on) {
     return envoy.amend(topology -> topology.withStandbys(on).regions());
+  }
+
+  /**
+   * Turns them off, but not for a region whose standby may be all that is left of it. Such a region
+   * drops its own once it serves again.
+   */
+  public static CompletableFuture<Topology> turnOffWhereServing(RecoveryClient envoy) {
+    return look(envoy)
+        .thenCompose(
+            known ->
+                ShardSweep.together(
+                    known.regions().stream()
+                        .filter(it -> isOn(it) && it.standby().groups() > 0)
+                        .toList(),
+                    it ->
+                        serves(envoy, it, envoy.loop().millis() + RollCall.AWAY_AFTER_MS)
+                            .thenApply(serves -> serves ? 0 : it.id())))
+        .thenCompose(
+            away ->
+                envoy.amend(
+                    topology ->
+                        topology.withStandbys(false).regions().stream()
+                            .map(
+                                it ->
+                                    away.contains(it.id())
+                                        ? it.with(topology.standby(it.id()))
+                                        : it)
+                            .toList()));
+  }
+
+  /** Whether each of its store groups commits, and is known not to have gone back. */
+  private static CompletableFuture<Boolean> serves(
+      RecoveryClient envoy, Topology.Region region, long untilMs) {
+    int groups = region.standby().groups();
+    List<Integer> shards =
+        IntStream.range(0, groups)
+            .flatMap(
+                group ->
+                    IntStream.range(0, Limits.SHARDS)
+                        .filter(it -> Store.groupOf(it, groups) == group)
+                        .limit(1))
+            .boxed()
+            .toList();
+    return ShardSweep.together(
+            shards,
+            shard ->
+                envoy
+                    .ask(region, shard, new RecoveryRequest.CheckCapture(true))
+                    .handle(
+                        (answer, _) ->
+                            answer instanceof RecoveryResponse.CaptureChecked it && it.trusted()))
+        .thenCompose(
+            each ->
+                each.contains(false) && envoy.loop().millis() < untilMs
+                    ? envoy.pauseMs(ASK_AGAIN_MS).thenCompose(_ -> serves(envoy, region, untilMs))
+                    : completedFuture(!each.contains(false)));
   }
 
   /** The latest topology that a host has. */
@@ -59,7 +120,7 @@ public final class Standbys {
    * Any topology in between might have had no lease, and a host might not have heard of a later.
    */
   private static CompletableFuture<Topology> bindLeases(RecoveryClient envoy, Topology told) {
-    List<Topology.Region> regions = told.regions().stream().filter(Standbys::takesLease).toList();
+    List<Topology.Region> regions = told.regions().stream().filter(Standbys::isOn).toList();
     if (regions.isEmpty()) {
       throw new RecoveryFailed("A lease is granted by a standby. Turn standbys on first.");
     }
@@ -89,15 +150,11 @@ public final class Standbys {
 
   private static List<Topology.Region> withLeases(Topology topology, UnaryOperator<Lease> change) {
     return topology.regions().stream()
-        .map(
-            it ->
-                takesLease(it)
-                    ? it.with(it.standby().with(change.apply(it.standby().lease())))
-                    : it)
+        .map(it -> isOn(it) ? it.with(it.standby().with(change.apply(it.standby().lease()))) : it)
         .toList();
   }
 
-  private static boolean takesLease(Topology.Region region) {
+  private static boolean isOn(Topology.Region region) {
     Standby.Phase phase = region.standby().phase();
     return !region.standing().gone()
         && (phase == Standby.Phase.FILLING || phase == Standby.Phase.READY);

@@ -18,6 +18,8 @@ import dev.tern.core.store.LogVector;
  * @param groups of the region's store, or 0 before it has had a standby
  * @param region the standby, which keeps a whole copy, or 0
  * @param spare the region that keeps what the standby is late to take, or 0
+ * @param hasSpare whether the spare's guest store has been seen to run. Until then it is sent no
+ *     entry, and no promotion needs it.
  * @param successor the region that is to be the standby once it holds all that the two do, or 0. If
  *     it is the standby, only the spare is to go.
  * @param siteTerm how often the region has been promoted
@@ -32,15 +34,16 @@ public record Standby(
     long regionSince,
     int spare,
     long spareSince,
+    boolean hasSpare,
     int successor,
     int siteTerm,
     int site,
     long siteSince,
     Lease lease) {
   public static final Standby NEVER =
-      new Standby(Phase.OFF, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Lease.NONE);
+      new Standby(Phase.OFF, 0, 0, 0, 0, 0, 0, 0, false, 0, 0, 0, 0, Lease.NONE);
 
-  /** Added to a stored phase that a revision and a successor follow. Disk format 6 had neither. */
+  /** Added to a stored phase. Disk format 6 lacks it, and three of the components. */
   private static final int REVISED = 64;
 
   /** Within a term it only moves forward. Ordinals are stored. */
@@ -113,6 +116,7 @@ public record Standby(
         nextRegion == 0 || since(nextRegion) != 0 ? since(nextRegion) : next,
         nextSpare,
         nextSpare == 0 || nextSpare == spare ? since(nextSpare) : next,
+        hasSpare && nextSpare == spare,
         0,
         siteTerm,
         site,
@@ -123,21 +127,27 @@ public record Standby(
   /** The next revision, with another successor or none. One region keeps only one guest store. */
   public Standby withSuccessor(int next) {
     Check.that(next == 0 || next != spare, "the spare cannot be the successor");
-    return revised(region, spare, spareSince, next);
+    return revised(region, spare, spareSince, hasSpare, next);
   }
 
   /** The next revision, in which the successor is the standby, beside a new spare or none. */
   public Standby succeeded(int nextSpare) {
-    return revised(successor, nextSpare, nextSpare == 0 ? 0 : revision + 1, 0);
+    return revised(successor, nextSpare, nextSpare == 0 ? 0 : revision + 1, false, 0);
   }
 
   /** The next revision of a plan that has no spare and no successor. */
   public Standby withSpare(int next) {
     Check.that(spare == 0 && successor == 0, "a spare is replaced only by a succession");
-    return revised(region, next, revision + 1, 0);
+    return revised(region, next, revision + 1, false, 0);
   }
 
-  private Standby revised(int nextRegion, int nextSpare, long nextSpareSince, int nextSuccessor) {
+  /** The next revision of a plan that has no successor, in which its spare counts. */
+  public Standby withSpareRunning() {
+    return revised(region, spare, spareSince, true, 0);
+  }
+
+  private Standby revised(
+      int nextRegion, int nextSpare, long nextSpareSince, boolean spareRuns, int nextSuccessor) {
     return new Standby(
         phase,
         term,
@@ -147,6 +157,7 @@ public record Standby(
         since(nextRegion),
         nextSpare,
         nextSpareSince,
+        spareRuns,
         nextSuccessor,
         siteTerm,
         site,
@@ -175,6 +186,11 @@ public record Standby(
     return wanted().with(Phase.OFF, Lease.NONE);
   }
 
+  /** Whether that was a choice, unlike {@link #NEVER}. */
+  public boolean turnedOff() {
+    return phase == Phase.OFF && term > 0;
+  }
+
   public Standby in(Phase next) {
     return with(next, lease);
   }
@@ -193,6 +209,7 @@ public record Standby(
         regionSince,
         spare,
         spareSince,
+        hasSpare,
         successor,
         siteTerm,
         site,
@@ -211,6 +228,7 @@ public record Standby(
         0,
         0,
         0,
+        false,
         0,
         siteTerm + 1,
         region,
@@ -247,15 +265,21 @@ public record Standby(
       throw new Malformed("unknown phase of a standby");
     }
     long term = in.readVarLong();
+    long revision = tag == phase ? term : in.readVarLong();
+    int groups = in.readVarInt();
+    int region = in.readVarInt();
+    long regionSince = in.readVarLong();
+    int spare = in.readVarInt();
     return new Standby(
         Phase.values()[phase],
         term,
-        tag == phase ? term : in.readVarLong(),
-        in.readVarInt(),
-        in.readVarInt(),
+        revision,
+        groups,
+        region,
+        regionSince,
+        spare,
         in.readVarLong(),
-        in.readVarInt(),
-        in.readVarLong(),
+        tag == phase ? spare != 0 : in.readBoolean(),
         tag == phase ? 0 : in.readVarInt(),
         in.readVarInt(),
         in.readVarInt(),
@@ -266,7 +290,7 @@ public record Standby(
   void write(Output out) {
     out.writeByte(phase.ordinal() + REVISED).writeVarLong(term).writeVarLong(revision);
     out.writeVarLong(groups).writeVarLong(region).writeVarLong(regionSince);
-    out.writeVarLong(spare).writeVarLong(spareSince).writeVarLong(successor);
+    out.writeVarLong(spare).writeVarLong(spareSince).writeBoolean(hasSpare).writeVarLong(successor);
     out.writeVarLong(siteTerm).writeVarLong(site).writeVarLong(siteSince);
     lease.write(out);
   }

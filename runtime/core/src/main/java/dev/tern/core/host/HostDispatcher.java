@@ -380,9 +380,6 @@ final class HostDispatcher {
       return new Answer.Invalid(
           Answer.Flaw.MALFORMED, "a call's floor must lie between 0 and its own number");
     }
-    if (site.standby().objectionTo(method) instanceof Answer refusal) {
-      return refusal;
-    }
     if (site.cluster().storeTrust().stopped()) {
       site.stats().refused(Answer.Cause.STORE_UNAVAILABLE);
       return new Answer.Refused(Answer.Cause.STORE_UNAVAILABLE, STOPPED);

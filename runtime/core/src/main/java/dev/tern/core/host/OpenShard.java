@@ -182,6 +182,8 @@ final class OpenShard {
       attempt.refuse(
           Answer.Cause.NOT_OWNER,
           "the call is for an earlier region at these addresses; try again");
+    } else if (shard.site().standby().objectionTo(attempt.method()) instanceof Answer refusal) {
+      attempt.answer(refusal);
     } else if (atOwner && !shard.witnesses().trusted()) {
       attempt.answer(RollbackDetector.UNTRUSTED);
     } else if (attempt.method() instanceof StateQuery it && it.id() == StateQuery.CHANGES) {

@@ -20,6 +20,7 @@ record HolderChoice(
   private static final long KEPT_THROUGH_MS = 10_000;
 
   private static final long ANSWERING_MS = 1500;
+  private static final long LEAST_GAIN_MS = 5;
 
   /** No healthy link is silent for so long. */
   private static final long SUSPECT_MS = 800;
@@ -66,6 +67,13 @@ record HolderChoice(
   /** Whether a holder is eligible, and has not been silent for long. */
   boolean willDo(int id) {
     return eligible(id) && heardWithin(id, KEPT_THROUGH_MS);
+  }
+
+  /** By a tenth, so that two which lie about as far do not take turns. */
+  boolean anotherIsNearer() {
+    return roundTripMs.get(nearestBut(plan.region())) instanceof Long otherMs
+        && roundTripMs.get(plan.region()) instanceof Long presentMs
+        && otherMs + Math.max(LEAST_GAIN_MS, otherMs / 10) < presentMs;
   }
 
   boolean bothSilent() {

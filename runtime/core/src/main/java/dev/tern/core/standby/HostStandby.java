@@ -9,6 +9,7 @@ import dev.tern.core.Catalog;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Standby;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
 import dev.tern.core.store.Store;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
@@ -27,6 +28,7 @@ public final class HostStandby {
           Answer.Cause.REGION_UNREACHABLE,
           "this call is marked @Survives(REGION), and its region's standby is out of reach or not yet filled; try again");
 
+  private final Cluster cluster;
   private final StandbyGate gate;
   private final RegionLease lease;
   private final IntSet markedShared = new IntArraySet();
@@ -34,6 +36,7 @@ public final class HostStandby {
 
   public HostStandby(
       Loop loop, Store store, Directory directory, Cluster cluster, Catalog catalog) {
+    this.cluster = cluster;
     this.gate = new StandbyGate(loop, store, cluster);
     this.lease = new RegionLease(loop, store, gate);
     cluster.onChange(lease::wake);
@@ -62,7 +65,20 @@ public final class HostStandby {
 
   /** Whether it is a multi-instance actor whose order no copy may be told before it survives. */
   public boolean orderMustSurvive(ActorId actor) {
-    return !markedShared.isEmpty() && markedShared.contains(actor.type());
+    return !markedShared.isEmpty() && markedShared.contains(actor.type()) && !goesWithout();
+  }
+
+  /** Whether no standby is to come. Updates that were accepted earlier then wait for none. */
+  private boolean goesWithout() {
+    Topology topology = cluster.topology();
+    Standby plan = topology.standby(cluster.region());
+    if (plan.term() == 0 || plan.region() != 0) {
+      return false;
+    }
+    return plan.turnedOff()
+        || topology.regions().stream()
+            .noneMatch(
+                it -> it.runsAtHome() && it.id() != cluster.region() && it.id() != plan.site());
   }
 
   /** Whether its queries show only what survives. */
@@ -72,10 +88,10 @@ public final class HostStandby {
 
   /** Null unless a marked call could never be confirmed, wherever its actor is. */
   public @Nullable Answer objectionTo(ActorMethod method) {
-    return gate.plan().phase() == Standby.Phase.OFF
-            && !markedShared.isEmpty()
+    return !markedShared.isEmpty()
             && markedShared.contains(method.type().id())
             && method.survivesRegion()
+            && (gate.plan().phase() == Standby.Phase.OFF || goesWithout())
         ? NO_STANDBY
         : null;
   }

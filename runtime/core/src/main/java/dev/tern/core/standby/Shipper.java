@@ -125,7 +125,8 @@ public final class Shipper {
 
   public ShippingProgress progress() {
     if (plan.region() == 0) {
-      return new ShippingProgress(State.OFF, stored, 0, 0, plan.revision(), Successor.BEHIND);
+      return new ShippingProgress(
+          State.OFF, stored, 0, 0, plan.revision(), false, Successor.BEHIND);
     }
     long lagMs = lag.read(log.end(), stored.position(group));
     return new ShippingProgress(
@@ -134,6 +135,7 @@ public final class Shipper {
         lagMs,
         standby.lagMs(),
         plan.revision(),
+        spare.known(),
         succession == null ? Successor.BEHIND : succession.state());
   }
 
@@ -187,7 +189,7 @@ public final class Shipper {
 
   /** One that is silent is judged only once it is overdue, since that reads an old entry. */
   private boolean isOutrun() {
-    if (standby.outOfLog() && (plan.spare() == 0 || spare.known()) && !spareHoldsMore()) {
+    if (standby.outOfLog() && (!plan.hasSpare() || spare.known()) && !spareHoldsMore()) {
       return true;
     }
     long held = Math.max(standby.held().position(), spareBase);
@@ -226,7 +228,7 @@ public final class Shipper {
       spareUntilMs = loop.millis() + SPARE_LINGERS_MS;
     }
     if (plan.spare() != 0) {
-      if (loop.millis() < spareUntilMs) {
+      if (plan.hasSpare() && loop.millis() < spareUntilMs) {
         spare.feed();
       }
       spare.beat(BEAT_MS);

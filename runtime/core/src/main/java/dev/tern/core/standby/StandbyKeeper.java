@@ -75,9 +75,6 @@ public final class StandbyKeeper {
   /** By region. Load only ever adds to a round trip. */
   private final Map<Integer, Long> leastRoundTripMs = new HashMap<>();
 
-  /** How many regions had joined when the standby was chosen. */
-  private int regionsAtChoice = Integer.MAX_VALUE;
-
   private long newUntilMs = Long.MIN_VALUE;
   private long revision;
   private long holderHeardAtMs;
@@ -135,7 +132,8 @@ public final class StandbyKeeper {
     Standby plan = gate.plan();
     if (stored.term() != plan.term()) {
       stored = LogVector.startOf(plan.term());
-      newUntilMs = plan.term() == 1 ? loop.millis() + FOUNDING_MS : newUntilMs;
+      newUntilMs =
+          plan.term() == 1 || plan.region() == 0 ? loop.millis() + FOUNDING_MS : newUntilMs;
     }
     if (revision != plan.revision()) {
       revision = plan.revision();
@@ -199,7 +197,11 @@ public final class StandbyKeeper {
     int standby =
         choice.standby(any(StandbyKeeper::isOverdue) || isOutdone(choice) ? plan.region() : 0);
     int spare = choice.spareBeside(standby);
-    if (ready && !mustBeGivenUp(choice, stalls)) {
+    if (othersAreOff() && (plan.region() == 0 || all(it -> it.state() == State.TO_STANDBY))) {
+      propose(plan.off());
+    } else if (!plan.hasSpare() && plan.successor() == 0 && all(ShippingProgress::spareAnswers)) {
+      propose(plan.withSpareRunning());
+    } else if (ready && !mustBeGivenUp(choice, stalls)) {
       keepReady(shipping, choice, stalls);
     } else if (outrun()) {
       // They may have been sealed, so neither keeps its guest store.
@@ -219,6 +221,14 @@ public final class StandbyKeeper {
     }
   }
 
+  /**
+   * A region that was away when they were turned off keeps its own until it is seen to be whole.
+   */
+  private boolean othersAreOff() {
+    return cluster.topology().regions().stream()
+        .anyMatch(it -> !it.standing().gone() && it.standby().turnedOff());
+  }
+
   /** Whether holders that were ready are left with no successor to take over from them. */
   private boolean mustBeGivenUp(HolderChoice choice, boolean stalls) {
     Standby plan = choice.plan();
@@ -227,7 +237,8 @@ public final class StandbyKeeper {
     }
     // The spare's disks would fill with what the standby does not take.
     boolean onlySpareLeft = choice.third() == 0 && !fillsAnother(plan);
-    if (anyMarked) {
+    // Once a spare that counts has gone, no promotion is left to keep them for.
+    if (anyMarked && (!plan.hasSpare() || choice.remains(plan.spare()))) {
       return onlySpareLeft && any(it -> isOverdue(it) && it.state() == State.OUTRUN);
     }
     return stalls || (onlySpareLeft && (outrun() || any(StandbyKeeper::isOverdue)));
@@ -354,12 +365,9 @@ public final class StandbyKeeper {
     }
   }
 
-  /** Founding regions join some seconds apart, and the nearest may come last. */
+  /** The nearest region may join last, and a region that starts measures long round trips. */
   private boolean isOutdone(HolderChoice choice) {
-    Standby plan = choice.plan();
-    int nearest = choice.nearestBut(0);
-    boolean isNew = plan.siteTerm() == 0 && loop.millis() < newUntilMs;
-    return isNew && nearest > regionsAtChoice && nearest != plan.region();
+    return loop.millis() < newUntilMs && choice.anotherIsNearer();
   }
 
   private boolean broken() {
@@ -423,10 +431,6 @@ public final class StandbyKeeper {
           proposing = false;
           if (result instanceof Result.Ok<Topology>(Topology standing)) {
             if (standing.standby(own.id()).equals(next)) {
-              regionsAtChoice =
-                  next.phase() == Phase.READY && next.region() == own.standby().region()
-                      ? regionsAtChoice
-                      : standing.regions().size();
               LOG.info("the standby of {} is now {}", own.name(), next);
             }
             cluster.learn(standing);

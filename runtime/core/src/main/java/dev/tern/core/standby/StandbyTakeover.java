@@ -87,7 +87,7 @@ public final class StandbyTakeover {
           if (standby.term() != plan.term()
               || (standby.role() != Role.STANDBY && standby.role() != Role.PROMOTED)) {
             fail("the standby has no current copy of store group " + group, true);
-          } else if (plan.spare() == 0 || standby.role() == Role.PROMOTED) {
+          } else if (!plan.hasSpare() || standby.role() == Role.PROMOTED) {
             then.accept(standby, StandbyHeader.EMPTY);
           } else {
             ask(

@@ -18,6 +18,7 @@ public record ShippingProgress(
     long lagMs,
     long standbyLagMs,
     long revision,
+    boolean spareAnswers,
     Successor successor) {
   /** Ordinals are on the wire. */
   public enum State {
@@ -53,11 +54,12 @@ public record ShippingProgress(
         in.readVarLong(),
         in.readVarLong(),
         in.readVarLong(),
+        in.readBoolean(),
         in.readEnum(Successor.values()));
   }
 
   public void write(Output out) {
     stored.write(out.writeByte(state.ordinal())).writeVarLong(lagMs).writeVarLong(standbyLagMs);
-    out.writeVarLong(revision).writeByte(successor.ordinal());
+    out.writeVarLong(revision).writeBoolean(spareAnswers).writeByte(successor.ordinal());
   }
 }

@@ -11,9 +11,11 @@ import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.SimStandbyLink;
 import dev.tern.testkit.world.SimStore;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,8 @@ public final class SimStandbys {
   private final Map<GuestName, SimGuestStore> guests = new HashMap<>();
   private final Map<SiteName, SimRegion> promoted = new HashMap<>();
 
+  private final Set<Integer> unableToFound = new HashSet<>();
+
   SimStandbys(SimCluster cluster) {
     this.cluster = cluster;
   }
@@ -44,6 +48,11 @@ public final class SimStandbys {
   /** What a holder keeps of a region, if it has begun to. */
   public @Nullable SimGuestStore guestStore(Topology.Region region, int holder) {
     return guests.get(new GuestName(region.id(), holder, region.standby().since(holder)));
+  }
+
+  /** Has a holder found no further guest store, as when one of its store nodes is down. */
+  public void foundNoGuestsAt(int holder) {
+    unableToFound.add(holder);
   }
 
   /** Where a region's hosts would listen on its standby's machines. */
@@ -83,7 +92,7 @@ public final class SimStandbys {
 
   private void host(SimRegion site, int id, Topology.Region guest) {
     Standby plan = guest.standby();
-    if (plan.since(id) != 0) {
+    if (plan.since(id) != 0 && !unableToFound.contains(id)) {
       guests.computeIfAbsent(
           new GuestName(guest.id(), id, plan.since(id)),
           _ -> new SimGuestStore(site.store(), plan.groups()));

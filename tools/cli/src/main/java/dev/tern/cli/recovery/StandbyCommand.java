@@ -10,6 +10,7 @@ import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -76,9 +77,26 @@ public final class StandbyCommand {
   @Command(
       description =
           "Delete every standby, and end every lease. A destroyed region then goes back to its last backup.")
-  void off() {
-    entrance.run((_, envoy) -> Standbys.turn(envoy, false));
-    say("No region has a standby any more.");
+  void off(
+      @Option(
+              names = "--accept-data-loss",
+              description =
+                  "Also delete that of a region which does not serve, and may have no other copy.")
+          boolean acceptsLoss) {
+    Topology after =
+        entrance.run(
+            (_, envoy) ->
+                acceptsLoss ? Standbys.turn(envoy, false) : Standbys.turnOffWhereServing(envoy));
+    List<String> kept =
+        after.regions().stream()
+            .filter(it -> !it.standing().gone() && !it.standby().turnedOff())
+            .map(Topology.Region::name)
+            .toList();
+    say(
+        kept.isEmpty()
+            ? "No region has a standby any more."
+            : "Only the regions that serve have dropped their standbys. Those of %s may be their only copies, and are kept until they serve again. To delete them now, add --accept-data-loss."
+                .formatted(kept));
   }
 
   @Command(

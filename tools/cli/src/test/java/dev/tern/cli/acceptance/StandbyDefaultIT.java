@@ -2,12 +2,14 @@ package dev.tern.cli.acceptance;
 
 import static dev.tern.cli.acceptance.Patience.until;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import dev.tern.cli.MachineResources;
 import dev.tern.lanternfall.Player;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.LocalCluster;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -37,6 +39,18 @@ class StandbyDefaultIT {
     HttpEntrance frankfurt = cluster.http("frankfurt").getFirst();
     assertThat(until("a read", () -> frankfurt.entries("log"), Reply::served).entries())
         .contains("bought");
+  }
+
+  @Test
+  void theRegionThatHoldsTheOthersStandbysCanLeave() {
+    growToThree(Map.of("store.memory_mib", 64));
+
+    assertTimeoutPreemptively(Duration.ofMinutes(4), () -> cluster.run("region leave virginia"));
+
+    until(
+        "the new standby",
+        () -> cluster.attempt("status").output(),
+        it -> it.contains("oregon has its standby in frankfurt"));
   }
 
   @Test

@@ -88,7 +88,7 @@ final class StandbyCluster {
     return plan.phase() == Standby.Phase.READY
         && plan.successor() == 0
         && isAtHome(plan.region())
-        && (plan.spare() == 0 || isAtHome(plan.spare()));
+        && (plan.spare() == 0 || (plan.hasSpare() && isAtHome(plan.spare())));
   }
 
   private boolean isAtHome(int id) {

@@ -26,6 +26,7 @@ import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -154,6 +155,27 @@ class MarkedClassTest {
 
     assertThat(get(type).join().version()).isEqualTo(1);
     assertThat(scan(type, reader)).extracting(ActorRow::version).containsExactly(1L);
+  }
+
+  @Test
+  void anUpdateThatWasAcceptedBeforeStandbysWereTurnedOffGetsItsVerdict() {
+    SimRegion abroad = sites.sites().getLast();
+    Request note = LandRegistryRef.Requests.note(abroad.mintedKey("land"), 7);
+    confirm(note);
+    links.add(cut);
+    List<Answer> answers = new ArrayList<>();
+    caller.call(note.withIdempotencyKey("k"), answers::add);
+    sites.run(abroad, envoy -> Standbys.turn(envoy, false));
+
+    heal();
+    sites.await(() -> answers.getLast() instanceof Answer.Confirmed, "the verdict");
+
+    CompletableFuture<Answer> byReceipt = new CompletableFuture<>();
+    caller.inquire(
+        Objects.requireNonNull(((Answer.Tentative) answers.getFirst()).receipt()).token(),
+        byReceipt::complete);
+    assertThat(ended(byReceipt).join()).isInstanceOf(Answer.Confirmed.class);
+    assertThat(ask(note)).isInstanceOf(Answer.Refused.class);
   }
 
   private SimRegion start(String name) {

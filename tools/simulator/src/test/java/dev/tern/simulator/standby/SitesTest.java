@@ -1,6 +1,7 @@
 package dev.tern.simulator.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.Answer;
@@ -11,17 +12,22 @@ import dev.tern.core.directory.Standby.Lease;
 import dev.tern.core.directory.Standby.Phase;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Standing;
+import dev.tern.recovery.Backup;
+import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.LostRegions;
 import dev.tern.recovery.RegionFence;
 import dev.tern.recovery.Standbys;
+import dev.tern.simulator.recovery.MemoryBackupFiles;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.economy.CoinJarRef;
 import dev.tern.testkit.economy.CoinJarType;
 import dev.tern.testkit.economy.LandRegistryRef;
+import dev.tern.testkit.economy.NoticeBoardRef;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +36,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which machines a loss or a promotion stops, and which a leave gives up. */
 class SitesTest {
@@ -155,12 +162,110 @@ class SitesTest {
         "--accept-unshipped-loss");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSilentRegionKeepsItsStandbyUntilItServesAgain(boolean destroyed) {
+    found(3);
+    SimRegion other = spare();
+    buy();
+    SimLinks.Cut cut = StandbyCluster.cutOff("home");
+    links.add(cut);
+
+    sites.run(other, Standbys::turnOffWhereServing);
+    assertThat(sites.planOf(other).phase()).isEqualTo(Phase.OFF);
+    links.remove(cut);
+    if (destroyed) {
+      home.destroyServers();
+      promote(other, "home");
+    }
+
+    sites.await(() -> sites.planOf(home).turnedOff(), "home to do as the others");
+    assertThat(tags(other)).containsExactly(1);
+  }
+
+  @Test
+  @ExpectedToFail("R1001")
+  void aGuestThatBreaksAloneIsLostWhileItsHolderRuns() {
+    found(3);
+    SimRegion guest = destroyAndPromoteHome();
+    guest.nodes().forEach(SimNode::crash);
+
+    assertThatCode(() -> lose(apartFrom(guest.machines()), "home")).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail("KN9")
+  void anOldSiteBehindACutAcceptsNoUpdateThatItCanNeverDecide() {
+    found(3);
+    SimRegion other = spare();
+    Request post = NoticeBoardRef.Requests.note(other.mintedKey("board"), 1);
+    ask(home, post);
+    links.add(StandbyCluster.cutOff("home"));
+    promote(other, "home");
+    home.nodes().forEach(SimNode::start);
+    world.runForMs(10_000);
+
+    assertThat(ask(home, post)).isNotInstanceOf(Answer.Tentative.class);
+  }
+
+  @Test
+  void aNewRegionThatChoseAFarStandbyTakesANearerOne() {
+    found(3);
+    Standby near = sites.planOf(home);
+
+    install(home, near.wanted().renewed(near.spare(), near.region(), near.groups()));
+    settle();
+
+    assertThat(sites.planOf(home).region()).isEqualTo(near.region());
+  }
+
+  @Test
+  void aBackupOfARegionWithoutItsLeaseNamesTheWayThatWorks() {
+    assertThatThrownBy(this::backUpWithoutALease).hasMessageContaining("tern backup --stopped");
+  }
+
+  @Test
+  @ExpectedToFail("O2004")
+  void aRegionWithoutItsLeaseIsBackedUp() {
+    assertThatCode(this::backUpWithoutALease).doesNotThrowAnyException();
+  }
+
+  private void backUpWithoutALease() {
+    found(3);
+    sites.run(home, envoy -> Standbys.lease(envoy, 10));
+    links.add(StandbyCluster.cutOff("home"));
+    world.runForMs(15_000);
+    BackupFolder folder = new BackupFolder(Path.of("backup"), new MemoryBackupFiles());
+    StandbyCluster.Command backup =
+        sites.start(
+            home,
+            (envoy, _) ->
+                Backup.take(envoy, "tern", List.of("home"), folder, _ -> {})
+                    .thenApply(_ -> sites.topology()));
+    world.runUntil(backup.outcome()::isDone, 120_000);
+    sites.finish(backup);
+  }
+
+  @Test
+  void aHostThatWakesFromAPauseDoesNotMakeADestroyedRegionSeemAlive() {
+    found(3);
+    SimRegion other = standby();
+    spare().nodes().forEach(it -> it.process().pause(6500));
+    world.runForMs(1500);
+    home.destroyServers();
+
+    promote(other, "home");
+
+    assertThat(sites.topology().promotions()).isEqualTo(1);
+  }
+
   @Test
   void aDrillDoesNotGiveUpTheStandbyOfADestroyedRegion() {
     found(5);
     SimRegion holder = standby();
     List<Integer> others =
         sites.sites().stream().filter(it -> it != home && it != holder).map(this::id).toList();
+    world.runForMs(60_000); // Until then it would go back to its nearest region.
     Standby plan = sites.planOf(holder);
     install(holder, plan.wanted().renewed(others.get(0), others.get(1), plan.groups()));
     settle();

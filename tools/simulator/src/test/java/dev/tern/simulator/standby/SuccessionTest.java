@@ -68,6 +68,20 @@ class SuccessionTest {
   }
 
   @Test
+  void aSpareWhoseGuestStoreHasNeverRunIsNotNeeded() {
+    found(3);
+    Standby plan = sites.planOf(home);
+    sites.standbys.foundNoGuestsAt(plan.spare());
+
+    Standby anew = plan.wanted().renewed(plan.region(), plan.spare(), plan.groups());
+    sites.cluster.directory().install(sites.topology().with(home.entry().orElseThrow().with(anew)));
+    sites.await(() -> sites.planOf(home).phase() == Phase.READY, "the standby to be ready");
+    buyForMs(2000);
+
+    assertPurchasesSurvive(standby());
+  }
+
+  @Test
   void holdersThatAreBothAwayAreNotGivenUp() {
     found(5);
     home.store().logs().forEach(it -> it.delayFillsMs(LONG_FILL_MS));
@@ -123,6 +137,22 @@ class SuccessionTest {
     }
 
     assertPurchasesSurvive(standby());
+  }
+
+  @Test
+  void aRegionThatHasOutrunItsStandbyDoesNotWaitForASpareThatIsGone() {
+    found(3);
+    SimRegion other = standby();
+    SimRegion destroyed = spare();
+
+    destroyed.destroyServers();
+    outrun(StandbyCluster.cutOff("home"));
+    sites.finish(sites.promote(other, destroyed.name(), sites::powerOff));
+    sites.awaitProtected();
+    world.runForMs(1000);
+
+    assertThat(ask(other, CoinJarRef.Requests.buy(purse(), 0)))
+        .isInstanceOf(Answer.Confirmed.class);
   }
 
   @Test
