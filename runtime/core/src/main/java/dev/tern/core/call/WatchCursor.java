@@ -53,6 +53,11 @@ public record WatchCursor(
     return new WatchCursor(version, region, epoch, serial, restores, 0);
   }
 
+  /** The place after which this mark's own value is news, and no earlier one. */
+  public WatchCursor justBefore() {
+    return new WatchCursor(version, region, epoch, Math.max(0, serial - 1), restores, 0);
+  }
+
   /** The mark as URL-safe text. */
   public String token() {
     Output out = new Output(32);

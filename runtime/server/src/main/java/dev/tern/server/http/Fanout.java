@@ -38,7 +38,10 @@ final class Fanout {
       lastEncoded = change;
       // A value that this node cannot read is told as in doubt, and its watch goes on.
       boolean unread = answer.code() == 504 && !(change.answer() instanceof Answer.InDoubt);
-      lastJson = answer.code() == 200 || unread ? withMark(answer.body(), change) : answer.body();
+      lastJson =
+          answer.code() == 200 || unread
+              ? withMark(answer.body(), WatchMarks.token(change.mark(), method))
+              : answer.body();
     }
     return lastJson;
   }
@@ -63,9 +66,8 @@ final class Fanout {
     }
   }
 
-  private static byte[] withMark(byte[] object, Change change) {
-    byte[] start =
-        ("{\"mark\":\"" + change.mark().token() + "\",").getBytes(StandardCharsets.UTF_8);
+  private static byte[] withMark(byte[] object, String mark) {
+    byte[] start = ("{\"mark\":\"" + mark + "\",").getBytes(StandardCharsets.UTF_8);
     byte[] whole = Arrays.copyOf(start, start.length + object.length - 1);
     System.arraycopy(object, 1, whole, start.length, object.length - 1);
     return whole;

@@ -1,6 +1,7 @@
 package dev.tern.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Utf8;
 import dev.tern.core.call.WatchCursor;
@@ -101,10 +102,10 @@ record SocketMessage(long id, JsonNode fields) {
     return fields.path("args");
   }
 
-  WatchCursor after() {
+  WatchCursor after(ActorMethod query) {
     try {
       return textOrNull("after") instanceof String token
-          ? WatchCursor.parse(token)
+          ? WatchMarks.parse(token, query)
           : WatchCursor.START;
     } catch (Malformed e) {
       throw BadRequest.malformed("\"after\" is not a mark; pass one exactly as it was pushed");

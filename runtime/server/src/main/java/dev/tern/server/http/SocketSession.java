@@ -173,7 +173,8 @@ final class SocketSession {
         if (message.fields().hasNonNull("after")) {
           reads.refundResumption(bytes);
         }
-        watch(id, caller, request(message), message.after());
+        Request query = request(message);
+        watch(id, caller, query, message.after(query.method()));
       }
       case "unwatch" -> unwatch(id);
       case "mint" -> send(id, door.actors().mintKey());

@@ -129,6 +129,18 @@ class SocketTest {
   }
 
   @Test
+  void unlessANodeWithAnotherShapeOfTheResultToldIt() throws Exception {
+    append("reshaped", "a");
+    String watch = "{'id':1,'op':'watch','key':'reshaped'," + LOG;
+    String mark = new Client().greeted().ask(watch + "}").path("mark").asText();
+
+    String ofAnotherBuild = mark.replaceFirst("(\\..*)?$", ".0");
+    JsonNode again = new Client().greeted().ask(watch + ",'after':'" + ofAnotherBuild + "'}");
+
+    assertThat(again.path("result").toString()).isEqualTo("[\"a\"]");
+  }
+
+  @Test
   void aSocketHasOnlySoManyWatches() throws Exception {
     Client client = new Client().greeted();
     for (int id = 1; id <= 1025; id++) {
