@@ -9,10 +9,8 @@
 | id | what was loosened |
 | --- | --- |
 | WC1 | R5.d excuses tentative updates that are lost in the second before a power cut. |
-| WC2 | Nine tests of two bad disks pass by asserting the loss, where they were expected to fail. |
 | WC3 | The standby seeds excuse a replaced site's views after it has heard of its promotion. |
 | WC4 | Failures of R5.a, R5.d, R6.b, R37, R38 and R60 were run again, or left untraced. |
-| WC5 | The feed's check compares only versions, and fails in some seeds (T702). |
 | WC6 | Around a promotion, the check on real nodes drops most lines, and judges little of the feed. |
 | WC7 | `VisibleInTime` excuses a stalled link. |
 | WC8 | A healed simulated connection holds any number of messages. |

@@ -11,6 +11,7 @@ import dev.tern.server.guard.GuardedType;
 import dev.tern.server.guard.RunningMethod;
 import dev.tern.server.http.HttpServer;
 import dev.tern.server.http.OperatorApi.Progress;
+import dev.tern.server.rehearsal.Rehearsals;
 import dev.tern.server.security.NodeAuthentication;
 import dev.tern.server.security.SubjectPrefixFile;
 import dev.tern.server.sight.SpanSender;
@@ -284,6 +285,7 @@ public final class TernNode implements AutoCloseable {
    * @throws IllegalStateException with what the node still waits for, if the time runs out
    */
   public void awaitReady(Duration limit) throws InterruptedException {
+    Rehearsals.runUnlessBegun(config);
     long startNanos = System.nanoTime();
     List<String> waits = ask(operations.waitingFor());
     while (!waits.isEmpty()) {

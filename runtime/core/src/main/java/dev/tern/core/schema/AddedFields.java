@@ -82,11 +82,17 @@ public final class AddedFields {
     AddedValues values = new AddedValues();
     List<Found> all = find(type.storedName(), type.state());
     IdentityHashMap<Field, Found> chosen = byField(all);
+    List<MigratedField> computed = findMigrated(type.storedName(), type.state());
     all.stream()
         .filter(it -> it.entry.value.isMade() && it.equals(chosen.get(it.field)))
+        // What lacks an old field that was itself computed has missed that, and never had a value.
+        .filter(
+            it ->
+                !it.field.isMigrated()
+                    || computed.stream().noneMatch(one -> one.field.equals(it.field)))
         .forEach(
             it -> values.add(Objects.requireNonNull(it.owner.codec()), it.entry.value.field()));
-    findMigrated(type.storedName(), type.state()).stream()
+    computed.stream()
         .filter(it -> !it.isStillComputed())
         .forEach(
             it -> values.require(Objects.requireNonNull(it.owner.codec()), it.field, it.refusal()));

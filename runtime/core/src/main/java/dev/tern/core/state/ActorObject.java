@@ -7,6 +7,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.IncompleteArgument;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.NewerArgument;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.api.spi.codec.Codec;
@@ -194,7 +195,8 @@ final class ActorObject {
       if (undoing) {
         stop = StateLoss.undoCutShort();
       }
-      return StateLoss.unreadable(type, id, where);
+      return StateLoss.unreadable(
+          type, id, e instanceof NewerArgument ? "a later build has stored it" : where);
     }
   }
 

@@ -78,6 +78,21 @@ final class EarlierBuildTest {
     assertThat(after(first, migrating).objection(schema(last))).isEmpty();
   }
 
+  @Test
+  void aResumedMigrationIsGivenNoValueThatWasNeverComputed() {
+    String first = "int level = 70;";
+    String second =
+        "String tier = \"t1\"; @MigratedFrom(\"level\") static String tier(int level) { return \"t\" + level; }";
+    String third = "@Dropped(migrated = \"level\") :: String tier = \"t1\";";
+    String fourth =
+        "@Dropped(migrated = \"level\") :: String rank; @MigratedFrom(\"tier\") static String rank(String tier) { return tier; }";
+    String both =
+        "@Dropped(migrated = \"level\") :: String rank; @MigratedFrom({\"level\", \"tier\"}) static String rank(int level, String tier) { return tier != null ? tier : \"t\" + level; }";
+
+    assertThat(shown(hero(both), newState(first), after(first, second, third, fourth, both)))
+        .isEqualTo("{rank=t70}");
+  }
+
   @SuppressWarnings("unchecked") // It is given only its own type's objects.
   private static Codec<Object> codecOf(String build) {
     return (Codec<Object>) Objects.requireNonNull(hero(build).state().codec());
