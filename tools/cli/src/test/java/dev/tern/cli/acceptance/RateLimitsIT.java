@@ -301,16 +301,11 @@ class RateLimitsIT {
 
   @Test
   void norAreTheReceiptsThatASocketTakesUpWithinABoundOfTheirOwn() {
-    String hello = "{\"id\":1,\"op\":\"hello\",\"token\":\"%s\"}";
+    String hello = "{\"id\":1,\"op\":\"hello\",\"token\":\"%s\"}".formatted(token("returner"));
     String follow = frame("{\"id\":2,\"op\":\"follow\",\"receipt\":\"x\"}");
     String before = callsThrottled();
 
-    String got =
-        exchange(
-            "127.0.0.14",
-            KNOCK,
-            frame(hello.formatted(token("returner"))),
-            follow.repeat(1000) + CLOSE_FRAME);
+    String got = exchange("127.0.0.14", KNOCK, frame(hello), follow.repeat(1000) + CLOSE_FRAME);
 
     assertThat(got).contains("as it was issued");
     assertThat(callsThrottled()).isEqualTo(before);
