@@ -4,6 +4,7 @@ import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.recovery.Standbys;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
