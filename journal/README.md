@@ -31,7 +31,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Fencing a region before it is replaced](fence.md)
 - [One way back in time](one-way-back.md)
 - [Unfinished tasks: the shard sees them to their end](unfinished-tasks.md)
-- [A tentative answer that waits for no disk](neighbour-memory.md)
+- [What a tentative answer waits for](neighbour-memory.md)
 - [Credit, receipt and the throttle](credit.md)
 - [Results are stored where they are wanted](results-ahead.md)
 - [Going round a cut link](detours.md)

@@ -32,7 +32,7 @@ A warm member holds all that it ever acknowledged. So a leader that only warm me
 
 An operator's word is given for an id, and a founder's [for shards that have never been trusted](bugs/S220-a-new-region-waited-for-an-absent-one.md). So they never lapse, and never cover a later cold start.
 
-To end every epoch has a price under hosts that ran on. The tentative updates that they took while the group was away are rejected as lost, where they used to be saved once it was back.
+To end every epoch has a price under hosts that ran on. The tentative updates that they took while the group was away were rejected as lost, until [a host kept them for its next epoch](bugs/KN24-a-tentative-update-is-rejected-as-lost-after.md).
 And an idle host [finds out late](bugs/S221-an-idle-host-learns-late-of-a-cold-start.md).
 
 A database knows of no cold starts, so beside PostgreSQL the hosts vouch as before. The 2.2 s went there too. A commit counts only once most of the shard's witnesses have synced its mark, so a sleeper's word does harm only if those disks go back as well, within 2 s.

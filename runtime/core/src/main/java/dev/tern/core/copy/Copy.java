@@ -2,7 +2,6 @@ package dev.tern.core.copy;
 
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
-import dev.tern.api.spi.Input;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
@@ -20,7 +19,6 @@ import dev.tern.core.link.ShardMessage.ToCopy;
 import dev.tern.core.port.Peer;
 import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.CallAttempt;
-import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.sight.ActorInspection;
 import dev.tern.core.state.LiveState;
@@ -34,16 +32,11 @@ import org.jspecify.annotations.Nullable;
  * hears. Its {@link CopyCallHandler} answers the calls.
  */
 public final class Copy extends Activation {
-  /** A copy unused for this long stops following at the next push. */
-  private static final long FOLLOWS_FOR_S = 3600;
-
-  /** How long a copy with nothing queued goes on asking a sequencer that does not answer. */
-  private static final long ASKS_FOR_S = 30;
-
   /** The newest confirmed state that the copy has. Its callers may be shown an earlier one. */
   private final ConfirmedPrefix prefix;
 
   private final PrefixAge age;
+  private final CopyUse use;
   private final Journal journal;
   private final TentativeView view;
   private final PushedState pushed;
@@ -61,16 +54,13 @@ public final class Copy extends Activation {
   private final PushReceiver pushes;
   private final HeldCalls anteroom;
   private final ViewSnapshots snapshots;
-  private final CopyPages.PagesOfTable accountPages;
-  private final CopyPages.PagesOfTable markPages;
+  private final CopyHeaderParts headerParts;
 
   /** Takes the call of a task, and whether the actor's deletion has been confirmed. */
   private final BiConsumer<CallAttempt, Boolean> tasks;
 
   private @Nullable StorelessCopy standIn;
   private boolean hasTail;
-  private long usedAtS;
-  private long savedUsedAtS;
 
   /** The position of the last update whose verdict has been saved. */
   private long savedVerdicts;
@@ -88,6 +78,7 @@ public final class Copy extends Activation {
     super(among, type, id);
     this.tasks = tasks;
     age = new PrefixAge(type, dropMark);
+    use = new CopyUse(shard);
     prefix = new ConfirmedPrefix(type, id, site);
     ConfirmedPrefix shown = new ConfirmedPrefix(type, id, site);
     subscription = new Subscription(shard, id);
@@ -96,8 +87,8 @@ public final class Copy extends Activation {
     gate = new ViewGate(shard, this, journal, view, this::decided);
     deliveries = new VerdictDelivery(shard, id, gate, unheard);
     saves = new CopyCheckpointer(shard, this, deliveries, gate, this::persist, prefix);
-    accountPages = pages.of(id, StoreKeys.PagedTable.ACCOUNTS);
-    markPages = pages.of(id, StoreKeys.PagedTable.STREAM_MARKS);
+    var accountPages = pages.of(id, StoreKeys.PagedTable.ACCOUNTS);
+    var markPages = pages.of(id, StoreKeys.PagedTable.STREAM_MARKS);
     numbered =
         new VerdictStore(
             shard, id, this, journal.ids(), deliveries, saves, sweep, clients, accountPages);
@@ -136,6 +127,18 @@ public final class Copy extends Activation {
     anteroom =
         new HeldCalls(
             shard, this, subscription, pushed, floor, view, readings, this::serve, this::thaw);
+    headerParts =
+        new CopyHeaderParts(
+            shard,
+            prefix,
+            pushed,
+            age,
+            use,
+            subscription,
+            numbered,
+            journal.marks(),
+            accountPages,
+            markPages);
     snapshots = new ViewSnapshots(shard, this, journal, view, saves, this::basis);
   }
 
@@ -167,7 +170,7 @@ public final class Copy extends Activation {
     hasTail = true;
     submit(
         () -> {
-          usedAtS = shard.clockS();
+          use.note();
           TailPart.forEachThatFollows(journal, tail, teller::inherit);
           view.forget();
           if (!journal.isEmpty()) {
@@ -206,8 +209,8 @@ public final class Copy extends Activation {
 
   private void call(CallAttempt attempt) {
     footprint.called();
-    usedAtS = shard.clockS();
-    if (useMustBeSaved(usedAtS, savedUsedAtS) && subscription.current()) {
+    use.note();
+    if (use.mustBeSaved() && subscription.current()) {
       saves.soon();
     }
     if (pushed.belowFloor() || subscription.mayFollowUnsavedView()) {
@@ -245,7 +248,7 @@ public final class Copy extends Activation {
   }
 
   private void expirePages() {
-    if (accountPages.expiring() || markPages.expiring()) {
+    if (headerParts.anyPageExpiring()) {
       saves.soon();
     }
   }
@@ -261,7 +264,7 @@ public final class Copy extends Activation {
 
   /** Starts to follow the sequencer, if the copy does not already. */
   public void follow() {
-    usedAtS = shard.clockS();
+    use.note();
     subscription.begin(prefix.version());
   }
 
@@ -311,7 +314,7 @@ public final class Copy extends Activation {
       case Results it -> results.store(it, pushed.decided(), journal.closedThrough());
       case Received it -> journal.take(it);
       case Push it -> {
-        pushes.take(it, isUnused(shard, usedAtS));
+        pushes.take(it, use.tooOldToFollow());
         noteAge();
         thaw();
       }
@@ -324,20 +327,12 @@ public final class Copy extends Activation {
     pushed.waitingSince(arrivedMs);
   }
 
-  static boolean useMustBeSaved(long nowS, long savedUsedAtS) {
-    return nowS - savedUsedAtS > FOLLOWS_FOR_S / 2;
-  }
-
-  static boolean isUnused(Shard shard, long usedAtS) {
-    return shard.clockS() - usedAtS > FOLLOWS_FOR_S;
-  }
-
   /**
    * Saves a push in the open batch, which has the sequencer's save too, and returns whether it has
    * all of it. Nothing of it is shown or told until that batch is confirmed.
    */
   public boolean takeAtOnce(Push push) {
-    return !isUnused(shard, usedAtS)
+    return !use.tooOldToFollow()
         && image().header().length <= LARGE_BYTES
         && pushes.takeAtOnce(push);
   }
@@ -377,27 +372,19 @@ public final class Copy extends Activation {
 
   /** When a caller last used the copy, on the shard's clock. */
   long usedAtS() {
-    return usedAtS;
+    return use.atS();
   }
 
   @Override
   protected void readBeside(StoredState stored, Runnable then) {
-    CopyHeader header = CopyHeader.read(stored.header());
-    accountPages.load(header.accountPages(), () -> markPages.load(header.markPages(), then));
+    headerParts.loadPages(CopyHeader.read(stored.header()), then);
   }
 
   @Override
   protected void restore(StoredState image) {
     CopyHeader header = CopyHeader.read(image.header());
-    pushed.restore(header, image.state());
-    age.restore(header, image.state());
-    usedAtS = header.usedAtS();
-    savedUsedAtS = usedAtS;
+    headerParts.restore(header, image.state());
     savedVerdicts = header.position();
-    numbered.restore(header.accounts());
-    journal.marks().overflowsTo(markPages::find);
-    journal.marks().restore(new Input(header.streamMarks()));
-    subscription.restore(header);
   }
 
   @Override
@@ -431,7 +418,7 @@ public final class Copy extends Activation {
   @Override
   protected void resume() {
     numbered.dropOutboxMark();
-    usedAtS = shard.clockS();
+    use.note();
     subscription.begin(prefix.version());
     journal.rewind();
     reweigh();
@@ -465,7 +452,7 @@ public final class Copy extends Activation {
     queues.advanceAll();
     if (subscription.awaited()
         && journal.isEmpty()
-        && (shard.clockS() - usedAtS > ASKS_FOR_S || footprint.inTheWay(nowMs))) {
+        && (use.tooOldToAsk() || footprint.inTheWay(nowMs))) {
       subscription.giveUp();
     }
     if (!journal.isEmpty()) {
@@ -535,22 +522,8 @@ public final class Copy extends Activation {
         "a copy has verdicts on updates that it never accepted");
     pushed.prepareSave();
     noteAge();
-    savedUsedAtS = usedAtS;
-    CopyHeader header =
-        new CopyHeader(
-            prefix.version(),
-            pushed.decided(),
-            pushed.position(),
-            subscription.current() ? subscription.number() : 0,
-            subscription.currentAtWallS(),
-            usedAtS,
-            subscription.sequencer(),
-            numbered.prepareSave(),
-            journal.marks().prepareSave(shard.clockS(), markPages),
-            accountPages.stored(),
-            markPages.stored(),
-            age.drops());
-    if (accountPages.expiring() || markPages.expiring()) {
+    CopyHeader header = headerParts.prepareSave();
+    if (headerParts.anyPageExpiring()) {
       shard.afterCommit(pinned(this::expirePages));
     }
     if (image().header().length == 0) {

@@ -51,7 +51,7 @@ public final class IdleCopyPush extends RestingSave<Copy> {
     ConfirmedPrefix prefix = new ConfirmedPrefix(type, id, shard.site());
     prefix.restore(header.version(), image.state());
     if (!subscription.isSteadyUnder(push)
-        || Copy.isUnused(shard, header.usedAtS())
+        || CopyUse.tooOldToFollow(shard, header.usedAtS())
         || push.version() <= header.version()
         || push.position() != header.position()
         || push.position() != header.statePosition()

@@ -30,7 +30,7 @@ public final class IdleCopyQuery {
     subscription.restore(header);
     if (!subscription.current()
         || subscription.staleMs() > 0
-        || Copy.useMustBeSaved(shard.clockS(), header.usedAtS())
+        || CopyUse.mustBeSaved(shard.clockS(), header.usedAtS())
         || ViewFloor.of(shard, id) != null
         || attempt.answered()
         || site.slowCalls().delays(attempt)

@@ -236,7 +236,13 @@ public final class StorelessCopy {
     if (view != null && shard.tenure().uncontested() && mayShow) {
       List<CallAttempt> due = List.copyOf(waiting);
       waiting.clear();
-      due.forEach(this::serve);
+      for (CallAttempt attempt : due) {
+        if (waiting.isEmpty() && teller.runs().briefPauseMs() == 0) {
+          serve(attempt);
+        } else {
+          waiting.add(attempt);
+        }
+      }
     } else if (view == null
         && shard.storeTrouble() != null
         && (firstGlanceAtMs == NOT_YET
