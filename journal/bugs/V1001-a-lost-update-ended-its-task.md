@@ -9,7 +9,7 @@
 **Cause** `Lost` counted as the actor's verdict.
 
 **Fix** It counts as [a failure that may pass](../task-failures.md). If the task does not catch it, the next run logs that the update has a new id, and submits it under that.
-The id follows from the old one, so tasks that share an idempotency key still apply it once. To submit anew without telling the code would save a run, but tasks that catch `Lost` would no longer hear it.
+An update with a key of its own [gets no new id](V2002-an-applied-key-was-told-lost.md). To submit anew without telling the code would save a run, but tasks that catch `Lost` would no longer hear it.
 It costs one step in the log for each loss, at most about two a minute.
 
-**Test** `LostUpdateOfTaskTest#itIsSubmittedAnewAndAppliedOnceForAllTasksThatShareItsKey` and `TaskShapesTest#aTradeThatIsLostAfterAnUpdateIsSubmittedAnew`.
+**Test** `LostUpdateOfTaskTest#aPurchaseAfterAFeeIsMadeOnceThoughItsTradeWasLost` and `TaskShapesTest#aTradeThatIsLostAfterAnUpdateIsSubmittedAnew`.

@@ -224,16 +224,10 @@ final class TaskCalls implements TaskContext {
         request.idempotencyKey() == null || log.numbersUpdates() ? null : log.childId(-count());
     update.identifier =
         times ->
-            identify(
-                update,
-                request,
-                callee,
-                renewed(id, times),
-                stamp == null ? null : renewed(stamp, times));
+            identify(update, request, callee, renewed(id, update.hasOwnKey ? 0 : times), stamp);
     update.identifier.accept(0);
   }
 
-  /** All tasks that have lost an update of one idempotency key come to the same next id. */
   private static CallId renewed(CallId first, int times) {
     if (times == 0) {
       return first;

@@ -25,7 +25,7 @@ final class TaskDeeds {
   /** Takes an answer that the code is about to be told. */
   void heard(TaskCall call, Answer answer) {
     if (call.lostBy(answer)) {
-      // Only this task can submit such an update anew. Another would be told the same loss.
+      // A new task would give the same key, and be told the same loss.
       notLost -= call.hasOwnKey ? 0 : 1;
     } else if (!call.onlyObserves) {
       add(call);

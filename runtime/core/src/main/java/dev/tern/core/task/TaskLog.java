@@ -251,6 +251,11 @@ final class TaskLog {
     return noCaller;
   }
 
+  /** Whether another task has called this one under an idempotency key of its own choice. */
+  boolean hasKeyFromTask() {
+    return call.id().named() && call.floor() != 0;
+  }
+
   boolean isMarked() {
     return marks.get(name) != null;
   }

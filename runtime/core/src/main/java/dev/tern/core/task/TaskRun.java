@@ -62,6 +62,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   private final StepWriter nextStep;
   private final TaskSender sender;
   private final RunCloser closer;
+  private final UncaughtFailures uncaught;
   private final long beganMs;
 
   /** By number, the calls whose last answer the code has not been told. */
@@ -108,6 +109,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
     this.nextStep = new StepWriter(log, code, told, exposures, releases);
     this.sender = new TaskSender(shard, attempt, log, exposures, relays, this);
     this.closer = new RunCloser(shard.site().stats(), log, nextStep, onEnd);
+    this.uncaught = new UncaughtFailures(log, closer, this::workFailed);
   }
 
   int method() {
@@ -404,19 +406,9 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
         ending = exposures.isEmpty() ? null : ending;
         return false;
       }
-      if (failure.isLogged() && !log.findings().withhold(failure.call)) {
-        continue;
+      if (uncaught.endRunFor(failure, ending)) {
+        return true;
       }
-      log.findings().renew(failure.call);
-      boolean hidden = !failure.isBehind(ending);
-      if (failure.isLogged()
-          || (hidden && log.findings().putLast(failure.call))
-          || failure.kind != Kind.BLOCKING) {
-        closer.answer(INTERRUPTED);
-      } else {
-        workFailed();
-      }
-      return true;
     }
     return false;
   }
@@ -498,6 +490,8 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
           && log.isMarked()
           && log.findings().putOff(told.perhapsUncaught(false), told.perhapsUncaught(true))) {
         closer.answer(INTERRUPTED);
+      } else if (!caught && call.updates() && result instanceof Answer.Confirmed) {
+        uncaught.leaveToNextRun(told.last());
       }
       if (closer.closed()
           || result != null

@@ -25,6 +25,7 @@ final class ToldFailures {
   static final class ToldFailure {
     final int call;
     final Kind kind;
+    final boolean hasOwnKey;
     private final Throwable thrown;
     private final int round;
     private boolean ledToCalls;
@@ -37,6 +38,7 @@ final class ToldFailures {
     private ToldFailure(TaskCall call, Throwable thrown, int round) {
       this.call = call.number;
       this.kind = call.kind;
+      this.hasOwnKey = call.hasOwnKey;
       this.thrown = thrown;
       this.round = round;
     }
@@ -106,9 +108,12 @@ final class ToldFailures {
         && !log.findings().mayHoldCalls(runBeganMs);
   }
 
-  /** Whether the task has done nothing but lose updates, so that its caller may submit it anew. */
+  /**
+   * Whether the task has done nothing but lose updates, so that its caller may submit it anew. A
+   * task that gave it a key could not, for that key would stay lost.
+   */
   boolean isWhollyLost(Throwable ending) {
-    return ending instanceof Lost && deeds.areAllLost();
+    return ending instanceof Lost && deeds.areAllLost() && !log.hasKeyFromTask();
   }
 
   /** Tells the code any answer, and takes note if it is such a failure. */

@@ -56,6 +56,11 @@ final class UnfinishedTaskAnswers {
           "the task is part done, and this build cannot read the result of one of its calls; deploy"
               + " a build that can");
 
+  static final Answer KEY_LOST =
+      new Answer.InDoubt(
+          "the task has begun, and gives a call an idempotency key that was rejected as lost, so"
+              + " another caller may have submitted it anew; look at the actors that it calls");
+
   private UnfinishedTaskAnswers() {}
 
   /** Whether an answer shows that the task which gave it had no outcome yet. */
@@ -84,6 +89,7 @@ final class UnfinishedTaskAnswers {
     return failure.equals(DIVERGED)
             || failure.equals(STRANDED)
             || failure.equals(LOG_LOST)
+            || failure.equals(KEY_LOST)
             || failure.equals(RESULT_UNREADABLE)
             || failure.equals(TURNED_AWAY)
         ? failure

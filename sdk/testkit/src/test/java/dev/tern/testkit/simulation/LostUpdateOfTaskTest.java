@@ -19,14 +19,17 @@ import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.world.SimLinks;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No actor objects to an update of a task, and yet it is lost. */
 final class LostUpdateOfTaskTest {
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private boolean taskWentOn;
 
+  /** Whoever lost it was told to submit it anew. */
   @Test
-  void itIsSubmittedAnewAndAppliedOnceForAllTasksThatShareItsKey() {
+  void aTaskWhoseKeyAnotherCallerHasLostIsListedAndDoesNotApplyIt() {
     ActorType<?> fund =
         deploy(
             Instances.MULTI,
@@ -40,22 +43,47 @@ final class LostUpdateOfTaskTest {
     scenario.settled(scenario.inWest, request(fund, "bo", "work"));
     scenario.world.runForMs(30_000);
 
-    assertThat(sumOfGuild(fund)).isEqualTo(2);
-    assertThat(scenario.taskMarks()).isZero();
+    assertThat(sumOf(fund, "guild")).isOne();
+    assertThat(scenario.west.nodes().getFirst().stuckTasks())
+        .hasSize(2)
+        .allMatch(it -> it.reason().contains("rejected as lost"));
   }
 
-  @Test
-  void evenIfItIsTheOnlyUpdateOfItsTask() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ana.withIdempotencyKey(\"order\").buy()",
+        "ana.order()",
+        "{ var _ = ana.buy(); return ana.sum().thenRun(() -> {}); }"
+      })
+  void aPurchaseAfterAFeeIsMadeOnceThoughItsTradeWasLost(String purchase) {
     ActorType<?> fund =
         deploy(
-            Instances.MULTI,
-            "return FundRef.of(context, \"guild\").withIdempotencyKey(\"gift\").add();");
-    loseGift(fund);
-
+            Instances.SINGLE,
+            """
+              FundRef ana = FundRef.of(context, "ana");
+              return ana.add().thenCompose(_ -> %s);
+            }
+            @Task static java.util.concurrent.CompletableFuture<Void> order(TaskContext context) {
+              return FundRef.of(context, "ana").withIdempotencyKey("order").buy();
+            }
+            @Task static java.util.concurrent.CompletableFuture<Void> buy(TaskContext context) {
+              return context.together(FundRef.to("ana").add(), FundRef.to("bo").add());
+            """
+                .formatted(purchase));
+    scenario.settled(scenario.inWest, request(fund, "ana", "add"));
+    scenario.settled(scenario.inEast, request(fund, "bo", "add"));
+    scenario.partition();
     scenario.settled(scenario.inWest, request(fund, "ana", "work"));
-    scenario.world.runForMs(30_000);
+    scenario.heal();
+    scenario.world.runForMs(45_000);
 
-    assertThat(sumOfGuild(fund)).isEqualTo(2);
+    assertThat(scenario.taskMarks()).isZero();
+    if (purchase.contains("order")) {
+      Request repeat = request(fund, "ana", "buy").withIdempotencyKey("order");
+      assertThat(scenario.settled(scenario.inWest, repeat)).isInstanceOf(Answer.Confirmed.class);
+    }
+    assertThat(List.of(sumOf(fund, "ana"), sumOf(fund, "bo"))).containsExactly(3L, 2L);
   }
 
   /** The task may be on another host, whose store then takes its outcome. */
@@ -79,12 +107,11 @@ final class LostUpdateOfTaskTest {
     scenario.cluster.links().remove(noStore);
     scenario.world.runForMs(30_000);
     assertThat(taskWentOn).isTrue();
-    assertThat(sumOfGuild(fund)).isEqualTo(2);
+    assertThat(sumOf(fund, "guild")).isEqualTo(2);
   }
 
-  private long sumOfGuild(ActorType<?> fund) {
-    Answer sum =
-        scenario.settled(scenario.inWest, request(fund, "guild", "sum").withView(View.LATEST));
+  private long sumOf(ActorType<?> fund, String key) {
+    Answer sum = scenario.settled(scenario.inWest, request(fund, key, "sum").withView(View.LATEST));
     return new Input(requireNonNull(((Answer.Confirmed) sum).result())).readLong();
   }
 

@@ -1,4 +1,4 @@
-# V2003. A task was confirmed, and its tentative update was then lost
+# V2004. A task was confirmed, and its tentative update was then lost
 
 **Fixed.**
 
