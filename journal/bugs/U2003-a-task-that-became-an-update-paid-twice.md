@@ -4,11 +4,11 @@
 
 **Found by** a test of deploys from outside.
 
-**Showed** A task had made its debit when a build rewrote it as an update. `tern check` had no objection, and the caller's retry debited again.
+**Showed** A task had made its debit when a build rewrote it as an update. `tern check` had no objection, and the caller's retry debited again. A multi-instance actor also repeated a task that had ended (U2010).
 
 **Cause** The comparison of schemas passed over a task that was gone. So a build could also remove or rename one in silence, and strand its runs.
 
-**Fix** A task cannot become an update. To remove one takes `@Dropped`, which also keeps its name from being used again, and the check then says what becomes of its runs.
-To count the runs in the cluster would spare the annotation, but a caller can start one a moment later, and a node cannot count those of other regions.
+**Fix** A task cannot become an update. `tern check` and `tern upgrade` refuse a build that lacks a task, until every region says that it has no unfinished run.
+A node cannot ask that, and a caller may still start one during the rollout. Such a run is listed as stuck. To demand `@Dropped` was built, and undone: it refused builds and backups that have no such run.
 
-**Test** `TaskAcrossBuildsTest#aBuildCannotLoseItUnawaresNorMakeItAnUpdate`.
+**Test** `TaskAcrossBuildsTest#aBuildMayRemoveItButNotMakeItAnUpdate` and `StuckTasksIT`.

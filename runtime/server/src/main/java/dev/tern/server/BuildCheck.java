@@ -53,6 +53,12 @@ public final class BuildCheck {
     return history.latest().migrationsEndedBy(AppScanner.schemaOf(apps));
   }
 
+  /** The tasks of which no run must be unfinished. None hold up going back, which is temporary. */
+  public List<String> tasksRemovedBy(List<Path> apps) {
+    Schema build = AppScanner.schemaOf(apps);
+    return history.includes(build) ? List.of() : history.latest().tasksRemovedBy(build);
+  }
+
   /**
    * Returns what these jars drop, and what would lie unused if they go back to an earlier build.
    *

@@ -248,6 +248,11 @@ final class NodeOperations implements OperatorApi {
   }
 
   @Override
+  public CompletableFuture<byte[]> unfinishedTasks(String method) {
+    return lookout.unfinishedTasks(method);
+  }
+
+  @Override
   public CompletableFuture<byte[]> deadLetters(String type, String key, DeadLetterOrder order) {
     return new DeadLetterOrders(catalog, parts.gateways().getFirst()).give(type, key, order);
   }

@@ -77,6 +77,14 @@ final class CheckCommand implements Callable<Integer> {
                       .distinct()
                       .collect(Collectors.joining(", "))));
     }
+    List<String> removed = check.tasksRemovedBy(jars);
+    if (against.earlier.isEmpty()) {
+      TasksCommand.requireEnded(removed, CallCommand.Where.of(against.dir, against.url), authority);
+    }
+    for (String task : removed) {
+      findings.add(
+          "The build drops the task " + task + ". A run that has not ended by then gets stuck.");
+    }
     findings.forEach(out::println);
     out.println(
         findings.isEmpty() ? "The build keeps all that is stored." : "A node would admit it.");

@@ -1,8 +1,10 @@
 package dev.tern.cli;
 
 import dev.tern.local.LocalClusterException;
+import dev.tern.server.config.BadConfig;
 import dev.tern.server.sight.StatusJson;
 import dev.tern.server.sight.StuckTaskScan;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -59,6 +61,26 @@ final class TasksCommand implements Callable<Integer> {
     say((lists ? "Stuck tasks: " : "Tasks dropped: ") + tasks);
     unheard.forEach(it -> say("There may be more, so ask again. No answer from " + it));
     return unheard.isEmpty() ? 0 : LettersCommand.INCOMPLETE;
+  }
+
+  /** Throws {@link BadConfig} unless every run of these tasks is known to have ended. */
+  static void requireEnded(List<String> removed, CallCommand.Where where, AuthorityOption authority)
+      throws InterruptedException {
+    for (String task : removed) {
+      NodeHttp http = LettersCommand.adminOf(where, authority);
+      byte[] body = LettersCommand.ask(http, "GET", PATH + "?of=" + CallCommand.escape(task));
+      StuckTaskScan.Page page = StatusJson.read(body, StuckTaskScan.Page.class);
+      if (!page.tasks().isEmpty()) {
+        throw new BadConfig(
+            "The build lacks the task %s, which is half done for %s. Keep it until its runs have ended, or give up a stuck one with 'tern tasks drop'."
+                .formatted(task, LettersCommand.printable(page.tasks().getFirst().actor())));
+      }
+      if (!page.unheard().isEmpty()) {
+        throw new BadConfig(
+            "The build lacks the task %s, and %s did not say whether it is half done there. Try again."
+                .formatted(task, String.join(", ", page.unheard())));
+      }
+    }
   }
 
   /** Prints one page, and returns its last id, or null if it is empty. */

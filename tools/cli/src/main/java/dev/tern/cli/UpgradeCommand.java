@@ -49,6 +49,10 @@ final class UpgradeCommand extends ClusterCommand implements Callable<Integer> {
         check.migrationsEndedBy(jars),
         CallCommand.Where.of(cluster.dir(), null),
         new AuthorityOption());
+    TasksCommand.requireEnded(
+        check.tasksRemovedBy(jars),
+        CallCommand.Where.of(cluster.dir(), null),
+        new AuthorityOption());
     cluster.rollout().stage(jars);
     for (LocalNode node : chosen) {
       cluster.rollout().restart(node.name());

@@ -290,6 +290,11 @@ public final class Host implements ShardHost {
         .toList();
   }
 
+  /** Some of the tasks of one method that have begun and not ended. */
+  public List<StuckTask> unfinishedTasks(int type, int method, int most) {
+    return slots.serving().flatMap(it -> it.tasks().unfinished(type, method)).limit(most).toList();
+  }
+
   /**
    * Stops trying a stuck task, and passes it on if this host had it. It does so once that is
    * durable, and never if the shard is lost first.

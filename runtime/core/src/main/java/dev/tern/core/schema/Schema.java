@@ -90,6 +90,11 @@ public final class Schema {
     return byType;
   }
 
+  /** The tasks that a later build lacks, each as {@code Type.method} by stored names. */
+  public List<String> tasksRemovedBy(Schema build) {
+    return SchemaComparison.between(this, build).removedTasks();
+  }
+
   private static StoredType stored(ActorType<?> type) {
     return new StoredType(
         type.storedName(),

@@ -42,6 +42,7 @@ final class SchemaComparison {
   /** Whether both schemas have all marks, so that the lack of one means something. */
   private final boolean marked;
 
+  private final List<String> removedTasks = new ArrayList<>();
   private final List<String> givenUp = new ArrayList<>();
   private final List<Conflict> grownParameters = new ArrayList<>();
   private final Set<List<StructKey>> comparedAsParameters = new HashSet<>();
@@ -62,6 +63,11 @@ final class SchemaComparison {
   /** The old fields that the recorded schema migrates, and the build has dropped. */
   Set<String> endedMigrations() {
     return endedMigrations;
+  }
+
+  /** The tasks that the build lacks, each as {@code Type.method} by stored names. */
+  List<String> removedTasks() {
+    return removedTasks;
   }
 
   /** The conflicts that are due to a new field in a parameter. */
@@ -150,16 +156,9 @@ final class SchemaComparison {
         stranded(
             "This build makes the task %s an update, so the retry of a run that is half done would be applied on top of it"
                 .formatted(path),
-            "Keep the task, and give the update another name");
-      } else if (drops(now.state().dropped(), task.name() + "()")) {
-        givenUp.add(
-            "the task %s. A run that has not ended stays half done, and is listed as stuck"
-                .formatted(path));
+            "Give the update another name");
       } else {
-        carried(
-            "This build lacks the task %s, of which runs may be half done".formatted(path),
-            "Keep it until nothing calls it and its runs have ended. Then mark %s @Dropped(\"%s()\")"
-                .formatted(now.state().name(), task.name()));
+        removedTasks.add(path);
       }
     }
   }

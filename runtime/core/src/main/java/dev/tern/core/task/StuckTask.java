@@ -3,6 +3,7 @@ package dev.tern.core.task;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import java.util.HexFormat;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,6 @@ public record StuckTask(
         mark.arguments(),
         mark.caller(),
         mark.beganWallMs(),
-        String.valueOf(task.trouble()));
+        Objects.requireNonNullElse(task.trouble(), "it has not ended yet"));
   }
 }

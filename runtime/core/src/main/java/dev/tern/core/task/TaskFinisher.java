@@ -16,6 +16,7 @@ import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -120,6 +121,14 @@ public final class TaskFinisher implements ResidentTasks {
 
   public List<StuckTask> stuck() {
     return marks.stuck().stream().map(StuckTask::of).toList();
+  }
+
+  /** The tasks of one method that have begun and not ended, stuck or not. */
+  public Stream<StuckTask> unfinished(int type, int method) {
+    return marks
+        .all()
+        .filter(it -> it.mark.name().actor().type() == type && it.mark.method() == method)
+        .map(StuckTask::of);
   }
 
   /** Stops trying a stuck task, as of the open batch. Returns null if there is none of this id. */

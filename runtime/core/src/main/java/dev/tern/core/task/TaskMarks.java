@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +98,10 @@ final class TaskMarks {
     if (forget(name)) {
       shard.delete(name.markKey());
     }
+  }
+
+  Stream<MarkedTask> all() {
+    return byActor.values().stream().flatMap(it -> it.tasks.values().stream());
   }
 
   Set<MarkedTask> stuck() {

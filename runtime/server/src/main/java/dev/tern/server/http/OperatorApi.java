@@ -42,6 +42,9 @@ public interface OperatorApi {
   /** Lists the first stuck tasks after an id, or drops the one that has it. It may take 4 s. */
   CompletableFuture<byte[]> stuckTasks(String id, boolean drop);
 
+  /** Lists some unfinished tasks of one {@code Type.method}. It may take 4 s. */
+  CompletableFuture<byte[]> unfinishedTasks(String method);
+
   /** Has an actor obey an order about its dead letters, and gives its report as a JSON object. */
   CompletableFuture<byte[]> deadLetters(String type, String key, DeadLetterOrder order);
 

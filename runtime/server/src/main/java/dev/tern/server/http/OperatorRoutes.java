@@ -113,6 +113,13 @@ final class OperatorRoutes {
   }
 
   CompletableFuture<Response> stuckTasks(RequestTarget target) {
+    if (target.parameters().get("of") instanceof String method) {
+      target.allowOnly(List.of("of"));
+      if (!method.contains(".")) {
+        throw BadRequest.malformed("give a task as of=Type.method");
+      }
+      return survey(operations.unfinishedTasks(method));
+    }
     target.allowOnly(List.of("after"));
     return survey(operations.stuckTasks(target.parameters().getOrDefault("after", ""), false));
   }

@@ -112,7 +112,12 @@ public final class ClusterStatusService {
 
   /** A {@link StuckTaskScan.Page} as JSON. Any thread may ask. */
   public CompletableFuture<byte[]> stuckTasks(String id, boolean drop) {
-    return render(() -> tasks.ofCluster(new StuckTaskScan.Order(id, drop)));
+    return render(() -> tasks.ofCluster(new StuckTaskScan.Order(id, drop, null)));
+  }
+
+  /** The same, of the unfinished tasks of one {@code Type.method}. */
+  public CompletableFuture<byte[]> unfinishedTasks(String method) {
+    return render(() -> tasks.ofCluster(new StuckTaskScan.Order("", false, method)));
   }
 
   /** An {@link InspectionResponse} as JSON. Any thread may ask. */

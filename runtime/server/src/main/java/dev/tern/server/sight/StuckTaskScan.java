@@ -2,6 +2,7 @@ package dev.tern.server.sight;
 
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.codec.Names;
 import dev.tern.core.ActorId;
 import dev.tern.core.task.StuckTask;
 import dev.tern.server.json.JsonCalls;
@@ -39,8 +40,12 @@ public final class StuckTaskScan {
    */
   public record Page(List<Listed> tasks, List<String> unheard) {}
 
-  /** Drops the task of this id, or else lists those after it. */
-  record Order(String id, boolean drop) {}
+  /**
+   * Drops the task of this id, or else lists those after it.
+   *
+   * @param of asks instead for unfinished tasks of one {@code Type.method}, by stored names
+   */
+  record Order(String id, boolean drop, @Nullable String of) {}
 
   private static final ShardOwnerPoll.Kind<Order, Page> KIND =
       new ShardOwnerPoll.Kind<>(
@@ -63,6 +68,11 @@ public final class StuckTaskScan {
   }
 
   private CompletableFuture<List<Page>> ofHosts(Order order) {
+    if (order.of() instanceof String name) {
+      int type = Names.hash(name.substring(0, name.lastIndexOf('.')));
+      int method = Names.hash(name.substring(name.lastIndexOf('.') + 1));
+      return subject.ask(it -> page(it.host().unfinishedTasks(type, method, PAGE)));
+    }
     if (!order.drop()) {
       return subject.ask(it -> page(it.host().stuckTasks(order.id(), PAGE)));
     }

@@ -181,6 +181,11 @@ final class ScriptedNode implements Routes, OperatorApi, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<byte[]> unfinishedTasks(String method) {
+    return stuckTasks(method, false);
+  }
+
+  @Override
   public CompletableFuture<byte[]> deadLetters(String type, String key, DeadLetterOrder order) {
     return status();
   }

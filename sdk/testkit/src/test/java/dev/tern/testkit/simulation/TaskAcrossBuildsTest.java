@@ -193,16 +193,13 @@ final class TaskAcrossBuildsTest {
   }
 
   @Test
-  void aBuildCannotLoseItUnawaresNorMakeItAnUpdate() {
+  void aBuildMayRemoveItButNotMakeItAnUpdate() {
     String without = FIRST.substring(0, FIRST.indexOf("@Task"));
     SchemaHistory history = SchemaHistory.NONE.with(build(FIRST).schema());
-    ActorType<?> dropping =
-        CompiledActors.type("@Dropped(\"ship()\")", "Trader", Instances.SINGLE, without);
 
-    assertThat(history.objection(build(without).schema())).contains("lacks the task Trader.ship");
+    assertThat(history.objection(build(without).schema())).isEmpty();
     assertThat(history.objection(build(without + "@Update void ship() {}").schema()))
         .contains("makes the task Trader.ship an update");
-    assertThat(history.objection(new Catalog(List.of(dropping)).schema())).isEmpty();
   }
 
   private Answer endUnder(String pattern, String replacement) {

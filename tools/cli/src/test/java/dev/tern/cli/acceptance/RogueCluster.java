@@ -27,7 +27,7 @@ import javax.tools.ToolProvider;
  * loop, so all its actors are neighbours.
  */
 final class RogueCluster implements AutoCloseable {
-  private static final Path SOURCES = Path.of("src/test/resources/misbehaving");
+  static final Path SOURCES = Path.of("src/test/resources/misbehaving");
 
   private final TestCluster cluster;
   private final Path app;

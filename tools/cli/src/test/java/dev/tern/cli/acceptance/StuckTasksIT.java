@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -29,6 +32,9 @@ class StuckTasksIT {
       String listed = awaitStuck(cluster, 2);
       assertThat(listed).contains("Rogue/ana/relay [\"bo\",", "blocking work keeps failing");
       assertThat(cluster.attempt("status").output()).contains("Stuck tasks in virginia: 1");
+      String check = "check --app " + buildWithRelayRenamed(folder);
+      assertThat(cluster.attempt(check).output()).contains("Rogue.relay, which is half done");
+
       String id =
           listed
               .lines()
@@ -46,7 +52,23 @@ class StuckTasksIT {
       until("the task's end", () -> rogues.count("Rogue/bo"), count -> count == 1);
       awaitStuck(cluster, 0);
       assertThat(rogues.count("Rogue/di")).isZero();
+      assertThat(cluster.run(check)).contains("drops the task Rogue.relay");
     }
+  }
+
+  private static Path buildWithRelayRenamed(Path folder) throws IOException {
+    var arguments = new ArrayList<>(List.of("-proc:full", "-d", folder + "/classes"));
+    try (var sources = Files.newDirectoryStream(RogueCluster.SOURCES)) {
+      for (Path source : sources) {
+        String renamed = Files.readString(source).replace(" relay(", " passOn(");
+        arguments.add(Files.writeString(folder.resolve(source.getFileName()), renamed).toString());
+      }
+    }
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, arguments.toArray(String[]::new)))
+        .isZero();
+    return folder.resolve("classes");
   }
 
   private static String awaitStuck(TestCluster cluster, int tasks) {
