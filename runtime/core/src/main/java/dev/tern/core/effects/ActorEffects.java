@@ -121,7 +121,7 @@ public final class ActorEffects {
     this.leases = new PresenceLeases(post, type, agenda);
     this.own =
         new OwnLetters(shard, id, seat, this, agenda, leases, expiry, mailbag, letterbox, dead);
-    this.presence = new ActorPresence(shard, id, seat, agenda, leases, own);
+    this.presence = new ActorPresence(id, seat, agenda, leases, own);
     this.newTrades = () -> new ActorTrades(post, type, activation, seat, this);
   }
 

@@ -5,7 +5,6 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Malformed;
 import dev.tern.core.ActorId;
 import dev.tern.core.shard.CallAttempt;
-import dev.tern.core.shard.Shard;
 import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.LiveState;
@@ -23,7 +22,6 @@ final class ActorPresence {
 
   private record Arrival(CallAttempt attempt, PresenceReport report) {}
 
-  private final Shard shard;
   private final ActorId id;
   private final ActorEffects.Seat seat;
   private final Reminders agenda;
@@ -32,13 +30,7 @@ final class ActorPresence {
   private final Queue<Arrival> arrivals = new ArrayDeque<>(0);
 
   ActorPresence(
-      Shard shard,
-      ActorId id,
-      ActorEffects.Seat seat,
-      Reminders agenda,
-      PresenceLeases leases,
-      OwnLetters own) {
-    this.shard = shard;
+      ActorId id, ActorEffects.Seat seat, Reminders agenda, PresenceLeases leases, OwnLetters own) {
     this.id = id;
     this.seat = seat;
     this.agenda = agenda;
