@@ -256,6 +256,26 @@ final class SilentLossesTest {
             rollBackToBeforeAReplacement(cluster, SilentLossesTest::startWithNoneListed));
   }
 
+  @Test
+  @ExpectedToFail("S7")
+  void anEmptyDiskStopsAnOldDiskAndALaggard() {
+    playOldDiskBeside(0, (_, emptied) -> emptied.disk = new SimDisk());
+  }
+
+  @Test
+  @ExpectedToFail("S7")
+  void declaringAMemberGoneBesideAnOldDiskAndALaggardLosesNothing() {
+    play(goneBesideAnOldDisk(0, SimDisk::copy));
+  }
+
+  @Test
+  @ExpectedToFail("S5")
+  void theyWaitForItThoughNoConfigurationNamesIt() {
+    play(
+        (cluster, _) ->
+            rollBackToBeforeAReplacement(cluster, SilentLossesTest::startWithNoneListed));
+  }
+
   private static void startWithNoneListed(StoreMachine machine) {
     machine.knowsSeeds = false;
     machine.start();
