@@ -8,6 +8,8 @@ tests:
       - { series: 'tern_standby_phase{name="a",phase="filling"}', values: 1x70 }
       - { series: 'tern_standby_phase{name="b",phase="off"}', values: 1x70 }
       - { series: 'tern_standby_phase{name="c",phase="ready"}', values: 1x70 }
+      - { series: 'tern_backup_timestamp_seconds{region="a"}', values: -100000x70 }
+      - { series: 'tern_backup_timestamp_seconds{region="b"}', values: 0x2 -100000x68 }
       - { series: 'tern_ready', values: 0x70 }
       - { series: 'tern_link_silence_seconds{region="a",peer_region="b"}', values: 0+60x70 }
       - { series: 'tern_replica_leading{region="a",group="shards-0"}', values: 0x70 }
@@ -55,6 +57,7 @@ tests:
           - { labels: '{alertname="TernRegionUnreachable"}', value: 1 }
           - { labels: '{alertname="TernStandbyBehind"}', value: 1 }
           - { labels: '{alertname="TernStandbyNotReady"}', value: 1 }
+          - { labels: '{alertname="TernBackupOld"}', value: 1 }
           - { labels: '{alertname="TernStandbyOff"}', value: 1 }
           - { labels: '{alertname="TernStoreHasNoLeader"}', value: 1 }
           - { labels: '{alertname="TernDirectoryHasNoLeader"}', value: 1 }

@@ -87,6 +87,15 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.name }} has no standby, and would go back to its last backup" }
 
+      # For a daily backup. A node forgets the time when it restarts, so this looks back.
+      - alert: TernBackupOld
+        expr: >-
+          time() - max by (region) (max_over_time(tern_backup_timestamp_seconds[26h])) > 26 * 3600
+          and on (region) tern_backup_timestamp_seconds
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.region }} has not been backed up for over a day" }
+
       - alert: TernCallsRefused
         expr: >-
           sum by (job, reason) (rate(tern_refusals_total[5m]))

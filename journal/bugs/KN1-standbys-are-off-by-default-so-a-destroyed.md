@@ -9,7 +9,7 @@
 **Cause** Standbys cost more CPU than had been allowed for, so they had been left off.
 
 **Fix** A cluster that three regions found has them from its start. In any other, `StandbyDefault` turns them on once there are three regions, nobody has chosen, and every node has said that it has the disk and the memory.
-Without room, `tern status` is not well until the operator chooses. `tern standby off` and `standby.at_founding = false` are recorded in the topology as a choice, and regions that join inherit it. `TernStandbyOff` is the alert.
+Without room, `tern status` is not well until the operator chooses. `tern standby off` and `standby.at_founding = false` are recorded in the topology as a choice, and regions that join inherit it. `TernStandbyOff` and `TernBackupOld` are the alerts.
 
 To turn them on as the third region joins would have been simpler, but two large regions might then fill each other's disks. Memory is judged by budgets, since most of it is free just after an upgrade.
 

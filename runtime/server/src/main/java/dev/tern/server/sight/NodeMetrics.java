@@ -82,6 +82,7 @@ public final class NodeMetrics implements AutoCloseable {
       long backlog,
       long deadLetters,
       long stuckTasks,
+      long backedUpWallMs,
       DurationMetrics.Sample durations) {
     static Glance of(MetricsHistory recorder) {
       Host host = recorder.host();
@@ -96,6 +97,7 @@ public final class NodeMetrics implements AutoCloseable {
           host.stats().backlog(),
           host.deadLetters(),
           host.stuckTaskCount(),
+          host.stats().backedUpWallMs(),
           DurationMetrics.Sample.of(host, view.topology()));
     }
   }
@@ -283,6 +285,11 @@ public final class NodeMetrics implements AutoCloseable {
     show("host.queued_bytes", loops, loop, Glance::queuedBytes);
     show("dead_letters", loops, loop.andThen(region::and), Glance::deadLetters);
     show("stuck_tasks", loops, loop.andThen(region::and), Glance::stuckTasks);
+    show(
+        "backup.timestamp_seconds",
+        loops,
+        loop.andThen(region::and),
+        it -> it.backedUpWallMs() / 1000.0);
     show("tentative_backlog", loops, loop.andThen(region::and), Glance::backlog);
     List<ClusterOverview.Link> links =
         NodeReport.linksOf(loops.stream().map(Glance::view).toList());

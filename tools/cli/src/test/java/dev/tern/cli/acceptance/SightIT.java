@@ -206,6 +206,19 @@ class SightIT {
 
   @Test
   @Order(6)
+  void aRegionSaysWhenItWasBackedUp(@TempDir Path spare) {
+    String name = "tern_backup_timestamp_seconds";
+    assertThat(metric("oregon", name)).isZero();
+    long beganS = System.currentTimeMillis() / 1000;
+
+    cluster.run("backup --region oregon --to " + spare.resolve("backup"));
+
+    assertThat(metric("oregon", name)).isGreaterThanOrEqualTo((double) beganS);
+    assertThat(metric("virginia", name)).isZero();
+  }
+
+  @Test
+  @Order(6)
   void everyAlertUsesWhatANodeServesAndHasARunbook() throws IOException {
     String served = scrapeAll().get("oregon");
 
