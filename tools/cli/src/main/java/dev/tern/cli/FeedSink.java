@@ -73,7 +73,9 @@ sealed interface FeedSink {
       }
       ExportCommand.print(Arrays.copyOf(lines, lines.length - 1));
       for (int waitedMs = 0; waitedMs < PATIENCE_MS && unreadBytes() > 0; waitedMs += POLL_MS) {
+        int before = unreadBytes();
         Thread.sleep(POLL_MS);
+        waitedMs = unreadBytes() < before ? 0 : waitedMs;
       }
       boolean read = unreadBytes() == 0;
       Thread.sleep(GRACE_MS);

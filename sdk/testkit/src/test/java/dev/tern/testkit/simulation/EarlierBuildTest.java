@@ -38,6 +38,15 @@ final class EarlierBuildTest {
   }
 
   @Test
+  void aBuildThatNeverHadTheFieldTakesItsMarkForNothing() {
+    Input in =
+        new Input(newState("@Dropped(\"age\") record Pet(int legs) {} Pet pet = new Pet(4);"));
+    Object actor = hero("record Pet(int legs) {} Pet pet;").readState(in);
+
+    assertThat(in.unknownFields() != null && in.unknownFields().hasNewerWithin(actor)).isFalse();
+  }
+
+  @Test
   void butOneThatWasCarriedAlongIsRead() {
     byte[] state = savedAgain(hero(DROPPING), newState("long gold = 7, coins;"));
 

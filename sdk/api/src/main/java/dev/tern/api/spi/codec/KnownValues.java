@@ -69,6 +69,7 @@ public final class KnownValues {
     }
     Field.skip(tag, in);
     return tag == Links.FIELD.tag()
+        || Migrations.isMark(tag)
         || dropped.stream().anyMatch(it -> Field.idOf(it) == Field.idIn(tag));
   }
 

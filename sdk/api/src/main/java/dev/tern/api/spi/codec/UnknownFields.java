@@ -66,11 +66,8 @@ public final class UnknownFields {
       int tag, boolean dropped, Input in, @Nullable Remainder earlier) {
     int start = in.position();
     int places = Signatures.skip(Signatures.read(tag & 0xFF, in, 0), in, 0);
-    if (tag == Links.FIELD.tag()
-        || tag == Field.LEFT_OUT.tag()
-        || (dropped && Migrations.isMark(tag))) {
-      // Each save finds the links anew, and leaves nothing out. No build needs such a mark any
-      // more.
+    if (tag == Links.FIELD.tag() || tag == Field.LEFT_OUT.tag() || Migrations.isMark(tag)) {
+      // Each save finds the links anew, and leaves nothing out. A build writes its own marks.
       return earlier;
     }
     if (in.sharing() instanceof SharedReading sharing && sharing.pass(places) && !dropped) {
