@@ -60,7 +60,7 @@ sealed interface FeedSink {
   /** Its reader is taken to have kept all if it has read to the end, and still waits for more. */
   record Pipe() implements FeedSink {
     private static final int POLL_MS = 50;
-    private static final int PATIENCE_MS = 10_000;
+    private static final int PATIENCE_MS = 60_000;
 
     /** For the reader to fail on what it has just read. */
     private static final int GRACE_MS = 500;

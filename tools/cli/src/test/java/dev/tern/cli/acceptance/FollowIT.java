@@ -56,7 +56,7 @@ class FollowIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"| cat", "> lines; cat lines", "--into cat"})
+  @ValueSource(strings = {"| cat", "| (sleep 15; cat)", "> lines; cat lines", "--into cat"})
   void whatItTookIsNot(String reader) throws IOException {
     assertThat(follow(reader)).contains("\"a\"", "\"aa\"");
 
