@@ -30,6 +30,9 @@ To add a spare, or to drop a successor, takes only a new revision: a leader that
 A region keeps one guest store for another, since an address names only the region. So the spare cannot be filled while it is the spare.
 The standby is first made its own successor, which sheds the spare by the same four steps. That is also how a spare is replaced. Two roles in one guest store would have changed what its log means.
 
+So with three regions, a standby that is out of reach cannot be succeeded, and its leave waits. `EffectsIT` found that, by having a region leave behind a cut with no detour.
+To give the standby up then would have put the bug back for that case. A spare is never promoted, so its guest store could bear another name than its region's, and run beside a successor. That was not built.
+
 ## When the log has outrun the standby
 
 If the spare has what the standby lacks, the leader relays that, and nothing is filled. If both are outrun, as after a very long cut, neither can take the commit of step 2.

@@ -81,6 +81,6 @@ public record SiteDuties(Topology topology, Region site) {
             ward.name(),
             ward.standing().lost()
                 ? "which is lost; restore it"
-                : "which has no other that is ready yet; if it is down, bring it back or promote it");
+                : "which has no other that is ready yet; if it is down, bring it back or promote it, and if the two cannot reach each other, mend that");
   }
 }
