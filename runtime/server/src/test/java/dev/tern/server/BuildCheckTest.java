@@ -120,8 +120,9 @@ final class BuildCheckTest {
           @Update public void earn() {}
         }
         class Maps { static byte[] draw() { byte[] map = new byte[360_000]; %s return map; } }
-        """;
-    Path source = Files.writeString(later.resolve("Hero.java"), hero.formatted(filling));
+        """
+            .formatted(filling);
+    Path source = Files.writeString(later.resolve("Hero.java"), hero);
     String[] arguments = {"-proc:full", "-d", later.toString(), source.toString()};
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
     BuildCheck check = BuildCheck.after(List.of(app));

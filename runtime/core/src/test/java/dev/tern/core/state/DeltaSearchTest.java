@@ -7,6 +7,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -24,7 +25,9 @@ final class DeltaSearchTest {
     for (int round = 0; round < 10; round++) {
       byte[] from = records(ids, sharedBytes);
       for (int moves = 0; moves <= round; moves++) {
-        ids.add(random.nextInt(ids.size()), ids.remove(random.nextInt(ids.size())));
+        int one = random.nextInt(ids.size());
+        int other = random.nextInt(ids.size());
+        Collections.rotate(ids.subList(Math.min(one, other), Math.max(one, other)), -1);
       }
 
       assertFound(from, records(ids, sharedBytes), 8192);
