@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 public final class RoomSimulation {
   private static final List<String> REGIONS = List.of("virginia", "frankfurt", "sydney");
   private static final List<String> PLAYERS = List.of("ana", "bo", "cy");
+
+  /** He watches each room from its first region, from start to end. */
+  private static final String HOST = "di";
+
   private static final int LONGEST_FAULT_MS = 25_000;
   private static final long PATIENCE_MS = 60_000;
 
@@ -93,6 +97,7 @@ public final class RoomSimulation {
     room.ticks = world.chance(0.3);
     room.changesItsHour = world.chance(0.5);
     await(room.create());
+    room.attend(room.home, HOST, nowMs());
     room.follow(any(cluster.regions()));
     rooms.add(room);
   }
@@ -134,8 +139,10 @@ public final class RoomSimulation {
 
   private void fault() {
     // So that the fault may fall between a vote and its decision.
-    trade();
-    world.runForMs(world.random().nextInt(300));
+    for (int i = 0; i < 4; i++) {
+      trade();
+      world.runForMs(world.random().nextInt(80));
+    }
     long fromMs = nowMs();
     long lengthMs = world.random().nextInt(LONGEST_FAULT_MS);
     SimRegion region = any(cluster.regions());
@@ -171,6 +178,7 @@ public final class RoomSimulation {
     log.forEach(it -> world.count("rooms: " + it.occasion()));
     RoomAudit audit = new RoomAudit(room, log, troubles, endMs);
     PLAYERS.forEach(audit::checkPresenceOf);
+    audit.checkPresenceOf(HOST);
     audit.checkFollowers();
     audit.checkTicks();
     audit.checkPayout(payoutMs);

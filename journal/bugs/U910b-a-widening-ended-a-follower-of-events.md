@@ -1,4 +1,4 @@
-# U2012. Widening a number ended a TypeScript or C# follower of events
+# U910b. Widening a number ended a TypeScript or C# follower of events
 
 **Fixed.**
 
