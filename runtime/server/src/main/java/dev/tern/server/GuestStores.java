@@ -122,12 +122,18 @@ final class GuestStores implements GuestDesk, AutoCloseable {
     return why.isEmpty() ? "" : config.name() + " cannot host a promoted region: " + why;
   }
 
-  /** What keeps the guests from being promoted, or from bearing the loss of another node. */
+  /** What keeps the guests from being promoted, and their {@link #warnings}. */
+  List<String> problems() {
+    List<String> problems = new ArrayList<>(warnings());
+    if (!guests.isEmpty() && !unfit.isEmpty()) {
+      problems.add(objectionToHosting());
+    }
+    return problems;
+  }
+
+  /** What keeps the guests from bearing the loss of another node. */
   List<String> warnings() {
     List<String> warnings = new ArrayList<>();
-    if (!guests.isEmpty() && !unfit.isEmpty()) {
-      warnings.add(objectionToHosting());
-    }
     guests.forEach(
         (id, node) -> {
           if (!node.failure().isEmpty()) {

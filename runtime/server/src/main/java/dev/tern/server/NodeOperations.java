@@ -76,7 +76,7 @@ final class NodeOperations implements OperatorApi {
             parts::replicas,
             this::disk,
             standby.agent()::progress,
-            guests::warnings,
+            guests::problems,
             transport::detours,
             this::waitingFor,
             responses);

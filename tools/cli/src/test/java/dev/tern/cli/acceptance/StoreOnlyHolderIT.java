@@ -10,6 +10,10 @@ import dev.tern.server.TernNode;
 import dev.tern.server.config.ConfigFile;
 import dev.tern.server.config.NodeConfig;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,10 +50,21 @@ class StoreOnlyHolderIT {
     host.awaitReady(Patience.LIMIT);
 
     assertThat(promoteEast()).contains("west-1 cannot host", "host.apps");
+    Patience.until("that to hold up no restart", () -> readiness("west-1"), it -> it == 200);
 
     store.close();
     start(store.config(), ACTORS).awaitReady(Patience.LIMIT);
     assertThat(promoteEast()).contains("no fence.command");
+  }
+
+  private int readiness(String node) {
+    URI probe = URI.create("http://127.0.0.1:%d/readyz?strict=true".formatted(ports.get(node) + 1));
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.sendAsync(
+              HttpRequest.newBuilder(probe).build(), HttpResponse.BodyHandlers.discarding())
+          .join()
+          .statusCode();
+    }
   }
 
   private String promoteEast() {
