@@ -25,7 +25,7 @@ Such failures are told once nothing else is under way. `ToldFailures` then reads
 | the call comes from | it is |
 | --- | --- |
 | a `whenComplete` that reads neither parameter | a count: a success leads to it too |
-| one that reads them, and calls an actor that the task has not updated | a count: it can undo nothing. A trade or a task may reach any actor, and blocking work may undo earlier work. |
+| one that reads them, and calls an actor that the task has not updated | a count: it can undo nothing. A trade, a task or an update that can send letters may reach any actor, and blocking work may undo earlier work. |
 | any other callback | a refund |
 
 To take a refund for a count leaves a task listed as stuck. To take a count for a refund ends it half done, so even a refund waits out a blip.

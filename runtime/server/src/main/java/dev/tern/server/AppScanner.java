@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Enumeration;
 import java.util.List;
-import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 
@@ -71,35 +70,38 @@ public final class AppScanner {
   /**
    * Makes the initial values of the fields that these jars add, as their first node would.
    *
-   * @return the types for which that takes a service which cannot be started here
+   * @return the types that cannot be made here, perhaps since a service needs a node's files
    * @throws BadConfig if a value cannot be recorded
    */
   static List<String> tryAddedValues(List<Path> apps, SchemaHistory withBuild) {
     try (URLClassLoader loader = new JarsFirst(apps)) {
-      List<ActorType<?>> ready = new ArrayList<>();
       List<String> untried = new ArrayList<>();
+      SchemaHistory history = withBuild;
       for (ActorType<?> type : types(apps, loader)) {
-        if (withBuild.addedFields().lackValuesOf(type)) {
-          withServices(type, loader).ifPresentOrElse(ready::add, () -> untried.add(type.name()));
+        try {
+          if (history.addedFields().lackValuesOf(type)) {
+            history = history.withValuesOf(List.of(type.with(Services.discoveredBy(loader))));
+          }
+        } catch (IllegalArgumentException | ServiceConfigurationError | LinkageError e) {
+          boolean valueIsUnfit = e instanceof IllegalArgumentException && e.getCause() == null;
+          if (valueIsUnfit || !takesServices(type)) {
+            throw e;
+          }
+          untried.add(type.name());
         }
       }
-      var _ = withBuild.withValuesOf(ready);
       return untried;
     } catch (IllegalArgumentException | IOException e) {
       throw new BadConfig(String.valueOf(e.getMessage()), e);
     }
   }
 
-  /** Starts the services only if the type's constructor takes one. */
-  private static Optional<ActorType<?>> withServices(ActorType<?> type, ClassLoader loader) {
+  private static boolean takesServices(ActorType<?> type) {
     try {
-      return Optional.of(type.with(Services.NONE));
+      var _ = type.with(Services.NONE);
+      return false;
     } catch (IllegalArgumentException _) {
-      try {
-        return Optional.of(type.with(Services.discoveredBy(loader)));
-      } catch (ServiceConfigurationError | LinkageError _) {
-        return Optional.empty();
-      }
+      return true;
     }
   }
 

@@ -79,7 +79,7 @@ public final class BuildCheck {
                     it ->
                         "Only a node can try the new fields of "
                             + it
-                            + ": its services do not start here."),
+                            + ": it takes services, and cannot be made here."),
             history.givenUpBy(build).stream().map(it -> "The build drops " + it + "."),
             history.unusedBy(build).stream()
                 .map(it -> "Going back: " + it + ". Its data is kept, unused."))

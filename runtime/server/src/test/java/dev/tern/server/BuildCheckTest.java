@@ -133,6 +133,30 @@ final class BuildCheckTest {
   }
 
   @Test
+  void butOneIsWhoseServiceMayWorkOnlyOnANode(@TempDir Path later) throws IOException {
+    String hero =
+        """
+        package built;
+        import dev.tern.api.*;
+        @Actor(Instances.SINGLE) public class Hero {
+          public static class Tables { public Tables() { throw new IllegalStateException("no file"); } }
+          long gold;
+          long gems;
+          public Hero(Tables tables) {}
+          @Update public void earn() {}
+        }
+        """;
+    Path source = Files.writeString(later.resolve("Hero.java"), hero);
+    String[] arguments = {"-proc:full", "-d", later.toString(), source.toString()};
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+
+    assertThat(BuildCheck.after(List.of(app)).requireFit(List.of(later)))
+        .singleElement()
+        .asString()
+        .startsWith("Only a node can try");
+  }
+
+  @Test
   void aBuildIsFitWhoseLibraryIsInAJarOfItsOwn(@TempDir Path library) throws IOException {
     Files.move(
         app.resolve("built/Library.class"),

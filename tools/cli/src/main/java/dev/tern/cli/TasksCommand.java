@@ -68,7 +68,7 @@ final class TasksCommand implements Callable<Integer> {
       throws InterruptedException {
     for (String task : removed) {
       NodeHttp http = LettersCommand.adminOf(where, authority);
-      byte[] body = LettersCommand.ask(http, "GET", PATH + "?of=" + CallCommand.escape(task));
+      byte[] body = LettersCommand.ask(http, "GET", "/v1/tasks?of=" + CallCommand.escape(task));
       StuckTaskScan.Page page = StatusJson.read(body, StuckTaskScan.Page.class);
       if (!page.tasks().isEmpty()) {
         throw new BadConfig(

@@ -32,4 +32,9 @@ public record StuckTask(
         mark.beganWallMs(),
         Objects.requireNonNullElse(task.trouble(), "it has not ended yet"));
   }
+
+  /** What an observer may be shown of it. */
+  StuckTask withoutCall() {
+    return new StuckTask(id, actor, method, null, "", beganWallMs, reason);
+  }
 }

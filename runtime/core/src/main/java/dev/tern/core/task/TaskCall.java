@@ -77,7 +77,7 @@ final class TaskCall {
   /** Whether the directory is being asked if that region has joined. */
   boolean atDirectory;
 
-  /** The actor of an update that can change no other, as a trade or a task could. */
+  /** The actor of an update that can change no other, as a trade, a task or a letter could. */
   @Nullable ActorId soleCallee;
 
   /** Whether a {@code whenComplete} made it, and it can be no refund. */

@@ -209,7 +209,10 @@ final class TaskCalls implements TaskContext {
             it -> giveIds(it, request, callee, toCopy || toTask));
     update.callsTask = toTask;
     update.hasOwnKey = request.idempotencyKey() != null;
-    update.soleCallee = toTask || request.method().id() == TradePart.METHOD ? null : callee;
+    int method = request.method().id();
+    boolean reachesOthers =
+        toTask || method == TradePart.METHOD || request.method().type().hasEffects(method);
+    update.soleCallee = reachesOthers ? null : callee;
     update.birthRegion = callee.birthRegion();
     update.needsResult = request.method().result() != Shape.Primitive.VOID;
     onCall.accept(update);

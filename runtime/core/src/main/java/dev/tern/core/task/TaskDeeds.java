@@ -10,7 +10,7 @@ import java.util.Set;
 final class TaskDeeds {
   private final Set<ActorId> updated = new HashSet<>(2);
 
-  /** Whether it has made a trade or called a task, which may have changed any actor. */
+  /** Whether a trade, a task or a letter of its making may have changed any actor. */
   private boolean reachedAnyActor;
 
   private boolean workSucceeded;
@@ -27,13 +27,7 @@ final class TaskDeeds {
     if (call.lostBy(answer)) {
       // A new task would give the same key, and be told the same loss.
       notLost -= call.hasOwnKey ? 0 : 1;
-    } else if (!call.onlyObserves) {
-      add(call);
-    }
-  }
-
-  private void add(TaskCall call) {
-    if (call.work != null) {
+    } else if (call.work != null) {
       workSucceeded |= !BlockingCall.threw(call.work.inLog());
     } else if (call.soleCallee != null) {
       updated.add(call.soleCallee);

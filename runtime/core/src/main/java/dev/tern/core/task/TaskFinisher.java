@@ -128,7 +128,7 @@ public final class TaskFinisher implements ResidentTasks {
     return marks
         .all()
         .filter(it -> it.mark.name().actor().type() == type && it.mark.method() == method)
-        .map(StuckTask::of);
+        .map(it -> StuckTask.of(it).withoutCall());
   }
 
   /** Stops trying a stuck task, as of the open batch. Returns null if there is none of this id. */

@@ -112,14 +112,16 @@ final class OperatorRoutes {
     return survey(operations.deadLetterSenders(target.parameters().getOrDefault("after", "")));
   }
 
-  CompletableFuture<Response> stuckTasks(RequestTarget target) {
-    if (target.parameters().get("of") instanceof String method) {
-      target.allowOnly(List.of("of"));
-      if (!method.contains(".")) {
-        throw BadRequest.malformed("give a task as of=Type.method");
-      }
-      return survey(operations.unfinishedTasks(method));
+  CompletableFuture<Response> unfinishedTasks(RequestTarget target) {
+    target.allowOnly(List.of("of"));
+    String method = target.parameters().getOrDefault("of", "");
+    if (!method.contains(".")) {
+      throw BadRequest.malformed("give a task as of=Type.method");
     }
+    return survey(operations.unfinishedTasks(method));
+  }
+
+  CompletableFuture<Response> stuckTasks(RequestTarget target) {
     target.allowOnly(List.of("after"));
     return survey(operations.stuckTasks(target.parameters().getOrDefault("after", ""), false));
   }

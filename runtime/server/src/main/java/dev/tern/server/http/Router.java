@@ -159,6 +159,7 @@ final class Router {
       case "/v1/cluster" -> operator.overview(target);
       case "/v1/admin/letters" -> operator.deadLetterSenders(target);
       case "/v1/time" -> CompletableFuture.completedFuture(actors.time());
+      case "/v1/tasks" -> operator.unfinishedTasks(target);
       case "/v1/admin/tasks" -> operator.stuckTasks(target);
       case "/v1/openapi.json" -> CompletableFuture.completedFuture(actors.describe());
       case WebSocketUpgrader.PATH -> CompletableFuture.completedFuture(WebSocketUpgrader.NO_KNOCK);

@@ -94,6 +94,8 @@ final class TaskShapesTest {
     failEverywhere(Plan.of(REFUND_UNAWAITED, WORK));
     failEverywhere(Plan.of(REFUND_AND_THROW, WORK));
     failEverywhere(Plan.of(REFUND_UNAWAITED, Plan.of(ALL_BY_JDK, WORK)));
+    failEverywhere(Plan.of(REFUND_UNAWAITED, Plan.of(Form.LETTER_LEG)));
+    failEverywhere(Plan.of(REFUND_UNAWAITED, Plan.of(Form.CALLBACK_LEG)));
 
     beginOutage();
     scenario.world.runForMs(20_000);
@@ -204,7 +206,7 @@ final class TaskShapesTest {
 
   private static List<Leg> legsOf(Plan plan, String name, boolean caught) {
     List<Leg> legs = new ArrayList<>();
-    if (plan.form() == WORK_LEG || plan.form() == QUERY_LEG || plan.form() == TRADE_LEG) {
+    if (plan.form().name().endsWith("_LEG")) {
       legs.add(new Leg(name, caught));
     }
     for (int i = 0; i < plan.parts().size(); i++) {
@@ -225,7 +227,6 @@ final class TaskShapesTest {
         new Catalog(
             List.of(CourierType.INSTANCE), List.of(), Services.NONE.with(Customs.class, customs)));
     scenario.settled(scenario.inEast, CourierRef.Requests.note("far", "open"));
-    scenario.settled(scenario.inWest, CourierRef.Requests.note("stats", "open"));
     for (Trial trial : trials) {
       scenario.call(scenario.inWest, CourierRef.Requests.note(trial.key(), "open"));
       for (Leg leg : trial.failing()) {

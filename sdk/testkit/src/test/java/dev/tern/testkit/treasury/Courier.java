@@ -10,6 +10,7 @@ import dev.tern.api.Rejected;
 import dev.tern.api.Task;
 import dev.tern.api.TaskContext;
 import dev.tern.api.Update;
+import dev.tern.api.UpdateContext;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,10 @@ public class Courier {
     OBSERVE,
     COUNT_FAILURE,
     REFUND_UNAWAITED,
+    /** Has another actor take by a letter, and then does work. */
+    LETTER_LEG,
+    /** Takes from a {@code whenComplete}, and then does work. */
+    CALLBACK_LEG,
     REFUND_AND_THROW,
     RETHROW,
     WRAP,
@@ -65,6 +70,11 @@ public class Courier {
   @Update
   public void note(String note) {
     notes.add(note);
+  }
+
+  @Update
+  public void post(UpdateContext context, String to, String note) {
+    context.send(CourierRef.to(to).note(note));
   }
 
   @Update
@@ -109,6 +119,21 @@ public class Courier {
                       context.together(
                           CourierRef.to(context.key()).note("give " + name),
                           CourierRef.to("far").agree()));
+      case LETTER_LEG ->
+          CourierRef.of(context, context.mintKey())
+              .post(context.key(), "take " + name)
+              .thenCompose(_ -> context.blocking(() -> customs.clear(leg)))
+              .thenRun(() -> {});
+      case CALLBACK_LEG ->
+          self.notes()
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure == null) {
+                      var _ = self.note("take " + name);
+                    }
+                  })
+              .thenCompose(_ -> context.blocking(() -> customs.clear(leg)))
+              .thenRun(() -> {});
       case DECLINED -> self.decline();
       case DECLINED_IN_WORK ->
           context.blocking(CompletableFuture.<Void>failedFuture(new Rejected("declined"))::join);
@@ -127,7 +152,7 @@ public class Courier {
                     if (failure != null) {
                       var _ =
                           plan.form() == Form.COUNT_FAILURE
-                              ? CourierRef.of(context, "stats").note(leg)
+                              ? CourierRef.of(context, context.mintKey()).note(leg)
                               : self.note("refund " + name);
                     }
                   });
