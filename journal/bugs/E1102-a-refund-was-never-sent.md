@@ -1,7 +1,7 @@
 # E1102. A refund that a task did not wait for was never sent
 
 **Partly fixed.** Such a refund comes once the failure has lasted 5 s, where `77c1a9ed` sent it at once. One that Tern takes for a count is not sent, and its task is listed as stuck:
-that from a `whenComplete` which reads neither parameter, or which goes to an actor that the task has not called.
+that from a `whenComplete` which reads neither parameter, or which goes to an actor that the task cannot have changed.
 
 **Found by** a test from outside of the first fix of [E908](E908-an-observer-was-taken-for-a-handler.md). No release had it.
 

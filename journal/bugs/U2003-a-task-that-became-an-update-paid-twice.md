@@ -1,6 +1,6 @@
 # U2003. Once a task had become an update, a retry under its key paid twice
 
-**Fixed.**
+**Partly fixed.** No record is kept of a task that was removed. So a later build can give its name to an update, and a key from before may then be applied again.
 
 **Found by** a test of deploys from outside.
 
@@ -11,4 +11,4 @@
 **Fix** A task cannot become an update. `tern check` and `tern upgrade` refuse a build that lacks a task, until every region says that it has no unfinished run.
 A node cannot ask that, and a caller may still start one during the rollout. Such a run is listed as stuck. To demand `@Dropped` was built, and undone: it refused builds and backups that have no such run.
 
-**Test** `TaskAcrossBuildsTest#aBuildMayRemoveItButNotMakeItAnUpdate` and `StuckTasksIT`.
+**Test** `TaskAcrossBuildsTest#aBuildMayRemoveItButNotMakeItAnUpdate` and `StuckTasksIT`. `#norMayALaterOne` is expected to fail.

@@ -9,6 +9,6 @@
 **Cause** Only a node made the initial values of added fields.
 
 **Fix** The check makes them by the same code. A node's status hides the recorded values, and now gives their sizes, so that the check counts them too.
-It so runs the constructor of a class that gains a field, and starts any service which that takes. If one cannot start there, it says that only a node can try that type.
+It so runs the constructor of a class that gains a field, and starts any service which that takes. If such a type cannot be made there, it says that only a node can try that type.
 
 **Test** `BuildCheckTest#oneIsNotFitWhoseNewFieldCannotBeRecorded`.

@@ -32,6 +32,10 @@ enum CallOrigin {
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
+  /** These run what is chained to a future that has succeeded, as a part of whatever chains it. */
+  private static final Set<String> AT_ONCE =
+      Set.of("uniComposeStage", "uniApplyNow", "uniAcceptNow", "uniRunNow");
+
   /** The name and descriptor of each method that reads neither of its last two parameters. */
   private static final ClassValue<Set<String>> HEEDLESS_METHODS =
       new ClassValue<>() {
@@ -52,12 +56,18 @@ enum CallOrigin {
     StackFrame callback = frames.next();
     while (frames.hasNext()) {
       StackFrame caller = frames.next();
-      if (caller.getDeclaringClass().getNestHost() == CompletableFuture.class) {
+      if (isOfFuture(caller)
+          && !isOfFuture(callback)
+          && !AT_ONCE.contains(caller.getMethodName())) {
         return caller.getMethodName().startsWith("uniWhenComplete") ? ofAction(callback) : STAGE;
       }
       callback = caller;
     }
     return STAGE;
+  }
+
+  private static boolean isOfFuture(StackFrame frame) {
+    return frame.getDeclaringClass().getNestHost() == CompletableFuture.class;
   }
 
   private static CallOrigin ofAction(StackFrame action) {

@@ -202,6 +202,16 @@ final class TaskAcrossBuildsTest {
         .contains("makes the task Trader.ship an update");
   }
 
+  @Test
+  @ExpectedToFail("U2003")
+  void norMayALaterOne() {
+    String without = FIRST.substring(0, FIRST.indexOf("@Task"));
+    SchemaHistory history =
+        SchemaHistory.NONE.with(build(FIRST).schema()).with(build(without).schema());
+
+    assertThat(history.objection(build(without + "@Update void ship() {}").schema())).isNotEmpty();
+  }
+
   private Answer endUnder(String pattern, String replacement) {
     return endUnder(FIRST, pattern, replacement);
   }

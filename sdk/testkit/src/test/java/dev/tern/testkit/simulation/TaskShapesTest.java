@@ -75,6 +75,7 @@ final class TaskShapesTest {
     failEverywhere(Plan.of(OBSERVE, WORK));
     failEverywhere(Plan.of(OBSERVE, Plan.of(ALL_BY_JDK, WORK, Plan.of(OBSERVE, WORK))));
     failEverywhere(Plan.of(OBSERVE, Plan.of(QUERY_LEG)));
+    failEverywhere(Plan.of(Form.OBSERVE_IN_CHAIN, WORK));
 
     assertThat(problems(false)).isEmpty();
   }

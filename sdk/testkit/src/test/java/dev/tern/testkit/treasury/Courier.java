@@ -33,6 +33,7 @@ public class Courier {
     DECLINED,
     DECLINED_IN_WORK,
     OBSERVE,
+    OBSERVE_IN_CHAIN,
     COUNT_FAILURE,
     REFUND_UNAWAITED,
     /** Has another actor take by a letter, and then does work. */
@@ -143,6 +144,14 @@ public class Courier {
               .whenComplete(
                   (_, _) -> {
                     var _ = self.note("count " + name);
+                  });
+      case OBSERVE_IN_CHAIN ->
+          parts
+              .getFirst()
+              .whenComplete(
+                  (_, _) -> {
+                    var _ =
+                        CompletableFuture.completedFuture("count " + name).thenCompose(self::note);
                   });
       case COUNT_FAILURE, REFUND_UNAWAITED ->
           parts
