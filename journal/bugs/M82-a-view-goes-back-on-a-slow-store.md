@@ -23,11 +23,11 @@ And with commits of a second, the answer came in time but was still being saved 
 **Showed** The view still went back if the sequencer was out of reach, or 0.9 s late. The check of the promises excused that 85 times in run 14.
 
 **Fix** Callers see an unsaved state only once a neighbour knows of it (`ViewFloor`). The host and its two neighbours keep the state until it is saved, and each new epoch collects such states with the journals' tails.
-It goes on from the state, so it needs no sequencer. Of a state over 16 KiB only the version is kept, and calls are refused until the sequencer has sent it again.
+It goes on from the state, so it needs no sequencer. Beyond 24 MiB of such states on a loop, only the version is kept, and calls are refused until the sequencer has sent it again.
 
 To refuse whenever an earlier host *may* have shown more was rejected. After a crash in a partition that is so of every actor, and promise 5 would be gone.
 
-It costs two messages for each state that is shown unsaved, a round trip within the region for the calls of that moment, and up to 16 MiB on each loop. Beyond that, the oldest are forgotten. The messages changed (wire 7).
+It costs two messages for each state that is shown unsaved, a round trip within the region for the calls of that moment, and up to 32 MiB on each loop. Beyond about 45,000 actors, the oldest are forgotten. The messages changed (wire 7).
 
 **Left** All three nodes may die, or a region may have only one. If its sequencer is then out of reach too, no fix is possible. Take two histories: in one the region is sent news while its store is away, and shows it, as promise 4 demands; in the other there is no news.
 After the power cut it holds the same bytes in both. Promise 5 has it serve its stored state in the second, so it does in the first. A sequencer that is in reach but late could be told the floor too, and that was not built.

@@ -8,7 +8,6 @@
 
 | id | what was loosened |
 | --- | --- |
-| WC1 | R5.d excuses tentative updates that are lost in the second before a power cut. |
 | WC3 | The standby seeds excuse a replaced site's views after it has heard of its promotion. |
 | WC4 | Failures of R5.a, R5.d, R6.b, R37, R38 and R60 were run again, or left untraced. |
 | WC6 | Around a promotion, the check on real nodes drops most lines, and judges little of the feed. |
@@ -16,6 +15,8 @@
 | WC8 | A healed simulated connection holds any number of messages. |
 | WC9 | Some seeds and scenarios were changed to avoid their failures, and `TutorialIT` runs alone since one failure that was never reproduced (KN38). |
 | WC10 | Three planted bugs pass their tests, and `WatchesAdvance` can fail falsely. |
+
+**Put back** WC1, the excuse in R5.d for tentative updates lost in the second before a power cut, is gone, and the check's self-test plants that loss. Of WC9, the lost commit is tried again, in `UnjournaledKeyTest#andThoughItsCommitHasToBeSentAgain`.
 
 **Left to try** Put each back, or replace it with one as strict.
 

@@ -20,6 +20,9 @@ final class PushedState {
   /** A state whose save takes longer is shown all the same: promise 4 does not wait for disks. */
   private static final int SHOWN_WITHIN_MS = 1200;
 
+  /** Each such state goes whole to the neighbours, so a large one is shown less often. */
+  private static final int EARLY_BYTES_A_MS = 256;
+
   /** The verdicts in one save, which bounds its turn and its commit. A slow store has few saves. */
   private static final int RECORDED_BYTES = 2 << 20;
 
@@ -70,6 +73,7 @@ final class PushedState {
 
   private long unsavedSinceMs = NOTHING_WAITS;
   private long savingSinceMs = NOTHING_WAITS;
+  private long nextEarlyAtMs = Long.MIN_VALUE;
 
   PushedState(
       Shard shard,
@@ -261,7 +265,9 @@ final class PushedState {
 
   /** Shows what the store has been too slow to save. */
   void pursue(long nowMs) {
-    if (!allShown() && nowMs - SHOWN_WITHIN_MS > Math.min(unsavedSinceMs, savingSinceMs)) {
+    if (!allShown()
+        && nowMs >= nextEarlyAtMs
+        && nowMs - SHOWN_WITHIN_MS > Math.min(unsavedSinceMs, savingSinceMs)) {
       showUnsaved();
     }
   }
@@ -278,6 +284,9 @@ final class PushedState {
     if (serial > savingSerial) {
       shard.lapses().unsaved().show(copy.id(), received.version());
     }
+    nextEarlyAtMs =
+        shard.site().loop().millis()
+            + Math.min(received.state().length / EARLY_BYTES_A_MS, SHOWN_WITHIN_MS);
     floor.raise(copy.sequencer(), received.version(), position, received.state());
     showReceived();
   }

@@ -41,8 +41,8 @@ public final class JournalMirror {
 
   private static final int MESSAGE_BYTES = 1 << 20;
 
-  /** A state may be shown many times a second. Of a larger one, only the version is held. */
-  private static final int MOST_SHOWN_BYTES = 16 << 10;
+  /** Beyond this, the neighbours are sent only versions, lest heartbeats queue behind states. */
+  private static final int SHOWN_BYTES_A_SECOND = 24 << 20;
 
   /** Hears what became of an offer. It must not throw. */
   public interface Waiter {
@@ -90,6 +90,8 @@ public final class JournalMirror {
   /** Null once the region has changed. */
   private @Nullable List<Peer> neighbours;
 
+  private long shownInSecond;
+  private int shownBytes;
   private long lastTicket;
   private long looks;
   private boolean looking;
@@ -121,9 +123,13 @@ public final class JournalMirror {
 
   /** Has a state held until it is said to be {@link #saved}. */
   public void offer(ShownState state, Waiter waiter) {
-    ShownState kept = state.stateBytes() > MOST_SHOWN_BYTES ? state.withoutState() : state;
-    shown.keep(kept);
-    add(new StateOffer(kept, waiter));
+    long second = Math.floorDiv(loop.millis(), 1000);
+    shownBytes = second == shownInSecond ? shownBytes : 0;
+    shownInSecond = second;
+    boolean fits = shownBytes + state.stateBytes() <= SHOWN_BYTES_A_SECOND;
+    shownBytes += fits ? state.stateBytes() : 0;
+    shown.keep(state);
+    add(new StateOffer(fits ? state : state.withoutState(), waiter));
   }
 
   /** Says that a copy has updates which no commit will take until it is {@link #loaded}. */

@@ -3,23 +3,28 @@ package dev.tern.core.mirror;
 import dev.tern.core.ActorId;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** Of each actor, the latest {@link ShownState} that a host knows of, until it is saved. */
 final class ShownStates {
-  /** Beyond this, only their versions are kept. */
-  private static final long MOST_STATE_BYTES = 8 << 20;
+  /** Beyond this, only the versions of the oldest are kept. All must fit a message, with a tail. */
+  private static final long MOST_STATE_BYTES = 24 << 20;
 
-  /** Beyond this, a shard's newest takes the place of its oldest. */
-  private static final long MOST_BYTES = 16 << 20;
+  /** Beyond this, not counting states, a shard's newest takes the place of its oldest. */
+  private static final long MOST_BYTES = 8 << 20;
 
   private static final int ENTRY_BYTES = 160;
 
   private final Int2ObjectOpenHashMap<SequencedMap<ActorId, ShownState>> byShard =
       new Int2ObjectOpenHashMap<>(0);
+  private final SequencedSet<ActorId> withState = new LinkedHashSet<>(0);
   private long bytes;
+  private long stateBytes;
 
   @Nullable ShownState of(ActorId actor) {
     return !byShard.isEmpty()
@@ -35,17 +40,26 @@ final class ShownStates {
   }
 
   void keep(ShownState shown) {
-    if (of(shown.actor()) instanceof ShownState known && !isLater(shown, known)) {
+    if (of(shown.actor()) instanceof ShownState known
+        && (shown.state() == null ? !isLater(shown, known) : isLater(known, shown))) {
       return;
     }
     saved(shown);
-    ShownState kept = bytes > MOST_STATE_BYTES ? shown.withoutState() : shown;
     SequencedMap<ActorId, ShownState> ofShard =
         byShard.computeIfAbsent(shown.actor().shard(), _ -> new LinkedHashMap<>(2));
-    ofShard.put(kept.actor(), kept);
-    bytes += weightOf(kept);
+    ofShard.put(shown.actor(), shown);
+    bytes += weightOf(shown);
+    stateBytes += shown.stateBytes();
+    if (shown.stateBytes() > 0) {
+      withState.add(shown.actor());
+    }
     if (bytes > MOST_BYTES && ofShard.size() > 1) {
-      bytes -= weightOf(ofShard.pollFirstEntry().getValue());
+      saved(ofShard.firstEntry().getValue());
+    }
+    while (stateBytes > MOST_STATE_BYTES) {
+      ShownState oldest = Objects.requireNonNull(of(withState.removeFirst()));
+      byShard.get(oldest.actor().shard()).put(oldest.actor(), oldest.withoutState());
+      stateBytes -= oldest.stateBytes();
     }
   }
 
@@ -54,6 +68,8 @@ final class ShownStates {
     int shard = saved.actor().shard();
     if (of(saved.actor()) instanceof ShownState known && !isLater(known, saved)) {
       bytes -= weightOf(known);
+      stateBytes -= known.stateBytes();
+      withState.remove(known.actor());
       byShard.get(shard).remove(saved.actor());
       if (byShard.get(shard).isEmpty()) {
         byShard.remove(shard);
@@ -68,6 +84,6 @@ final class ShownStates {
   }
 
   private static long weightOf(ShownState shown) {
-    return (long) ENTRY_BYTES + shown.actor().bytes().length + shown.stateBytes();
+    return (long) ENTRY_BYTES + shown.actor().bytes().length;
   }
 }

@@ -10,6 +10,7 @@ import dev.tern.testkit.world.SimLinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,22 +70,35 @@ final class ViewFloorTest {
   }
 
   @Test
-  void aStateTooLargeForTheNeighboursIsRefusedUntilItComesAgain() {
+  void aLargeStateIsShownWithoutTheSequencerToo() {
     TickerCluster ticker = new TickerCluster(1, 3);
-    Request read = CorkboardRef.Requests.text(KEY);
-    ticker.call(ticker.farClient, CorkboardRef.Requests.pin(KEY, "x".repeat(20_000)));
-    ticker.world.runForMs(2000);
-    viewsFor(ticker, read, 2000);
-    SimLinks.Cut stall = ticker.cutOff(ticker.near.store().process());
-    ticker.call(ticker.farClient, CorkboardRef.Requests.pin(KEY, "news"));
-    assertThat(viewsFor(ticker, read, 4000)).last().satisfies(ViewFloorTest::hasTheNews);
-    SimLinks.Cut partition = part(ticker);
+    SimLinks.Cut stall = showLargeUnsaved(ticker, List.of(KEY));
+    part(ticker);
     ticker.ownerOf(CorkboardType.INSTANCE, KEY).crash();
     ticker.cluster.links().remove(stall);
+    ticker.world.runForMs(10_000);
 
-    assertThat(viewsFor(ticker, read, 10_000)).isEmpty();
+    assertThat(textsOf(ticker, KEY)).isNotEmpty().allSatisfy(ViewFloorTest::hasTheNews);
+  }
+
+  @Test
+  void statesForWhichThereWasNoRoomAreRefusedUntilTheyComeAgain() {
+    TickerCluster ticker = new TickerCluster(1, 1);
+    List<String> keys = IntStream.range(0, 30).mapToObj(i -> "board-" + i).toList();
+    SimLinks.Cut stall = showLargeUnsaved(ticker, keys);
+    SimLinks.Cut partition = part(ticker);
+    ticker.near.store().coldStart();
+    ticker.cluster.links().remove(stall);
+    ticker.world.runForMs(10_000);
+
+    assertThat(keys.stream().map(key -> textsOf(ticker, key)))
+        .anyMatch(List::isEmpty)
+        .allSatisfy(views -> views.forEach(ViewFloorTest::hasTheNews));
     ticker.cluster.links().remove(partition);
-    assertThat(viewsFor(ticker, read, 10_000)).isNotEmpty().allSatisfy(ViewFloorTest::hasTheNews);
+    ticker.world.runForMs(15_000);
+    for (String key : keys) {
+      assertThat(textsOf(ticker, key)).isNotEmpty().allSatisfy(ViewFloorTest::hasTheNews);
+    }
   }
 
   /** Nothing in the region remembers what it has shown, and it reaches no other. */
@@ -99,6 +113,27 @@ final class ViewFloorTest {
     ticker.cluster.links().remove(stall);
 
     assertThat(headlinesShownFor(ticker, KEY, 15_000)).containsOnly(30L);
+  }
+
+  private static SimLinks.Cut showLargeUnsaved(TickerCluster ticker, List<String> keys) {
+    for (String key : keys) {
+      ticker.call(ticker.farClient, CorkboardRef.Requests.pin(key, "x".repeat(1_000_000)));
+      ticker.call(ticker.client, CorkboardRef.Requests.text(key));
+    }
+    ticker.world.runForMs(3000);
+    SimLinks.Cut stall = ticker.cutOff(ticker.near.store().process());
+    keys.forEach(key -> ticker.call(ticker.farClient, CorkboardRef.Requests.pin(key, "news")));
+    ticker.world.runForMs(3000);
+    keys.forEach(
+        key -> assertThat(textsOf(ticker, key)).last().satisfies(ViewFloorTest::hasTheNews));
+    return stall;
+  }
+
+  private static List<Answer> textsOf(TickerCluster ticker, String key) {
+    List<Answer> answers = new ArrayList<>();
+    ticker.client.caller().callOnce(CorkboardRef.Requests.text(key), false, answers::add);
+    assertThat(ticker.world.runUntil(() -> !answers.isEmpty(), 2500)).isTrue();
+    return answers.stream().filter(it -> !(it instanceof Answer.Refused)).toList();
   }
 
   private static void hasTheNews(Answer view) {
