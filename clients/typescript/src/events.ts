@@ -1,4 +1,4 @@
-import { InDoubt, Invalid, Refused } from "./errors.js";
+import { Invalid, Refused } from "./errors.js";
 import type { Reading, Watch } from "./types.js";
 
 /** The end of an actor's `EventLog`. */
@@ -58,8 +58,7 @@ export function follow<E>(
     asking = true;
     while (seen < announced && !over) {
       await query(seen).then(tell, (failure) => {
-        // A query is in doubt if its node cannot read the result, as until it is upgraded.
-        if (!(failure instanceof Refused || failure instanceof InDoubt)) throw failure;
+        if (!(failure instanceof Refused)) throw failure;
         return new Promise((resume) => setTimeout(resume, RETRY_MS));
       });
     }

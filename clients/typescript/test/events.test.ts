@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { type Events, follow, InDoubt, Invalid, type Reading } from "tern-client";
+import { type Events, follow, Invalid, type Reading } from "tern-client";
 
 /** A follower that has been given "a" and "b", and whose query finds `missed`. */
 function follower(missed: Events<string>) {
@@ -21,23 +21,6 @@ function follower(missed: Events<string>) {
 }
 
 describe("a follower of events", () => {
-  test("waits out events that its node cannot read", async () => {
-    let asked = 0;
-    const heard = await new Promise((resolve, reject) => {
-      follow<string>(
-        () => (asked++ ? Promise.resolve({ last: 1, events: ["a"] }) : Promise.reject(new InDoubt("cannot read it"))),
-        (_, push) => {
-          setTimeout(() => push({ result: { last: 1, events: [] }, version: 1, tentative: false, staleMs: 0 }));
-          return { ended: new Promise(() => {}), close() {} };
-        },
-        0,
-        resolve,
-      ).ended.catch(reject);
-    });
-
-    assert.equal(heard, "a");
-  });
-
   const other = { last: 4, events: ["y", "z"], stamps: [12, 13, 14] };
 
   test("ends if the log's numbers fall", () => {

@@ -77,8 +77,7 @@ namespace Tern.Wire
 
         private void Answered(Task<Events<T>> answer)
         {
-            // A query is in doubt if its node cannot read the result, as until it is upgraded.
-            if (answer.Exception?.InnerException is RefusedException or InDoubtException)
+            if (answer.Exception?.InnerException is RefusedException)
             {
                 lock (_session.Platform.Gate)
                 {
