@@ -1,5 +1,9 @@
 # E151. A task that caught a failure of an HTTP client stayed half done
 
+**Partly fixed.** An exception with more than plain values still reaches the task as `WorkFailed`, so `instanceof` misses it. `BlockingReplayTest#orOneThatHoldsMoreThanPlainValues` is expected to fail.
+Every run must be told the same, and no log can hold a socket or a response. A copy without those fields would fail in the handler that reads them.
+To copy more kinds of field would in turn make a handler that tests `WorkFailed.type()`, as the manual advises, skip its refund.
+
 **Showed** A task made a debit, caught a refused connection of `java.net.http`, and began a refund that a cut delayed. Once the bank was back, each retry called it again, succeeded, and was in doubt. The refund never came.
 
 **Found by** a tester, on real processes.

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retry is told the very ending that its first run was told, or does the work again. */
 final class BlockingReplayTest {
@@ -124,6 +125,12 @@ final class BlockingReplayTest {
         };
 
     assertThat(heardByRetry(() -> "paid")).isEqualTo(Bank.describe(failure.get()));
+  }
+
+  @Test
+  @ExpectedToFail("E151")
+  void orOneThatHoldsMoreThanPlainValues() {
+    aRetryIsToldTheExceptionThatTheFirstRunCaught(Unreachable::new);
   }
 
   @Test
