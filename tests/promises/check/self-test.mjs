@@ -151,6 +151,7 @@ const FLAWS = [
   ["R22", "a receipt takes 2.1 s", (r) => (r.askedAgain.end += 2100)],
   ["R23", "a wrong request is run", (r) => set(r.wrong, { status: "rejected" })],
   ["R24", "a receipt takes its verdict back", (r) => set(r.askedAgain, refused, { status: "tentative" })],
+  ["R24", "a receipt has expired", (r) => set(r.askedAgain, refused, { status: "in_doubt", finalDoubt: true })],
   ["R24", "a receipt is forgotten", (r) => set(r.askedAgain, refused, { status: "invalid" })],
   ["R30", "a cut-off region refuses its own actor", (r) => set(r.home, refused)],
   ["R31", "a socket's updates are confirmed out of order", (r) => endsAs(r.lastBoard, [11, 12, 14, 13, 15, 30])],

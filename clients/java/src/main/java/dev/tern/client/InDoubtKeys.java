@@ -1,5 +1,6 @@
 package dev.tern.client;
 
+import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.call.AnswerCodec;
@@ -50,6 +51,7 @@ final class InDoubtKeys {
 
   private static @Nullable Name nameOf(Request request) {
     return request.idempotencyKey() instanceof String idempotencyKey
+            && request.method().kind() != ActorMethod.Kind.QUERY
         ? new Name(request.method().type().id(), request.key(), idempotencyKey)
         : null;
   }

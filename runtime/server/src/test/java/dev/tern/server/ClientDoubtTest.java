@@ -60,6 +60,8 @@ class ClientDoubtTest {
         assertThat(answers.take()).isInstanceOf(Answer.InDoubt.class);
         client.call(APPEND.withIdempotencyKey("sent by another"), answers::add);
         assertThat(answers.take()).isInstanceOf(Answer.InDoubt.class);
+        client.call(MultiLogRef.Requests.entries("log").withIdempotencyKey("sent"), answers::add);
+        assertThat(answers.take()).isInstanceOf(Answer.Refused.class);
         client.call(APPEND, answers::add);
         assertThat(answers.take()).isInstanceOf(Answer.Refused.class);
       }

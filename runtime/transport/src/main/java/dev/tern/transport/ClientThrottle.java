@@ -21,6 +21,9 @@ public final class ClientThrottle {
   private static final long FREE_REQUEST_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long LEAST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** After so long a silence, what is read for as long again may have been held up on its way. */
+  private static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final RateLimiter limiter;
   private final Channel channel;
   private final String address;
@@ -34,6 +37,11 @@ public final class ClientThrottle {
 
   /** What a stream has brought since the last whole unit, so that small reads add up. */
   private int unpaidBytes;
+
+  private long readAtNanos = System.nanoTime();
+  private long silentFromNanos;
+  private long backlogUntilNanos = System.nanoTime();
+  private long backlogUnits;
 
   ClientThrottle(RateLimiter limiter, Channel channel) {
     this.limiter = limiter;
@@ -108,6 +116,7 @@ public final class ClientThrottle {
    * @return false if the channel is closed, and the messages must be ignored
    */
   public boolean spend(Identity caller, int messages, int bytes, Runnable pace) {
+    long heldUpNanos = heldUpNanos();
     int unitsOfBytes = Math.max(0, unpaidBytes + bytes) / UNIT_BYTES;
     int units = messages + unitsOfBytes;
     unpaidBytes += bytes - unitsOfBytes * UNIT_BYTES;
@@ -116,12 +125,14 @@ public final class ClientThrottle {
     }
     int bucket = bucketOf(caller);
     long debtNanos = limiter.subjects.debtNanos(bucket);
-    if (debtNanos > MOST_DEBT_NANOS) {
+    backlogUnits = heldUpNanos == 0 ? 0 : backlogUnits;
+    if (Math.max(debtNanos, limiter.subjects.debtNanosOf(backlogUnits)) > MOST_DEBT_NANOS) {
       limiter.report(Limit.SUBJECT_CALLS, nameOf(caller));
       Sockets.reset(channel);
       return false;
     }
-    limiter.subjects.charge(bucket, units);
+    limiter.subjects.chargeAsOf(heldUpNanos, bucket, units);
+    backlogUnits += units;
     if (debtNanos > 0 && !paused) {
       limiter.report(Limit.SUBJECT_CALLS, nameOf(caller));
       pauseWhileInDebt(bucket, pace);
@@ -142,12 +153,30 @@ public final class ClientThrottle {
   /** The same, for a message that was spent as a call before it could be read. */
   public void refundUpkeep(Identity caller, ClientUpkeep kind, int bytes) {
     if (!Role.SERVICE.isHeldBy(caller) && isUpkeep(caller, kind, bytes)) {
-      limiter.subjects.charge(bucketOf(caller), -1);
+      limiter.subjects.chargeAsOf(heldUpNanos(), bucketOf(caller), -1);
+      backlogUnits--;
     }
   }
 
   public boolean paused() {
     return paused;
+  }
+
+  /**
+   * For how long what is read now may have waited, as through a pause of this node or its network.
+   * It is charged as of then, or a player within his rate would be left in debt.
+   */
+  private long heldUpNanos() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - readAtNanos > BACKLOG_NANOS) {
+      silentFromNanos = readAtNanos;
+      backlogUntilNanos = nowNanos + BACKLOG_NANOS;
+      backlogUnits = 0;
+    }
+    readAtNanos = nowNanos;
+    return nowNanos - backlogUntilNanos < 0
+        ? Math.min(MOST_DEBT_NANOS, nowNanos - silentFromNanos)
+        : 0;
   }
 
   private void pauseWhileInDebt(int bucket, Runnable pace) {

@@ -51,6 +51,11 @@ final class RateTable {
     return fullAt - nowNanos() - burstNanos;
   }
 
+  /** The debt that so many units would leave a full bucket with. */
+  long debtNanosOf(long units) {
+    return units * unitNanos - burstNanos;
+  }
+
   /** Charges the bucket unless it is in debt. A refusal costs it nothing. */
   boolean take(int bucket, long units) {
     if (debtNanos(bucket) >= 0) {
@@ -62,7 +67,12 @@ final class RateTable {
 
   /** Negative units are a refund. */
   void charge(int bucket, long units) {
-    long now = nowNanos();
+    chargeAsOf(0, bucket, units);
+  }
+
+  /** As if the units had been spent so long ago. */
+  void chargeAsOf(long agoNanos, int bucket, long units) {
+    long now = nowNanos() - agoNanos;
     charge(first(bucket), now, units * unitNanos);
     charge(second(bucket), now, units * unitNanos);
   }

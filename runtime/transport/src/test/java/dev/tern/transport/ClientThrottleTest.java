@@ -12,6 +12,20 @@ import org.junit.jupiter.api.Test;
 
 class ClientThrottleTest {
   @Test
+  void callsThatWereHeldUpOnTheirWayLeaveNoDebt() throws InterruptedException {
+    RateLimiter limiter =
+        new RateLimiter(new RateLimits(60, 1, 1, List.of()), 1, new TrafficCounters());
+    ClientThrottle throttle =
+        new ClientThrottle(limiter, new EmbeddedChannel(new ChannelInboundHandlerAdapter()));
+    Thread.sleep(3000);
+
+    throttle.spend(Identity.of("ana"), 150, 0, () -> {});
+    throttle.spend(Identity.of("ana"), 1, 0, () -> {});
+
+    assertThat(throttle.paused()).isFalse();
+  }
+
+  @Test
   void upkeepHasABoundOfItsOwn() {
     RateLimiter limiter =
         new RateLimiter(new RateLimits(1, 1, 1, List.of()), 1, new TrafficCounters());

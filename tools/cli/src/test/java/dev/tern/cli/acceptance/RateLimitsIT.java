@@ -70,10 +70,16 @@ class RateLimitsIT {
   void start() {
     Map<String, Object> limits =
         Map.of(
-            "limits.subject_calls", CALLS_A_SECOND,
-            "limits.stranger_requests", STRANGERS_A_SECOND,
-            "limits.stranger_connections", CONNECTIONS_A_SECOND,
-            "limits.proxies", List.of("127.0.1.0/24"));
+            "limits.subject_calls",
+            CALLS_A_SECOND,
+            "limits.stranger_requests",
+            STRANGERS_A_SECOND,
+            "limits.stranger_connections",
+            CONNECTIONS_A_SECOND,
+            "security.rules",
+            List.of(Map.of("actor", "Festival", "key", "*", "methods", List.of("*"))),
+            "limits.proxies",
+            List.of("127.0.1.0/24"));
     LocalCluster.create(
             cluster.dir(),
             ClusterSpec.builder()
@@ -278,6 +284,11 @@ class RateLimitsIT {
         Stream.generate(CompletableFuture<Answer>::new).limit(1000).toList();
     try (TernClient client = clientOf("runner")) {
       Request update = FestivalRef.Requests.catchLantern("runs", "runner");
+      // Updates leave as runs only once their host has served one.
+      Patience.until(
+          "a first update",
+          () -> FestivalRef.of(client, "runs").catchLantern("runner").exceptionally(_ -> 0).join(),
+          it -> it > 0);
       client.loop().execute(() -> answers.forEach(it -> client.call(update, it::complete)));
 
       assertThat(judged(answers)).isLessThan(2 + CALLS_A_SECOND * (6 + secondsSince(startNanos)));
