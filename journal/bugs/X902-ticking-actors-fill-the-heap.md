@@ -14,7 +14,7 @@
   Each firing asks again. Large actors leave the last quarter to small ones.
 - `WakePacer` bounds the loads for alarms and outboxes, and the bytes of the actors so woken until their work is saved. So a disk with too many ticks is worked through, and each is put away as it is read.
 
-Four times the stored size was too little for many small collections: in three runs they left 457 to 507 MB of a 537 MB heap in use. So `ObjectWeight` estimates the objects from the bytes, whenever their size has changed by an eighth. It cannot see `transient` fields.
+Four times the stored size was too little for many small collections: in three runs they left 457 to 507 MB of a 537 MB heap in use. So `ObjectWeight` estimates the objects from the bytes, whenever their size has changed by an eighth. The same load then left 392 MB in use, in one run. The estimate cannot see `transient` fields.
 
 We did not refuse the update that sets a tick. A failover, a state that grows and an old disk all pass the budget with no such update, so putting away was needed anyway, and a sequencer cannot refuse what a copy has answered.
 
