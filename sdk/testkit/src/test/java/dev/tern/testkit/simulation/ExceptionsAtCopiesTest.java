@@ -94,11 +94,13 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
     runsToStop = 1;
 
     scenario.inEast.caller().callOnce(append(2), false, _ -> {});
-    scenario.inEast.caller().callOnce(append(3), false, answers::add);
-    scenario.inEast.caller().callOnce(MultiProbeRef.Requests.look("m"), false, answers::add);
+    // So many that the caller cannot hide their refusals by retrying.
+    for (int tag = 3; tag < 503; tag++) {
+      scenario.inEast.caller().callOnce(append(tag), false, answers::add);
+    }
     world.runForMs(1000);
 
-    assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Tentative.class);
+    assertThat(answers).hasSize(500).hasOnlyElementsOfType(Answer.Tentative.class);
   }
 
   @Test
