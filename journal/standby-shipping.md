@@ -59,7 +59,7 @@ It finds the standby ahead of its own log, just as a store that has gone back do
 | off | 95.5, 96.7 | 99.86 to 99.95% | 0, 0 |
 | on | 130.2, 120.5 | 99.65 to 99.90% | 5, 5 |
 
-That is 36% and 25% more, against a budget of a quarter, so standbys are off by default. No answer was wrong. Which windows were missed was not recorded, and shipping was not measured apart from the gate.
+That is 36% and 25% more, against a budget of a quarter, so standbys were off by default [at first](bugs/KN1-standbys-are-off-by-default-so-a-destroyed.md). No answer was wrong. Which windows were missed was not recorded, and shipping was not measured apart from the gate.
 
 **The first version cost 64% more** (145 and 238 µs, one run each, for two regions and 12,000 calls a second on four busy cores). Two things were changed after that, and neither was timed alone.
 

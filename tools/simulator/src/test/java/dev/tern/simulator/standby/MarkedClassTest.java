@@ -32,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No way to an actor of a marked class tells of what a promotion could still take back. */
 class MarkedClassTest {
@@ -176,6 +177,21 @@ class MarkedClassTest {
         byReceipt::complete);
     assertThat(ended(byReceipt).join()).isInstanceOf(Answer.Confirmed.class);
     assertThat(ask(note)).isInstanceOf(Answer.Refused.class);
+  }
+
+  @Test
+  @ExpectedToFail("R912")
+  void soDoesOneWhoseSequencerIsInADatabase() {
+    SimRegion inDatabase = start("database");
+    inDatabase.store().makeDatabase();
+    sites.awaitServing();
+    world.runForMs(3000);
+    List<Answer> answers = new ArrayList<>();
+
+    caller.call(LandRegistryRef.Requests.note(inDatabase.mintedKey("land"), 7), answers::add);
+    world.runForMs(20_000);
+
+    assertThat(answers.getLast()).isNotInstanceOf(Answer.Tentative.class);
   }
 
   private SimRegion start(String name) {
