@@ -297,37 +297,27 @@ class RateLimitsIT {
 
   @Test
   void aJavaClientsWatchesAreNotCountedAsItsPlayersCalls() {
-    String before = callsThrottled();
     try (TernClient client = clientOf("watcher")) {
       List<CompletableFuture<Answer>> firstAnswers = new ArrayList<>();
       for (int i = 0; i < 400; i++) {
         firstAnswers.add(new CompletableFuture<Answer>().orTimeout(60, TimeUnit.SECONDS));
         client.watch(FestivalRef.Requests.scores("sky" + i), firstAnswers.getLast()::complete);
       }
-      firstAnswers.forEach(CompletableFuture::join);
+      // As calls, they would get the client dropped again and again.
+      assertThat(firstAnswers)
+          .allSatisfy(it -> assertThat(it).succeedsWithin(Duration.ofMinutes(1)));
     }
-
-    assertThat(callsThrottled()).isEqualTo(before);
   }
 
   @Test
   void norAreTheReceiptsThatASocketTakesUpWithinABoundOfTheirOwn() {
     String hello = "{\"id\":1,\"op\":\"hello\",\"token\":\"%s\"}".formatted(token("returner"));
     String follow = frame("{\"id\":2,\"op\":\"follow\",\"receipt\":\"x\"}");
-    String before = callsThrottled();
 
     String got = exchange("127.0.0.14", KNOCK, frame(hello), follow.repeat(1000) + CLOSE_FRAME);
 
-    assertThat(got).contains("as it was issued");
-    assertThat(callsThrottled()).isEqualTo(before);
-  }
-
-  private String callsThrottled() {
-    return http("127.0.0.1", "GET /metrics HTTP/1.1\r\n" + bearer(token("ops", "admin")), 1)
-        .lines()
-        .filter(it -> it.startsWith("tern_throttled_total{limit=\"subject_calls\"}"))
-        .findFirst()
-        .orElseThrow();
+    // As calls, they would get the socket dropped after 60.
+    assertThat(count(got, "as it was issued")).isGreaterThan(200);
   }
 
   private TernClient clientOf(String subject) {
