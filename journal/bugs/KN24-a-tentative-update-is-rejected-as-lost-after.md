@@ -21,6 +21,7 @@
 4. A stand-in's updates are held like any others. So is a task's, along with the hold on its key.
 
 **Left** While the store is late, an update is lost if its host and both neighbours die, or the only node of its region. No design avoids that and keeps promise 5, which has the update answered without a disk.
+It is also lost if its host dies, one neighbour was never reached, and the other is silent for over 1.8 s. That is a choice: a longer wait closes the copies whenever two nodes fall silent together (`#evenIfTheOnlyNeighbourThatGotThemIsPausedForLong`, expected to fail).
 [The promises](../../docs/promises.md#what-is-not-promised) list the bounds of time and memory beyond which a neighbour is of no help.
 
 **Test** In `JournalMirrorTest`: `#whileTheStoreIsPromptEveryAnsweredUpdateOutlivesAPowerCut`, `#theyOutliveTheirHostThoughANeighbourIsPaused`, `#aLivingHostJournalsThemAfterItsStoreRestarts` and `#soDoThoseOfAStandIn`.

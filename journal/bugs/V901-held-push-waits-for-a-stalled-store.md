@@ -13,7 +13,7 @@ And a copy judged its staleness by heartbeats alone, which a host answers with o
 
 A push that is lost still needs a commit to be repeated, and so does one that a dead host owed. So each heartbeat between regions now says for how long its sender may have held news back:
 the age of its oldest commit, or of what waits for its standby, or *any time* while it has a shard to open. A copy counts `staleMs` from when that was last nothing (`Cluster.newsAgeMs`), by its own clock, so a heartbeat
-that a slow link has held up counts as old. When news resumes, the copy is in doubt until its sequencer has answered, as after a cut.
+that a slow link has held up counts as old. Once a late shard is open, the copy is in doubt until its sequencer has answered, as after a cut. After a stall of the store it [only waits for any repeat](M2103-a-slow-store-is-sent-a-write-for-each-quiet-copy.md).
 
 Two other ways were rejected. To repeat pushes without the store, a sequencer must keep its last confirmed state beside the saved one, and that does nothing for a successor.
 To tell the age of the oldest unacknowledged push would call a copy stale whenever its own store is slow, though it shows the news.

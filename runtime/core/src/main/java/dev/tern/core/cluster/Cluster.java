@@ -33,7 +33,7 @@ public interface Cluster extends Routes {
    */
   long newsAgeMs(int region, int shard);
 
-  /** When an outage last ended, or a time in which that news was late. */
+  /** When an outage last ended, or news resumed that more than a slow store had held up. */
   long newsResumedAtMs(int region, int shard);
 
   /**

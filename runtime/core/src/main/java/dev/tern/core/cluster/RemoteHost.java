@@ -13,12 +13,11 @@ final class RemoteHost {
 
   private final Network network;
   private final Address address;
+  private final RemoteNews news = new RemoteNews();
   private @Nullable Peer peer;
   private boolean pinged;
   private long echoedAtMs = MembershipTimeouts.NEVER;
   private long outageEndedAtMs = MembershipTimeouts.NEVER;
-  private long newsAtMs = MembershipTimeouts.NEVER;
-  private long newsResumedAtMs = MembershipTimeouts.NEVER;
   private long heardAtMs = MembershipTimeouts.NEVER;
   private long sentAtMs = MembershipTimeouts.NEVER;
   private long timeToldAtMs = MembershipTimeouts.NEVER;
@@ -47,7 +46,7 @@ final class RemoteHost {
   void setPinged(boolean now, long silentSinceMs) {
     if (now && !pinged) {
       echoedAtMs = silentSinceMs;
-      newsAtMs = silentSinceMs;
+      news.startAt(silentSinceMs);
     }
     pinged = now;
   }
@@ -64,22 +63,8 @@ final class RemoteHost {
     return outageEndedAtMs;
   }
 
-  /** See {@link Cluster#newsAgeMs}. */
-  long newsAtMs() {
-    return newsAtMs;
-  }
-
-  long newsResumedAtMs() {
-    return newsResumedAtMs;
-  }
-
-  boolean newsIsLate(long nowMs) {
-    return pinged && nowMs - newsAtMs >= Cluster.LATE_NEWS_MS;
-  }
-
-  /** Says that it has taken over a shard from another host, with any news that is still owed. */
-  void inheritNews(long theirsAtMs) {
-    newsAtMs = Math.min(newsAtMs, theirsAtMs);
+  RemoteNews news() {
+    return news;
   }
 
   long sentAtMs() {
@@ -88,7 +73,6 @@ final class RemoteHost {
 
   void heard(Ping ping, long nowMs) {
     boolean wasOutOfReach = outOfReach(nowMs);
-    boolean newsWasLate = newsIsLate(nowMs);
     heardAtMs = nowMs;
     theirSentMs = ping.sentMs();
     if (ping.heldMs() != Ping.NO_ECHO) {
@@ -99,10 +83,7 @@ final class RemoteHost {
               echoedAtMs, nowMs - Math.max(0, ping.heldMs() - MembershipTimeouts.HEARTBEAT_MS));
       // By this host's clock, so that a ping which was held up is not taken for a recent one.
       long leftAtMs = Math.min(nowMs, ping.echoedMs() + ping.heldMs());
-      newsAtMs = Math.max(newsAtMs, leftAtMs - ping.newsHeldMs());
-    }
-    if (newsWasLate && !newsIsLate(nowMs)) {
-      newsResumedAtMs = nowMs;
+      news.heard(leftAtMs, ping.newsHeldMs(), nowMs);
     }
     if (wasOutOfReach && !outOfReach(nowMs)) {
       outageEndedAtMs = nowMs;

@@ -86,13 +86,14 @@ final class RemoteRegion {
     if (owner == null) {
       return unownedNewsAtMs;
     }
-    return owner.pinged() ? owner.newsAtMs() : echoedAtMs;
+    return owner.pinged() ? owner.news().atMs() : echoedAtMs;
   }
 
   long newsResumedAtMs(int shard) {
     RemoteHost owner = owners[shard];
     return Math.max(
-        outageEndedAtMs(shard), owner == null ? MembershipTimeouts.NEVER : owner.newsResumedAtMs());
+        outageEndedAtMs(shard),
+        owner == null ? MembershipTimeouts.NEVER : owner.news().resumedAtMs());
   }
 
   /** -1 until measured. */
@@ -157,7 +158,7 @@ final class RemoteRegion {
         .forEach(host -> host.setPinged(next.contains(host), cutOff ? echoedAtMs : nowMs));
     pinged = next;
     if (movedNewsAtMs != Long.MAX_VALUE) {
-      pinged.forEach(host -> host.inheritNews(movedNewsAtMs));
+      pinged.forEach(host -> host.news().inherit(movedNewsAtMs));
       unownedNewsAtMs = anyUnowned ? Math.min(unownedNewsAtMs, movedNewsAtMs) : movedNewsAtMs;
       movedNewsAtMs = Long.MAX_VALUE;
     }

@@ -100,6 +100,12 @@ final class JournalMirrorTest {
   }
 
   @Test
+  @ExpectedToFail("KN24")
+  void evenIfTheOnlyNeighbourThatGotThemIsPausedForLong() {
+    theyOutliveTheirHostThoughANeighbourIsPaused(0, 5000, Other.CUT);
+  }
+
+  @Test
   void soDoThoseThatFollowATasksUpdateUnderAKeyOfItsOwn() {
     SimNode host = ticker.owner();
     cutFromStore(host);

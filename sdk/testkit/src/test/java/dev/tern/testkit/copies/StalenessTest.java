@@ -4,6 +4,8 @@ import static dev.tern.testkit.copies.TickerCluster.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.world.SimLinks;
@@ -64,6 +66,26 @@ final class StalenessTest {
     readTruthfullyForMs(6000);
 
     assertThat(read().staleMs()).isZero();
+  }
+
+  @Test
+  void aQuietCopyHasASlowStoreWriteNothingOnItsAccount() {
+    ActorId actor = ActorId.of(TickerType.INSTANCE.id(), KEY);
+    byte[] key = StoreKeys.image(StoreKeys.Role.HOME, actor);
+    byte[] before = far.store().peek(actor.shard(), key).orElseThrow();
+    far.store().slowDown(2500);
+    for (int i = 0; i < 100; i++) {
+      if (i % 20 == 0) {
+        ticker.farClient.caller().call(TickerRef.Requests.publish("other", i), _ -> {});
+      }
+      assertThat(read().staleMs()).isLessThan(20_000);
+      world.runForMs(300);
+    }
+    far.store().slowDown(-2500);
+    readTruthfullyForMs(10_000);
+
+    assertThat(read().staleMs()).isZero();
+    assertThat(far.store().peek(actor.shard(), key).orElseThrow()).isEqualTo(before);
   }
 
   private void publishUnheard() {
