@@ -14,6 +14,9 @@ public interface BackupFiles {
   /** Adds a file, whose bytes are durable when this returns. */
   void write(String name, byte[] bytes) throws IOException;
 
+  /** The same in place of any other, so that one of the two is whole whatever happens. */
+  void replace(String name, byte[] bytes) throws IOException;
+
   /** Adds another backup's file without copying it, or returns false if that cannot be done. */
   boolean link(String name, BackupFiles other, String otherName);
 

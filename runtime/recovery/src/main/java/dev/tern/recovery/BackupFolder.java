@@ -95,37 +95,31 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
       return;
     }
     try {
-      deleteIfThere(erasuresOf(shard));
-      saveErasures(shard, Stream.concat(known.stream(), Stream.of(erasure)));
+      files.replace(
+          erasuresOf(shard), sealed(Stream.concat(known.stream(), Stream.of(erasure)).toList()));
       files.syncNames();
     } catch (IOException e) {
       throw unwritable(e);
     }
   }
 
-  private void saveErasures(int shard, Stream<Erasure> erasures) {
-    List<Erasure> all = erasures.distinct().toList();
-    if (!all.isEmpty()) {
-      saveSealed(
-          erasuresOf(shard),
-          new Output().writeList(all, (it, to) -> to.writeBytes(it.toBytes())).toBytes());
-    }
+  private static byte[] sealed(List<Erasure> erasures) {
+    return sealed(
+        new Output().writeList(erasures, (it, to) -> to.writeBytes(it.toBytes())).toBytes());
+  }
+
+  /** Such a file begins with the digest of the rest. */
+  private static byte[] sealed(byte[] body) {
+    return new Output()
+        .writeRaw(digest(body).getBytes(StandardCharsets.US_ASCII))
+        .writeRaw(body)
+        .toBytes();
   }
 
   private void deleteIfThere(String name) throws IOException {
     if (files.exists(name)) {
       files.delete(name);
     }
-  }
-
-  /** Such a file begins with the digest of the rest. */
-  private void saveSealed(String name, byte[] body) {
-    save(
-        name,
-        new Output()
-            .writeRaw(digest(body).getBytes(StandardCharsets.US_ASCII))
-            .writeRaw(body)
-            .toBytes());
   }
 
   private Input loadSealed(String name) {
@@ -178,7 +172,10 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
             earlier == null ? null : increment(shard, snapshots, earlier),
             () -> ShardFile.whole(snapshots));
     save(nameOf(shard), file);
-    saveErasures(shard, snapshots.stream().flatMap(ShardBackup::erasures));
+    List<Erasure> erasures = snapshots.stream().flatMap(ShardBackup::erasures).distinct().toList();
+    if (!erasures.isEmpty()) {
+      save(erasuresOf(shard), sealed(erasures));
+    }
     return digest(file);
   }
 
@@ -200,7 +197,7 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
   void finish(BackupManifest manifest) {
     Output out = new Output().writeVarLong(manifest.format());
     manifest.write(out);
-    saveSealed(MANIFEST, out.toBytes());
+    save(MANIFEST, sealed(out.toBytes()));
     try {
       files.syncNames();
     } catch (IOException e) {

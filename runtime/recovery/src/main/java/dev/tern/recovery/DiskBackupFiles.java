@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.stream.Stream;
 
@@ -30,6 +31,13 @@ record DiskBackupFiles(Path folder) implements BackupFiles {
   public void write(String name, byte[] bytes) throws IOException {
     Files.write(
         folder.resolve(name), bytes, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+  }
+
+  @Override
+  public void replace(String name, byte[] bytes) throws IOException {
+    Files.deleteIfExists(folder.resolve(name + ".new"));
+    write(name + ".new", bytes);
+    Files.move(folder.resolve(name + ".new"), folder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Override

@@ -3,12 +3,9 @@ package dev.tern.recovery;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.data.Erasure;
-import dev.tern.core.data.Lineage;
-import dev.tern.core.directory.Topology;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -33,14 +30,7 @@ final class Erasures {
     }
   }
 
-  /** One that came after a state of an actor. */
-  Optional<Erasure> after(ActorId actor, Topology readIn, long version) {
-    return byActor.getOrDefault(actor, Set.of()).stream()
-        .filter(it -> it.covers(Lineage.of(readIn), version))
-        .findFirst();
-  }
-
-  boolean names(ActorId actor) {
-    return byActor.containsKey(actor);
+  Set<Erasure> of(ActorId actor) {
+    return byActor.getOrDefault(actor, Set.of());
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tern.core.ActorId;
 import dev.tern.core.copy.StoppedCopy;
 import dev.tern.core.data.Erasure;
+import dev.tern.core.data.Lineage;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
@@ -287,8 +288,7 @@ final class ShardRestore {
         publish(actor, dossier, at);
       }
       case RestoreDecision.Stranded(Location lastKnown)
-          when erasures.names(actor)
-              && erasureAfter(dossier, erasures) instanceof Erasure erasure -> {
+          when erasureAfter(actor, dossier, erasures) instanceof Erasure erasure -> {
         Location at = lastKnown.restoredIn(heir.region.id(), topology.era());
         byte[] header = OwnershipHeader.bare(at, erasure.version());
         heir.actors.add(
@@ -331,12 +331,14 @@ final class ShardRestore {
     }
   }
 
-  private static @Nullable Erasure erasureAfter(Dossier dossier, Erasures erasures) {
-    if (!(dossier.relic instanceof Relic relic)) {
-      return null;
-    }
-    ActorId actor = relic.sighting().actor();
-    return erasures.after(actor, relic.then(), relic.snapshot().version(actor)).orElse(null);
+  private static @Nullable Erasure erasureAfter(ActorId actor, Dossier dossier, Erasures erasures) {
+    return erasures.of(actor).stream()
+        .filter(
+            it ->
+                !(dossier.relic instanceof Relic relic)
+                    || it.covers(Lineage.of(relic.then()), relic.snapshot().version(actor)))
+        .findFirst()
+        .orElse(null);
   }
 
   private void revive(Relic relic, Witness home, Location at, TradeLedger trades) {

@@ -49,6 +49,17 @@ final class RestoredErasuresTest {
   }
 
   @Test
+  void oneThatASurvivorKnowsStaysDeletedThoughNoBackupHasIt() {
+    drill.call("west", MultiProbeRef.Requests.look("ana"));
+    drill.world.runForMs(5000);
+    drill.region("east").destroy();
+    drill.declareLost("east");
+    drill.restore("west");
+
+    assertThat(row(drill, MULTI, "ana").presence()).isEqualTo(ActorRow.Presence.DELETED);
+  }
+
+  @Test
   void aLaterBackupKeepsThemOutOfANewCluster() {
     BackupFolder later = drill.backUp(root.resolve("later"));
     Drill next = new Drill(2, "tern-2", 3, "west");

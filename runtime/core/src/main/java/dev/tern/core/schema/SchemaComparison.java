@@ -259,7 +259,7 @@ final class SchemaComparison {
                 "This build lacks the field %s, which is stored as %s"
                     .formatted(at, field.shape().describe()),
                 (field.isMigrated()
-                        ? "Keep its @MigratedFrom method until 'tern migrate' leaves none, and then mark %2$s @Dropped(\"%1$s\")"
+                        ? "Keep its @MigratedFrom method until 'tern migrate' leaves none, and then mark %2$s @Dropped(migrated = \"%1$s\")"
                         : "If you renamed it, mark the new field @RenamedFrom(\"%1$s\"). To give its values up, mark %2$s @Dropped(\"%1$s\")")
                     .formatted(field.name(), now.name()),
                 carries && !mayShareObjects(field, old),

@@ -37,6 +37,11 @@ public final class MemoryBackupFiles implements BackupFiles {
   }
 
   @Override
+  public void replace(String name, byte[] bytes) {
+    files.put(name, bytes);
+  }
+
+  @Override
   public boolean link(String name, BackupFiles other, String otherName) {
     return ((MemoryBackupFiles) other).files.get(otherName) instanceof byte[] bytes
         && files.putIfAbsent(name, bytes) == null;
