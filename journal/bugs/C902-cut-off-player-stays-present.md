@@ -1,6 +1,6 @@
 # C902. A player whose link went silent stayed present, behind a proxy for good
 
-**Fixed** for every client that answers pings, as RFC 6455 demands.
+**Partly fixed** for every client that answers pings, as RFC 6455 demands.
 
 **Found by** A test of the clients from outside.
 

@@ -1,6 +1,6 @@
 # K221. An outvoted clock was believed once a node had been down for ten minutes
 
-**Fixed.**
+**Partly fixed.**
 
 **Showed** One clock of three is two hours ahead, and moves nothing. Another node is then down for 13 minutes. Up to 11 of 16 reminders fired, with 45 minutes to go.
 

@@ -1,6 +1,6 @@
 # U2009. An expiry that was added again, or shortened again, deleted actors that had had no update
 
-**Fixed.**
+**Partly fixed.**
 
 **Found by** A test of deploys from outside.
 

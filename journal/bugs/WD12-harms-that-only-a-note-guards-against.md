@@ -8,6 +8,8 @@
 
 **Fix** Nothing warned before a certificate expired. Now `TernCertificateExpiring` does, two weeks ahead, by the certificates that a node really uses. The manual's example of a node had `trust_everyone = true`, and is now secured.
 
-**Left to try** Name the trades and ask first. For the undated key, see [K16](K16-a-held-attempt-is-applied-again.md).
+`restore-actor` now refuses an actor that has traded since, and names its last partner (`RestoredTradesTest#oneActorIsTakenBackPastATradeOnlyAtTheOperatorsWord`). A restore asks before it uses a backup of over a week (`RestoreQuestionsTest`).
+
+**Left** Putting one actor forward again, after both sides of a trade were put back, asks nothing. For the undated key, see [K16](K16-a-held-attempt-is-applied-again.md).
 
 **Test** `LoginKeysTest#aNodeKnowsWhenItsCertificateExpires`.

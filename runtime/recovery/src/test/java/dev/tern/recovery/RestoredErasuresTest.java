@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ana's two actors are erased after a backup. Bo's is not. */
 final class RestoredErasuresTest {
@@ -118,6 +119,15 @@ final class RestoredErasuresTest {
   @Test
   void theRecordOfAnErasureIsNotAmongWhatIsLeft() {
     assertThat(drill.await(ErasureStep.take(readerOf(drill), SINGLE, "ana")).left()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("WD11")
+  void soDoesAnEarlierCopyOfTheBackupAlone() {
+    Drill next = new Drill(2, "tern-2", 3, "west");
+    next.restore("west", before);
+
+    assertOnlyBoIsIn(next);
   }
 
   private static void populate(Drill in) {

@@ -15,6 +15,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.codec.Codec;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No build makes up a value because of one that came before or after it. */
 final class EarlierBuildTest {
@@ -100,6 +101,22 @@ final class EarlierBuildTest {
 
     assertThat(shown(hero(both), newState(first), after(first, second, third, fourth, both)))
         .isEqualTo("{rank=t70}");
+  }
+
+  @Test
+  @ExpectedToFail("WD10")
+  void norOneThatAPlainDropEnds() {
+    assertThat(after("int level;").objection(schema("@Dropped(\"level\") :: String tier;")))
+        .isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("U2008")
+  void norIsThereAWayBackPastAFieldThatSharesACollection() {
+    String first = "List<String> names = new ArrayList<>();";
+    String later = first + " List<String> shown; @Update void show() { shown = names; }";
+
+    assertThat(after(first, later).objection(schema(first))).isNotEmpty();
   }
 
   @SuppressWarnings("unchecked") // It is given only its own type's objects.

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code tern follow} in a shell. Each batch of its node has one actor, and ends a lap. */
 class FollowIT {
@@ -66,6 +67,14 @@ class FollowIT {
   @Test
   void itExitsAfterAWholeLapThoughNoBatchCatchesUp() throws IOException {
     assertThat(follow("").lines()).hasSize(3).endsWith("{\"round\":1,\"caughtUp\":true}");
+  }
+
+  @Test
+  @ExpectedToFail("WD5")
+  void whatAReaderLosesAfterTheEndOfItsInputIsGivenAgain() throws IOException {
+    follow("| (cat > /dev/null; false)");
+
+    assertThat(follow("| cat")).contains("\"a\"");
   }
 
   private String follow(String rest) throws IOException {
