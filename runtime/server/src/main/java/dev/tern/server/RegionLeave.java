@@ -11,6 +11,7 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
 import dev.tern.server.http.OperatorApi.Progress;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * the same account, also after a restart.
  */
 record RegionLeave(HostLoop host, String name) {
+  private static final long HEARD_WITHIN_MS = 1000;
+  private static final long AWAITED_FOR_MS = 60_000;
+
   CompletableFuture<Progress> advance(@Nullable String heir) {
     return host.endpoint().submit(() -> step(heir)).thenCompose(progress -> progress);
   }
@@ -31,7 +35,15 @@ record RegionLeave(HostLoop host, String name) {
       throw new IllegalStateException("this node does not know its region yet");
     }
     return switch (own.standing()) {
-      case ACTIVE -> begin(status.topology(), heir);
+      case ACTIVE ->
+          brieflySilentWard(status, own)
+              .map(
+                  it ->
+                      CompletableFuture.completedFuture(
+                          new Progress(
+                              false,
+                              "waiting for " + it + ", which relies on this region, to answer")))
+              .orElseGet(() -> begin(status.topology(), heir));
       case LEAVING ->
           CompletableFuture.completedFuture(
               new Progress(
@@ -47,6 +59,17 @@ record RegionLeave(HostLoop host, String name) {
           ask(host.stores()::directoryMembers)
               .thenApply(members -> afterLeaving(members, own, status.topology()));
     };
+  }
+
+  /** Its silence would have the leave refused, though it may only be restarting. */
+  private static Optional<String> brieflySilentWard(MembershipStatus status, Topology.Region own) {
+    List<Integer> wards =
+        new SiteDuties(status.topology(), own).wards().stream().map(Topology.Region::id).toList();
+    return status.links().stream()
+        .filter(it -> wards.contains(it.region()))
+        .filter(it -> !it.answeredWithin(HEARD_WITHIN_MS) && it.silenceMs() < AWAITED_FOR_MS)
+        .map(MembershipStatus.Link::name)
+        .findFirst();
   }
 
   private CompletableFuture<Progress> begin(Topology topology, @Nullable String heir) {

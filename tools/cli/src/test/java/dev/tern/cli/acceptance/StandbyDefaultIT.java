@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,8 +44,15 @@ class StandbyDefaultIT {
   }
 
   @Test
-  void theRegionThatHoldsTheOthersStandbysCanLeave() {
+  void theRegionThatHoldsTheOthersStandbysLeavesOnceTheyAnswer() {
     growToThree(Map.of("store.memory_mib", 64));
+
+    cluster.run("fault cut frankfurt");
+    until(
+        "the cut to show",
+        () -> cluster.attempt("status").output(),
+        it -> it.contains("Partition"));
+    CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS).execute(cluster.local().links()::heal);
 
     assertTimeoutPreemptively(Duration.ofMinutes(4), () -> cluster.run("region leave virginia"));
 
