@@ -68,7 +68,8 @@ class EmptiedMajorityGapsTest {
 
       two.forEach(group::isolate);
       for (Node node : two) {
-        DurableFolders.delete(node.folder.path());
+        // The node may write a file at any moment, so the folder goes in one step.
+        DurableFolders.delete(Files.move(node.folder.path(), root.resolve("vanished")));
         node.tell(replica -> replica.reportCorrupt("its files are gone"));
       }
       Await.ms(3_000);
