@@ -74,7 +74,13 @@ class StandbyTest {
             .getFirst();
     links.add((from, to) -> away.contains(from.region()) != away.contains(to.region()));
 
+    List<Answer> whileAway = new ArrayList<>();
+    home.clients().getFirst().caller().call(buy(), whileAway::add);
+
     assertThat(msToGive(third)).isLessThan(5000);
+    assertThat(whileAway).singleElement().isInstanceOf(Answer.InDoubt.class);
+    assertThat(standby().name()).isNotIn(away);
+    assertThat(ask(home, buy())).isInstanceOf(Answer.Confirmed.class);
     assertThat(sites.planOf(home).phase()).isEqualTo(Phase.READY);
 
     world.runForMs(12_000);
