@@ -82,12 +82,21 @@ public record SecurityConfig(
           actor,
           KeyPattern.parse(key)
               .trusting(
-                  fields.get("issuers") instanceof List<?> issuers ? texts(issuers) : Set.of()),
+                  fields.get("issuers") instanceof List<?> issuers
+                      ? issuerNames(issuers)
+                      : Set.of()),
           texts(methods));
     }
     throw new IllegalArgumentException(
         "expected entries such as { actor = \"Player\", key = \"{sub}\", methods = [\"*\"] },"
             + " each with a role or without");
+  }
+
+  /** An empty name stands for tokens with no {@code iss}. */
+  private static Set<String> issuerNames(List<?> values) {
+    return values.stream()
+        .map(it -> "".equals(it) ? "" : ValueParsers.text(it))
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   private static Set<String> texts(List<?> values) {

@@ -216,6 +216,37 @@ final class LoginKeysTest {
   }
 
   @Test
+  void aRuleCanTrustTokensThatNameNoIssuer() throws Exception {
+    RSAKey own = new RSAKeyGenerator(2048).keyID("own").generate();
+    write("own.json", own);
+    String unnamed =
+        """
+        [[security.issuers]]
+        keys = "own.json"
+        roles = []
+        [[security.rules]]
+        actor = "*"
+        key = "{aud}"
+        methods = ["*"]
+        issuers = [""]
+        """;
+
+    try (NodeAuthentication node = node(LOGIN + unnamed)) {
+      VerifiedToken trusted = node.admit(signed(own, null));
+      VerifiedToken other = node.admit(signed(login, "login"));
+
+      assertThat(
+              node.policy()
+                  .objectionWhateverTheArguments(trusted, MultiLogType.APPEND, "game", false, 0))
+          .isNull();
+      assertThat(
+              node.policy()
+                  .objectionWhateverTheArguments(other, MultiLogType.APPEND, "game", false, 0))
+          .isNotNull();
+    }
+  }
+
+  @Test
   @ExpectedToFail("K1001")
   void aLoneIssuersPlayerIsNotTheServiceOfTheSameName() throws Exception {
     String service = operators.token(Identity.of("ana", "service"), "game", Duration.ofHours(1));
