@@ -3,11 +3,12 @@ package dev.tern.core.effects;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.ActorType.PresenceHooks;
+import dev.tern.api.spi.Output;
+import dev.tern.core.CallId;
 import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Reminder.Phase;
 import dev.tern.core.state.Effect.Send;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -160,7 +161,7 @@ final class PresenceLeases {
   /** What an unjoined lease must run. Null if this build has no such presence. */
   @Nullable Send joiningOf(Reminder lease) {
     Send left = lease.letter();
-    return hooksOf(lease) instanceof PresenceHooks hooks
+    return hooksOf(type, lease) instanceof PresenceHooks hooks
         ? new Send(
             left.to(), hooks.joinedId(), left.arguments(), null, left.player(), Send.Doubt.REPEATED)
         : null;
@@ -174,21 +175,37 @@ final class PresenceLeases {
   private void renameThoseOfOtherBuilds() {
     String build = build();
     for (Reminder it : all()) {
-      if (!it.name().contains(build) && hooksOf(it) instanceof PresenceHooks hooks) {
+      if (!it.name().contains(build) && hooksOf(type, it) instanceof PresenceHooks hooks) {
         agenda.cancel(it.name());
         agenda.add(new Reminder(name(hooks, it.letter()), it.dueMs(), it.letter()).in(it.phase()));
       }
     }
   }
 
-  /** In disk format 6, a name does not say which update joined. */
-  private @Nullable PresenceHooks hooksOf(Reminder lease) {
-    return type.methods().stream()
-        .map(it -> type.presenceOf(it.id()))
-        .filter(Objects::nonNull)
-        .filter(it -> it.leftId() == lease.letter().method())
-        .max(Comparator.comparing(it -> lease.name().startsWith(nameStart(it))))
-        .orElse(null);
+  /** The presence that granted a lease or, if this build lacks it, one that leaves the same way. */
+  static @Nullable PresenceHooks hooksOf(ActorType<?> type, Reminder lease) {
+    PresenceHooks alike = null;
+    for (ActorMethod query : type.methods()) {
+      if (type.presenceOf(query.id()) instanceof PresenceHooks hooks
+          && hooks.leftId() == lease.letter().method()) {
+        if (lease.name().startsWith(nameStart(hooks))
+            || lease.name().equals(nameInDiskFormat6(query, lease.letter()))) {
+          return hooks;
+        }
+        if (alike == null) {
+          alike = hooks;
+        }
+      }
+    }
+    return alike;
+  }
+
+  /** A digest of the {@link PresenceReport}, as that format's builds wrote it. */
+  private static String nameInDiskFormat6(ActorMethod query, Send left) {
+    Output report =
+        new Output().writeByte((byte) 2).writeInt(query.id()).writeBytes(left.arguments());
+    CallId digest = CallId.digestOf(report.toBytes());
+    return PREFIX + Long.toHexString(digest.client()) + Long.toHexString(digest.sequence());
   }
 
   private String name(PresenceHooks hooks, Send left) {
