@@ -11,7 +11,6 @@ import dev.tern.testkit.trades.MerchantRef;
 import dev.tern.testkit.trades.MerchantType;
 import dev.tern.testkit.world.SimLinks;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -93,8 +92,8 @@ final class BackupOrderTest {
     assertThat(readings.getLast().generations()).isEqualTo(3);
   }
 
-  /** The backup as it would be had its machine's clock shown that second. */
-  private static BackupFolder dated(long second, BackupFolder backup) {
+  /** The backup as it would be had its machine's clock been so far ahead. */
+  private static BackupFolder dated(long aheadS, BackupFolder backup) {
     BackupManifest was = backup.describe();
     assertThat(backup.path().resolve("manifest").toFile().delete()).isTrue();
     backup.finish(
@@ -102,7 +101,7 @@ final class BackupOrderTest {
             was.format(),
             was.layout(),
             was.cluster(),
-            Instant.ofEpochSecond(second),
+            was.startedAt().plusSeconds(aheadS),
             was.topology(),
             was.regions(),
             was.actors(),

@@ -241,8 +241,6 @@ final class UpCommand extends ClusterCommand implements Runnable {
     }
     if (postgresUrl != null) {
       settings.put("store.postgres_url", postgresUrl);
-      // All else of a local cluster is on one disk too.
-      settings.put("store.postgres_needs_standby", false);
     }
     return ClusterSpec.builder()
         .regions(

@@ -74,6 +74,10 @@ final class NodeConfigFile {
     if (folder.credentials(ledger) instanceof Credentials credentials) {
       settings.putAll(credentials.issue(seat.name));
     }
+    if (ledger.spec.settings().containsKey("store.postgres_url")) {
+      // All else of a local cluster is on one disk too.
+      settings.put("store.postgres_needs_standby", false);
+    }
     settings.putAll(ledger.spec.settings());
     try {
       ConfigFile.write(folder.config(seat), settings);

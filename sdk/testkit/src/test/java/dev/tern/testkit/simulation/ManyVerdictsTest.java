@@ -119,8 +119,11 @@ final class ManyVerdictsTest {
 
     scenario.world.runForMs(10 * MINUTE_MS);
     assertThat(archivedPages).isEmpty();
-    assertThat(scenario.inquire(asker, calls.get(150_007))).isInstanceOf(Answer.Invalid.class);
-    assertThat(scenario.inquire(asker, calls.get(150_008))).isInstanceOf(Answer.Invalid.class);
+    // The closed account's record of what its client never heard answers in their place.
+    assertThat(scenario.inquire(asker, calls.get(150_007))).isInstanceOf(Answer.Rejected.class);
+    assertThat(scenario.inquire(asker, calls.get(150_008)))
+        .isInstanceOfSatisfying(
+            Answer.Confirmed.class, it -> assertThat(it.version()).isEqualTo(150_009 - 151));
   }
 
   @Test
