@@ -75,6 +75,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private final SlowClientBuffers.Share share;
   private final UnparsedBytes unparsed;
   private final SocketPulse pulse;
+  private final Runnable expectPong;
   private final SocketSession session;
   private final OpenSockets among;
 
@@ -105,6 +106,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     SocketToken token = new SocketToken(channel, loop, door.doorman());
     reads.onStranger(token::finishNow);
     this.pulse = new SocketPulse(channel, loop);
+    this.expectPong = reads::expectPong;
     this.session = new SocketSession(this, door, token, pulse, admits, reads);
     this.among = door.open();
     this.unparsed = unparsed;
@@ -240,7 +242,12 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
         channel.write(new PongWebSocketFrame(frame.content().retain()), channel.voidPromise());
         flushSoon();
       }
-      case PongWebSocketFrame _ -> pulse.heardPong();
+      case PongWebSocketFrame _ -> {
+        // One with a payload answers a marker.
+        if (!frame.content().isReadable()) {
+          pulse.heardPong();
+        }
+      }
       case CloseWebSocketFrame _ -> close(WebSocketCloseStatus.NORMAL_CLOSURE, "");
       default -> close(WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "send JSON, as text");
     }
@@ -278,6 +285,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
       frame.writeBytes(start).writeBytes(object, 1, object.length - 1);
       wire.write(frame, wire.voidPromise());
       writtenSinceLook = true;
+      pulse.wroteMessage(object.length, expectPong);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.tern.server.http;
 
 import dev.tern.core.caller.OpenWatch;
 import dev.tern.core.port.Loop;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import java.util.HashMap;
@@ -14,12 +15,18 @@ import java.util.Map;
  *
  * <p>A sign is dated no later than it can have been sent, or a node that was paused would take all
  * that it then reads for new.
+ *
+ * <p>A ping waits behind all that a slow client has yet to read. So <i>markers</i>, pings with a
+ * payload, are strewn among the messages. Their pongs count as any message from the client does.
  */
 final class SocketPulse {
   private static final long PING_EVERY_MS = 4000;
 
   /** A silent socket's watches take up their actors' room, so it is closed in the end. */
   private static final long LONGEST_SILENCE_MS = 60_000;
+
+  private static final int MARK_EVERY_BYTES = 16 << 10;
+  private static final int MARK_EVERY_MESSAGES = 16;
 
   private final Channel channel;
   private final Loop loop;
@@ -28,12 +35,15 @@ final class SocketPulse {
   /** A client that never has is taken to be alive for as long as its connection is. */
   private boolean answersPings;
 
+  private boolean hasPinged;
   private boolean owesPong;
   private boolean sentSinceBeat;
   private boolean beating;
   private long pingedAtMs;
   private long beatAtMs;
   private long aliveAtMs;
+  private long unmarkedBytes;
+  private int unmarkedMessages;
 
   SocketPulse(Channel channel, Loop loop) {
     this.channel = channel;
@@ -44,6 +54,7 @@ final class SocketPulse {
 
   /** Do so before the greeting is answered, and the pong comes before the first watch. */
   void ping() {
+    hasPinged = true;
     owesPong = true;
     pingedAtMs = loop.millis();
     channel.writeAndFlush(new PingWebSocketFrame(), channel.voidPromise());
@@ -62,6 +73,25 @@ final class SocketPulse {
 
   void remove(long id) {
     watches.remove(id);
+  }
+
+  /**
+   * Writes a marker if one is due, for the caller to flush. What is written before a watch of
+   * presence can hold up its pings too.
+   */
+  void wroteMessage(int bytes, Runnable whenMarked) {
+    if (!hasPinged && watches.isEmpty()) {
+      return;
+    }
+    unmarkedBytes += bytes;
+    unmarkedMessages++;
+    if (unmarkedBytes >= MARK_EVERY_BYTES || unmarkedMessages >= MARK_EVERY_MESSAGES) {
+      unmarkedBytes = 0;
+      unmarkedMessages = 0;
+      whenMarked.run();
+      channel.write(
+          new PingWebSocketFrame(Unpooled.wrappedBuffer(new byte[] {'m'})), channel.voidPromise());
+    }
   }
 
   void heardMessage() {

@@ -6,12 +6,13 @@ import dev.tern.transport.ClientThrottle;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a WebSocket is read. It charges for every frame, pings and fragments too, before
- * anything parses it.
+ * anything parses it. Only the pongs to the markers of {@link SocketPulse} are free.
  */
 final class SocketThrottle extends ChannelInboundHandlerAdapter {
   private final Channel channel;
@@ -19,6 +20,10 @@ final class SocketThrottle extends ChannelInboundHandlerAdapter {
   private final Runnable pace = this::pace;
   private @Nullable Identity caller;
   private Runnable findCaller = () -> {};
+  private long freePongs;
+
+  /** Pongs need no answer, so a client that is behind is read until it sends something else. */
+  private boolean askedWhileBehind;
 
   /** With no throttle, only a client that does not read is paused. */
   SocketThrottle(Channel channel, @Nullable ClientThrottle throttle) {
@@ -33,6 +38,10 @@ final class SocketThrottle extends ChannelInboundHandlerAdapter {
 
   void identify(Identity known) {
     caller = known;
+  }
+
+  void expectPong() {
+    freePongs++;
   }
 
   /** Says that the frame just read was one that a client sends by itself on a new socket. */
@@ -52,11 +61,19 @@ final class SocketThrottle extends ChannelInboundHandlerAdapter {
       channel.close();
     } else {
       context.fireChannelRead(message);
+      if (!(message instanceof PongWebSocketFrame) && !channel.isWritable()) {
+        askedWhileBehind = true;
+        pace();
+      }
     }
   }
 
   private boolean admits(ClientThrottle by, WebSocketFrame frame) {
     int bytes = frame.content().readableBytes();
+    if (frame instanceof PongWebSocketFrame && bytes <= 1 && freePongs > 0) {
+      freePongs--;
+      return true;
+    }
     return caller == null ? by.admitsStranger(true, bytes) : by.spend(caller, 1, bytes, pace);
   }
 
@@ -67,6 +84,7 @@ final class SocketThrottle extends ChannelInboundHandlerAdapter {
   }
 
   private void pace() {
-    channel.config().setAutoRead(channel.isWritable() && (throttle == null || !throttle.paused()));
+    askedWhileBehind &= !channel.isWritable();
+    channel.config().setAutoRead(!askedWhileBehind && (throttle == null || !throttle.paused()));
   }
 }

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.core.caller.OpenWatch;
 import dev.tern.core.port.Loop;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a socket's watch of presence is told of its client's life. */
 final class SocketPulseTest {
@@ -66,6 +69,54 @@ final class SocketPulseTest {
 
     assertThat(signsMs).isEmpty();
     assertThat(channel.isOpen()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4000, 8, 0", "50, 20, 0", "4000, 8, 500"})
+  void aClientThatFallsEverFurtherBehindShowsLifeUntilItStopsReading(
+      int bytes, int readsPerBeat, int backlog) {
+    read(1);
+    push(backlog, bytes);
+    watch();
+
+    for (int beat = 0; beat < 30; beat++) {
+      push(80, bytes);
+      read(readsPerBeat);
+      loop.runTimer(1);
+      assertThat(signsMs.getLast()).isEqualTo(loop.millis() - 4000);
+    }
+
+    signsMs.clear();
+    push(80, bytes);
+    loop.runTimer(3);
+    assertThat(signsMs).isEmpty();
+  }
+
+  @Test
+  void anApplicationWithoutPresenceSendsNoMarkers() {
+    EmbeddedChannel unpinged = new EmbeddedChannel();
+
+    new SocketPulse(unpinged, loop).wroteMessage(1 << 20, () -> {});
+
+    assertThat(unpinged.flushOutbound().outboundMessages()).isEmpty();
+  }
+
+  private void push(int messages, int bytes) {
+    for (int i = 0; i < messages; i++) {
+      channel.writeOutbound("a value");
+      pulse.wroteMessage(bytes, () -> {});
+    }
+  }
+
+  private void read(int frames) {
+    for (int i = 0; i < frames; i++) {
+      if (channel.outboundMessages().poll() instanceof PingWebSocketFrame ping) {
+        pulse.heardMessage();
+        if (!ping.content().isReadable()) {
+          pulse.heardPong();
+        }
+      }
+    }
   }
 
   private void watch() {
