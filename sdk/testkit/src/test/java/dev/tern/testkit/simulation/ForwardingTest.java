@@ -3,6 +3,7 @@ package dev.tern.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.RegionShape;
@@ -14,9 +15,11 @@ import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,17 +81,22 @@ final class ForwardingTest {
       world.runForMs(10_000);
     }
 
-    west.nodes().getFirst().process().pause(10_000);
+    SimNode frozen = west.nodes().getFirst();
+    frozen.process().pause(10_000);
     List<Answer> answers = new ArrayList<>();
+    List<Answer> neverAtTheFrozenNode = new ArrayList<>();
     for (int actor = 0; actor < ACTORS; actor++) {
-      inEast.caller().call(SingleProbeRef.Requests.append("a" + actor, 3, 0), answers::add);
+      int shard = ActorId.of(SingleProbeType.INSTANCE.id(), "a" + actor).shard();
+      String host = Objects.requireNonNull(inWest.routes().owner(shard)).host();
+      List<Answer> into = host.equals(frozen.name()) ? answers : neverAtTheFrozenNode;
+      inEast.caller().call(SingleProbeRef.Requests.append("a" + actor, 3, 0), into::add);
     }
-    world.runForMs(500);
-    // These never went to the frozen node.
-    answers.clear();
-    world.runForMs(1500);
+    world.runForMs(2000);
 
     assertThat(answers).isNotEmpty().hasOnlyElementsOfType(Answer.InDoubt.class);
+    assertThat(neverAtTheFrozenNode)
+        .hasSize(ACTORS - answers.size())
+        .hasOnlyElementsOfType(Answer.Refused.class);
   }
 
   /** Requires that each actor is taken to this version within the time allowed for a failover. */

@@ -112,7 +112,7 @@ final class WarmFailoverTest {
   /** The cold start ends the epoch in which the host had accepted it. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aTentativeUpdateThatAwaitedTheStoreIsRejectedAfterAColdStartUnlessItWasHeld(boolean held) {
+  void aTentativeUpdateThatAwaitedTheStoreOutlivesAColdStartWhetherOrNotItWasHeld(boolean held) {
     if (!held) {
       it.cluster.internet().loseAll(Protocol.MIRROR);
     }
@@ -128,9 +128,7 @@ final class WarmFailoverTest {
     it.heal();
     it.world.runForMs(15_000);
 
-    assertThat(answers)
-        .hasExactlyElementsOfTypes(
-            Answer.Tentative.class, held ? Answer.Confirmed.class : Answer.Rejected.class);
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Confirmed.class);
   }
 
   @ParameterizedTest
