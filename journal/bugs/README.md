@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 629 bugs, 447 are fixed, 133 are partly fixed and 49 are open.
+Of 635 bugs, 450 are fixed, 135 are partly fixed and 50 are open.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -15,7 +15,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 The README lists every open bug. In this order:
 
 1. **Nodes that end, and regions that stop:** S901 to S903, V1003, KN15, E221, E91, T1, L23, E19, KN16 to KN18, X4 and X1001. None is begun.
-2. **Losses and wrong answers for which no fix has been built:** WD7, KN5, U222, S181, O160, D200, D203, E160, W60, W8, L63, KN8, E92, K11 and the rest of U2003.
+2. **Losses and wrong answers for which no fix has been built:** C2104, WD7, KN5, U222, S181, O160, D200, D203, E160, W60, W8, L63, KN8, E92, K11 and the rest of U2003.
 3. **Tasks:** what is left of E908, E912, E1102, E1107 and E1109. E1102 is worse than in `77c1a9ed`.
 4. **The check of the promises,** which has not run with standbys on or without R5.d's excuse. Then the loosened checks (WC1).
 5. **Tests that have failed now and then:** `SocketTest` (L9) and `DirectoryIT` (T1001).
@@ -30,6 +30,8 @@ These are suspicions from reading, or places where nobody has looked.
 - A `whenComplete` that only logs through `context.blocking` was once seen to end its task half done.
 - `tern check --url` of a build that removes a task asks for a path that `77c1a9ed` lacks.
 - An `@Expires` that is overdue at a restore, followed by `deleteAfter`, may pay twice.
+- A throttled socket's pongs wait, so its player may leave. `@Presence(subject)` is checked only in its first step. A folder that once had format 3, and is copied without its times, may have keyed calls in doubt for 15 minutes.
+- A new `tern upgrade` was once refused by a starved cluster of `77c1a9ed`, with "No node has said what was deployed".
 - The feed never gives an `error` row again.
 - No verdict may come at all while syncs take 1.5 s. Contested moves may starve an actor's calls.
 - A store-only holder has no host to report a promoted guest's stuck run.
@@ -40,9 +42,9 @@ These are suspicions from reading, or places where nobody has looked.
 
 - `./tern promises`, the whole audit and `./tern mutate`, on any code since `77c1a9ed`. No planted bug covers `ToldFailures`.
 - The controls of the fixed bugs' scripts, after their fixes. Most scripts in `tests/bugs` last ran on `77c1a9ed`.
-- These fixes were only read by someone else, and not attacked on real processes: R901, R904, R906, R908 to R911, R1101 to R1105, O904, O906, O912 to O914, O1002, O1006, D906 to D909, D911, C901, V1002, X901, X903, X906, M902, M903, A902, C1005, K901, K904, KN20, M121, U909, U2012, E905, E1109 and V2001 to V2003.
-- Nobody but their authors has tried these: U910, A904 to A906, C906, E1105, E1106, E1108, and every fix of a bug whose number is 2101 or more.
-- Several scripts can no longer tell, since Tern now refuses or waits where it answered wrongly: those of U2001, U2003, U2006, V2004, X909 and E911. Any that promotes a region needs `--accept-unshipped-loss` or `--accept-data-loss`.
+- These fixes were only read by someone else, and not attacked on real processes: R901, R904, R906, R908 to R911, R1101 to R1105, O904, O906, O912 to O914, O1002, O1006, D906 to D909, D911, C901, V1002, X901, X903, X906, M902, M903, A902, C1005, K901, K904, KN20, M121, U909, U2012, E905, E1109, V2001 to V2003, WD4, WD8, WD11, WD12, KN7, O2002, O2003, X902, X905, A903 and K221. The standbys' succession had one run.
+- Nobody but their authors has tried these: U910, A904 to A906, C906, E1105, E1106, E1108, O910, O2001, O2004 to O2007, W901, standbys that come on in an upgrade, and every fix of a bug whose number is 2101 or more.
+- Several scripts can no longer tell, since Tern now refuses or waits where it answered wrongly: those of U2001, U2003, U2006, V2004, X909 and E911. A copy of the last that counts a waiting call passes, and is less strict. Any that promotes a region needs `--accept-unshipped-loss` or `--accept-data-loss`.
 - Many new tests were not seen to fail without their fixes: those of restores and erasures, `EarlierBuildTest`, `FollowIT`, `SocketPulseTest`, and most of the clients'.
 - No test opens a presence lease of disk format 6. `TernCallsFailing` and `TernCertificateExpiring` have not been evaluated by Prometheus.
 - The figures in `docs/results.md` are without standbys. The bench's players do not ping as often as the clients now do.
@@ -528,6 +530,9 @@ These are suspicions from reading, or places where nobody has looked.
 | [C1005](C1005-a-confirmed-receipt-is-invalid.md) | The verdict of a confirmed update was "invalid" when the token could not be had. | fixed |
 | [C1006](C1006-moves-hold-up-unfinished-tasks.md) | Moves of an actor held up its unfinished tasks for minutes. | fixed |
 | [C1050](C1050-two-spellings-of-a-key-were-merged.md) | Two spellings of a map's key were merged. | fixed |
+| [C2102](C2102-a-rule-cannot-trust-tokens-without-iss.md) | A rule could not trust tokens that have no `iss`. | fixed |
+| [C2103](C2103-an-upgrade-makes-a-spectator-leave.md) | An upgrade made a watcher leave for good, if two presences shared their `left`. | fixed |
+| [C2105](C2105-a-follower-hung-on-an-unreadable-event.md) | A follower hung in silence on an event with no JSON form. | fixed |
 | [D901](D901-the-feed-never-catches-up-under-steady-play.md) | Under steady play the feed never says `caughtUp`, so `follow --until-caught-up` never exits. | fixed |
 | [D902](D902-a-growing-actor-is-never-given.md) | The feed never gives a large actor that keeps growing, nor any later change of its shard. | fixed |
 | [D903](D903-caught-up-with-half-a-trade.md) | The feed says `caughtUp` with half of a confirmed trade. | fixed |
@@ -648,6 +653,8 @@ These are suspicions from reading, or places where nobody has looked.
 | [X1202](X1202-a-later-login-makes-a-daily-reminder-skip.md) | A later login made a daily reminder skip its day. | fixed |
 | [X1203](X1203-a-replaced-daily-reminder-fires-twice.md) | A daily reminder that was replaced, and not cancelled, still fired twice. | fixed |
 | [C902](C902-cut-off-player-stays-present.md) | A player whose link went silent stayed present, behind a proxy for good. | **partly fixed** |
+| [C2101](C2101-a-slow-watcher-is-made-to-leave.md) | A slow watcher was made to leave and join again. | **partly fixed** |
+| [C2104](C2104-a-third-frozen-node-makes-players-leave.md) | A third frozen node makes players leave. | **open** |
 | [E902](E902-a-change-of-types-stranded-a-task.md) | A change of types that needs nothing stranded the tasks under way. | **partly fixed** |
 | [E908](E908-an-observer-was-taken-for-a-handler.md) | A failure that a task did not catch ended it half done. | **partly fixed** |
 | [E912](E912-a-handler-that-tern-cannot-see.md) | Beside a branch that has failed, a handler on one of the JDK's futures was misread. | **partly fixed** |
@@ -703,6 +710,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [S902](S902-a-clean-stop-on-a-full-disk-drops-the-record.md) | With one node down, a node that is stopped cleanly on a full disk drops its record, and the region stays out after its start. | **open** |
 | [S903](S903-a-member-that-missed-two-restarts-waits.md) | A member that was paused through two restarts of another cannot make a majority with it. | **open** |
 | [T1001](T1001-two-tests-failed-once-on-saturated-cores.md) | Two tests failed once on saturated cores. | **partly fixed** |
+| [T2001](T2001-tests-that-failed-in-an-overloaded-run.md) | Two more checks failed in an overloaded run. | **partly fixed** |
 | [U2003](U2003-a-task-that-became-an-update-paid-twice.md) | Once a task had become an update, a retry under its key paid twice. | **partly fixed** |
 | [U2008](U2008-going-back-froze-actors.md) | Going back froze actors whose new field shares an object. | **partly fixed** |
 | [U2009](U2009-a-shorter-expiry-deleted-an-idle-actor.md) | An expiry that was added again, or shortened again, deleted actors that had had no update. | **partly fixed** |
