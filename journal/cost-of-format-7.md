@@ -20,3 +20,18 @@ No run broke a rule of safety, and every run missed rule 7. The CPU is the same 
 
 Runs this small mostly measure fixed costs and the JIT, so they would hide a dearer call. An earlier set at a tenth of the size was given too little time, and no run of it ended.
 [The half-length peak](half-length-runs.md) has yet to be repeated. Each [bug's page](bugs/README.md) has the waits that its fix adds.
+
+## With standbys on by default
+
+`a6b19136` took turns with `77c1a9ed` in the same way, each with its own defaults. So only the new commit had standbys, and tentative answers that wait for the store.
+
+| commit | CPU-seconds waited for the hypervisor | calls a CPU-second | windows missed | calls failed in the power loss | longest wait in it, s |
+| --- | --- | --- | --- | --- | --- |
+| `77c1a9ed` | 17 | 733 | 7 | 0 | 1.20 |
+| `a6b19136` | 4 | 534 | 76 | 62 | 6.91 |
+| `77c1a9ed` | 2 | 812 | 5 | 0 | 1.18 |
+| `a6b19136` | 3 | 542 | 78 | 76 | 5.64 |
+| `77c1a9ed` | 1 | 753 | 2 | 0 | 1.03 |
+| `a6b19136` | 7 | 564 | 57 | 71 | 5.77 |
+
+A call takes 39% more CPU, by the medians. No run broke a rule of safety. The failed calls are [T2002](bugs/T2002-calls-fail-in-the-peaks-faults.md).

@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 635 bugs, 450 are fixed, 135 are partly fixed and 50 are open.
+Of 637 bugs, 450 are fixed, 135 are partly fixed and 52 are open.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -14,7 +14,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 
 The README lists every open bug. In this order:
 
-1. **Nodes that end, and regions that stop:** S901 to S903, V1003, KN15, E221, E91, T1, L23, E19, KN16 to KN18, X4 and X1001. None is begun.
+1. **Two regressions, T2002 and R2102. Then nodes that end, and regions that stop:** S901 to S903, V1003, KN15, E221, E91, T1, L23, E19, KN16 to KN18, X4 and X1001. None is begun.
 2. **Losses and wrong answers for which no fix has been built:** C2104, WD7, KN5, U222, S181, O160, D200, D203, E160, W60, W8, L63, KN8, E92, K11 and the rest of U2003.
 3. **Tasks:** what is left of E908, E912, E1102, E1107 and E1109. E1102 is worse than in `77c1a9ed`.
 4. **The check of the promises,** which has not run with standbys on or without R5.d's excuse. Then the loosened checks (WC1).
@@ -706,11 +706,13 @@ These are suspicions from reading, or places where nobody has looked.
 | [R912](R912-marked-shared-updates-never-get-a-verdict.md) | After `tern standby off`, a pending update of a marked multi-instance class was applied but never got its verdict. | **partly fixed** |
 | [R1001](R1001-a-promoted-region-cannot-be-lost-alone.md) | A promoted region cannot be declared lost while its holder runs. | **open** |
 | [R2101](R2101-an-erased-key-could-be-used-again.md) | The key of an erased actor could be used again after a restore. | **partly fixed** |
+| [R2102](R2102-a-standby-out-of-reach-cannot-leave.md) | With three regions, a standby that its region cannot reach cannot leave. | **open** |
 | [S901](S901-a-disk-that-was-full-waits-for-an-absent-member.md) | With one node down, a disk that is full for a few seconds stops the region until that node is back. | **open** |
 | [S902](S902-a-clean-stop-on-a-full-disk-drops-the-record.md) | With one node down, a node that is stopped cleanly on a full disk drops its record, and the region stays out after its start. | **open** |
 | [S903](S903-a-member-that-missed-two-restarts-waits.md) | A member that was paused through two restarts of another cannot make a majority with it. | **open** |
 | [T1001](T1001-two-tests-failed-once-on-saturated-cores.md) | Two tests failed once on saturated cores. | **partly fixed** |
 | [T2001](T2001-tests-that-failed-in-an-overloaded-run.md) | Two more checks failed in an overloaded run. | **partly fixed** |
+| [T2002](T2002-calls-fail-in-the-peaks-faults.md) | Calls fail, and wait for up to 7 s, in the peak's faults. | **open** |
 | [U2003](U2003-a-task-that-became-an-update-paid-twice.md) | Once a task had become an update, a retry under its key paid twice. | **partly fixed** |
 | [U2008](U2008-going-back-froze-actors.md) | Going back froze actors whose new field shares an object. | **partly fixed** |
 | [U2009](U2009-a-shorter-expiry-deleted-an-idle-actor.md) | An expiry that was added again, or shortened again, deleted actors that had had no update. | **partly fixed** |

@@ -25,6 +25,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A region can be promoted, with all its purchases, at every step of a change of its holders. */
 class SuccessionTest {
@@ -53,6 +54,19 @@ class SuccessionTest {
 
     assertThat(bought).as("no purchase fails meanwhile").hasSizeGreaterThan(lastTag - 10);
     assertPurchasesSurvive(heir);
+  }
+
+  @Test
+  @ExpectedToFail("R2102")
+  void aStandbyThatItsRegionCannotReachCanLeave() {
+    found(3);
+    SimRegion leaver = standby();
+    List<String> apart = List.of(home.name(), leaver.name());
+    links.add((from, to) -> List.of(from.region(), to.region()).containsAll(apart));
+
+    leaver.nodes().getFirst().requestLeave(spare().name());
+
+    assertThat(world.runUntil(() -> leaver.is(Standing.LEFT), 120_000)).isTrue();
   }
 
   @Test
