@@ -18,7 +18,7 @@ The README lists every open bug. In this order:
 2. **Losses and wrong answers for which no fix has been built:** C2104, WD7, KN5, U222, S181, O160, D200, D203, E160, W60, W8, L63, KN8, E92, K11 and the rest of U2003.
 3. **Tasks:** what is left of E908, E912, E1102, E1107 and E1109. E1102 is worse than in `77c1a9ed`.
 4. **The check of the promises,** which has not run with standbys on or without R5.d's excuse. Then the loosened checks (WC1).
-5. **Tests that have failed now and then:** `SocketTest` (L9) and `DirectoryIT` (T1001).
+5. **Tests that have failed now and then:** `SocketTest` (L9), `DirectoryIT` (T1001), and the quick audit and `EmptyDisksIT` (T2001).
 6. **Refusals:** M12, M11, M74, M34, KN31, L40, O2004 and R1001.
 
 ### Not tried

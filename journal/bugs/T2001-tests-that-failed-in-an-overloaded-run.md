@@ -8,6 +8,9 @@
 
 **Cause** The first deleted a folder file by file while its node wrote there. In the second, the audit's own callers stalled for up to 85 s. In the two examples that we read, their questions were reset or never sent. The other 188 were not read.
 
-**Fix** The first now moves the folder away in one step. The audit is unchanged. Standbys make each cluster a third dearer, so the runner now gives a class 3.3 cores in place of 2.5.
+**Fix** The first now moves the folder away in one step. The audit is unchanged, but now has its pool to itself. Standbys make each cluster a third dearer, so the runner gives a class 4 cores in place of 2.5.
+
+**Seen again** In a whole run with nothing beside it, on a machine that lost up to 23% of its time to its host, the audit failed in the same way. Its callers stalled for 68 s. Beside only the tests in virtual time, it met every rule, with no late answer.
+In that run `EmptyDisksIT#onceAnotherRegionHasJoinedARestoreIntoThatEndsTheWait` also waited 90 s in vain for a replica of the directory in a new region. That has not been traced.
 
 **Test** Those two.

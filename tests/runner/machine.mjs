@@ -4,7 +4,7 @@ import { availableParallelism, totalmem } from 'node:os';
 
 const GIB = 2 ** 30;
 const REAL_TIME_SHARE = 5 / 8;
-const REAL_TIME_LANE = { cores: 3.3, bytes: 8 * GIB };
+const REAL_TIME_LANE = { cores: 4, bytes: 8 * GIB };
 const VIRTUAL_TIME_LANE = { cores: 1.5, bytes: 4 * GIB };
 const MIN_CORES_TO_SPLIT = 8;
 

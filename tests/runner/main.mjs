@@ -39,8 +39,8 @@ const USAGE = `Usage: ./tern test                    builds and lints, and runs 
 const SHORT_JOB_S = 15;
 /** On two cores, the longest of these gets a part of one. */
 const VIRTUAL_TIME_LIMIT_MS = 80 * 60_000;
-/** These expect a user's first call to succeed on fifteen cold nodes, so no other cluster runs beside them. */
-const RUN_ALONE = new Set(['TutorialIT']);
+/** No other cluster runs beside these. The tutorial retries no call, and the audit's callers never catch up once they are starved. */
+const RUN_ALONE = new Set(['TutorialIT', 'quick-audit']);
 const SLOWEST_SHOWN = 15;
 const SECONDS = new Map(readFileSync(join(ROOT, RUNNER_MODULE, 'seconds.txt'), 'utf8').split('\n')
   .map((line) => line.split(' ')).map(([seconds, name]) => [name, Number(seconds)]));
