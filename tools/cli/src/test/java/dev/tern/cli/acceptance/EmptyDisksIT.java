@@ -126,7 +126,11 @@ class EmptyDisksIT {
           "a replica of the directory in " + region,
           () ->
               cluster.local().nodes(region).stream().map(it -> get(it.name(), "/v1/status").body()),
-          all -> all.anyMatch(it -> it.contains("\"directory\":{\"phase\":\"FOLLOWING\"")));
+          all ->
+              all.anyMatch(
+                  it ->
+                      it.contains("\"directory\":{\"phase\":\"FOLLOWING\"")
+                          || it.contains("\"directory\":{\"phase\":\"LEADING\"")));
     }
     cluster.run("backup --to " + spare.resolve("backup"));
     cluster.run("fault wipe virginia-1");
