@@ -48,6 +48,8 @@ These are suspicions from reading, or places where nobody has looked.
 - Many new tests were not seen to fail without their fixes: those of restores and erasures, `EarlierBuildTest`, `FollowIT`, `SocketPulseTest`, and most of the clients'.
 - No test opens a presence lease of disk format 6. `TernCallsFailing` and `TernCertificateExpiring` have not been evaluated by Prometheus.
 - The figures in `docs/results.md` are without standbys. The bench's players do not ping as often as the clients now do.
+- 1,200 fresh seeds passed on `07f80335`. On earlier code, `--kind standbys --seed 358470403496` failed as T702 did, and was not traced.
+- No whole run of the tests has used the runner's present sizes.
 - `OwnedActor` still has two jobs.
 - Most bugs that are known only from reading have no test that is expected to fail. Nor have the remainders of C902, U2009, X10, E1102, KN7 and R2101.
 
