@@ -50,7 +50,9 @@ These are suspicions from reading, or places where nobody has looked.
 - The figures in `docs/results.md` are without standbys. The bench's players do not ping as often as the clients now do.
 - 1,200 fresh seeds passed on `07f80335`. On earlier code, `--kind standbys --seed 358470403496` failed as T702 did, and was not traced.
 - No whole run of the tests has used the runner's present sizes.
-- `OwnedActor` still has two jobs.
+- `OwnedActor` still has two jobs. `RollbackDetector`, `ShardMeta` and `OwnershipRecord` are over 550 lines too, and were not examined for a split.
+- Many pages give no cost for their fix. Only [the sum](../cost-of-format-7.md) was measured.
+- The loosened tests of WC11 have not been put back. Two promises are narrower than they were: a locked trader can hold up its shard's feed (D903), and there is no way back across a dropped field (U2001).
 - Most bugs that are known only from reading have no test that is expected to fail. Nor have the remainders of C902, U2009, X10, E1102, KN7 and R2101.
 
 ## 1. Lost data and wrong answers from one mistake or one fault
