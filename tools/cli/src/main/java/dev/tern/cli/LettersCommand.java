@@ -13,8 +13,10 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "letters",
     description =
-        "List, retry or drop the letters and reminders that failed and had no fallback. Exits with 3 if some could not be reached.",
+        "List, retry or drop the letters and reminders that failed and had no fallback. Exits with 3 if some could not be reached, or were passed over.",
     sortOptions = false)
 final class LettersCommand implements Callable<Integer> {
   private static final String PATH = "/v1/admin/letters";
@@ -52,6 +54,11 @@ final class LettersCommand implements Callable<Integer> {
   @Option(names = "--all", description = "Retry or drop the letters of every sender.")
   boolean all;
 
+  @Option(
+      names = "--accept-repeats",
+      description = "With retry --all, also send those that may have had a turn before a restore.")
+  boolean acceptRepeats;
+
   @ArgGroup(multiplicity = "1")
   CallCommand.Where where;
 
@@ -61,6 +68,7 @@ final class LettersCommand implements Callable<Integer> {
 
   private final Set<String> unheard = new TreeSet<>();
   private long letters;
+  private long passedOver;
 
   @Override
   public Integer call() throws InterruptedException {
@@ -82,7 +90,12 @@ final class LettersCommand implements Callable<Integer> {
     String done = action.equals("list") ? "kept" : action.equals("drop") ? "dropped" : "sent again";
     say("Dead letters " + done + ": " + letters);
     unheard.forEach(it -> say("There may be more, so ask again. No answer from " + it));
-    return unheard.isEmpty() ? 0 : INCOMPLETE;
+    if (passedOver > 0) {
+      say(
+          "Passed over, since they may have had their turn before a restore: %d. Look at each receiver, then name the sender, or say --accept-repeats."
+              .formatted(passedOver));
+    }
+    return unheard.isEmpty() && passedOver == 0 ? 0 : INCOMPLETE;
   }
 
   private void visitAll(NodeHttp http) throws InterruptedException {
@@ -112,18 +125,41 @@ final class LettersCommand implements Callable<Integer> {
     long first = number == null ? 0 : number;
     long last = number == null ? Long.MAX_VALUE : number;
     long seen = -1;
+    Map<Long, Long> runs = new TreeMap<>();
     JsonNode page;
     do {
       page = JsonCalls.parse(ask(http, "GET", path + range(Math.max(first, seen + 1), last)));
       for (JsonNode letter : page.path("letters")) {
+        long before = seen;
         seen = letter.path("number").asLong();
         if (action.equals("list")) {
           show(from, letter);
+        } else if (mayPayTwice(letter)) {
+          runs.put(first, before);
+          first = seen + 1;
+          passedOver++;
         }
       }
     } while (page.path("matched").asInt() > page.path("letters").size());
-    if (seen >= 0 && !action.equals("list")) {
-      byte[] report = ask(http, "POST", path + "/" + action + range(first, seen));
+    if (!action.equals("list")) {
+      runs.put(first, seen);
+      for (Map.Entry<Long, Long> run : runs.entrySet()) {
+        order(http, path, run.getKey(), run.getValue());
+      }
+    }
+  }
+
+  private boolean mayPayTwice(JsonNode letter) {
+    return all
+        && !acceptRepeats
+        && action.equals("retry")
+        && letter.path("cause").asText().equals("restored");
+  }
+
+  private void order(NodeHttp http, String path, long first, long last)
+      throws InterruptedException {
+    if (first <= last) {
+      byte[] report = ask(http, "POST", path + "/" + action + range(first, last));
       letters += JsonCalls.parse(report).path("matched").asInt();
     }
   }
