@@ -26,14 +26,15 @@ by a clock, or learn what B did from something that does not go back with B's di
 ## The rule
 
 A run of a replica keeps a **record**: its number, its highest term, the furthest that its log has reached, whether it is [cold](cold-start.md), and the number of the
-replica that it knows at each address. The record starts from the verdict that admitted the run. It is raised before any message leaves, and before a sync of the log is reported.
-The next run gets it in one of two ways.
+replica that it knows at each address. The record starts from the verdict that admitted the run, or from the record that this rested on. It is raised before any message leaves, and before a sync of the log is reported.
+The next run gets it in one of three ways.
 
+- **After a failure of its disk, from the process itself.** The replica reopens under the same number, so it is no worse off than one that was paused, and needs only a majority to answer.
 - **After a crash, from the machine's memory.** The record is a mapped file in `/dev/shm`, so raising it is a few stores. It outlives the process, and not the machine. No copy or snapshot of a disk holds it.
-- **After a clean stop, from the members.** The machine may be rebooted, or the pod moved. So the closed replica erases the record, and hands it to just enough running members to make a majority with it.
+- **After a clean stop, from the members.** The machine may be rebooted, or the pod moved. So the closed replica erases the record, and hands it to just enough running members to make a majority with it. If it finds too few, it leaves the record in memory.
 
-The next run is admitted without the silent members if it makes a majority with **witnesses**. A witness is caught up, and says that the record's run
-was the last that it heard at that address before the one that asks. The term and the mark are the highest of the record and the answers. If no log among them reaches that mark, the disk is old
+The next run is admitted without the silent members if it makes a majority with **witnesses**. A witness has been admitted, has no empty disk, and says that the record's run
+was the last that it heard at that address before the one that asks. Starts that were never admitted do not count: the page in memory lists the last 64, and an admission clears that list. The term and the mark are the highest of the record and the answers. If no log among them reaches that mark, the disk is old
 and the silent member has the only copy, so the replica waits as before.
 
 ## Why it is safe
@@ -54,7 +55,8 @@ Keeping it in memory as well is unsafe in the same way, if the node moves to ano
 
 The old rule also made sure that [a replaced machine which still runs](bugs/S4-two-nodes-at-one-address.md) is not taken for A: C would have told B of its successor. The record's numbers do that now.
 
-A member that was away need not pass the guard again when it meets the new run, for that run holds all that its predecessor did. And since the record speaks for B, the group has no cold start.
+A member that was away need not pass the guard again when it meets the new run, for that run holds all that its predecessor did. That is so through any number of runs, so each names the last one that was admitted with no record.
+And a run whose record is warm is warm, so the group has no cold start.
 
 ## What still waits
 
@@ -62,11 +64,11 @@ A member that was away need not pass the guard again when it meets the new run, 
 - B's disk is empty, or is shown to be old, while C is away. The record would make that safe too, but the group would then go on from one copy, with no operator aware of it.
 - A and B both restart while C is away, so that there is no witness.
 - B stops cleanly, and the member that holds its record fails before B is back.
-- B crashes again between its first question and its admission.
+- A has missed a whole run of B, and B restarts again before they meet.
 
 In the first case the region refuses tentative calls too. We looked for a way to serve them, by reasoning alone, and found none that keeps promise 3.
 In the second history above, B and C may also have taken A's shards, and accepted updates or shown later views. A would then show a view that lacks them, as in
 [M10](bugs/M10-two-hosts-serve-one-copy.md) while B is down and [M53](bugs/M53-a-restarted-node-backs-a-replaced-coordinator.md) once it is back. That A's lease never ran out until B fell silent
 does not help, for B may only have been cut off from A, and have lost its power later.
 
-Each waited before too. `tern status` names the member that is awaited, and the command that declares it gone.
+[KN15](bugs/KN15-with-a-zone-down-a-second-machine-that.md) says which of these cannot be helped. `tern status` names the member that is awaited, and the command that declares it gone.

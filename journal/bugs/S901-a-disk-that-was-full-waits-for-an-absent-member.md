@@ -1,6 +1,6 @@
 # S901. With one node down, a disk that is full for a few seconds stops the region until that node is back
 
-**Open.** No fix has been tried.
+**Fixed.**
 
 **Found by** A test of the store from outside. The cause is from reading.
 
@@ -16,4 +16,9 @@
 
 **Cause** a failed write reopens the replica, which passes the guard again. `group/RunWitnesses.java` forbids a reopened replica to use its record, though the process knows how far it went.
 
-**Test** `./tern bugs S901` is expected to fail.
+**Fix** A replica that reopens goes by [its own record](../last-run.md), unless it has had to take a new number. Any majority that answers will do, so both survivors may have full disks at once.
+A member that has reopened is still a witness for one that restarts. The record stays warm through a reopening, and no longer takes in a mark that a leader with a full disk may never write.
+
+**Cost** With one node down, a replica that finds damage is now filled from the one other copy, as it was after a kill.
+
+**Test** In `AbsentMemberTest`, `theTwoGoOnOnceTheirFullDisksHaveRoom` and `aMemberRestartsWhileItsPartnersDiskIsFull`. `noOrderOfStopsFullDisksAndMovesLetsAnOldDiskLoseAWrite` guards the other side.

@@ -1,6 +1,6 @@
 # S902. With one node down, a node that is stopped cleanly on a full disk drops its record, and the region stays out after its start
 
-**Open.** No fix has been tried.
+**Fixed.**
 
 **Found by** A test of the store from outside. The cause is from reading.
 
@@ -16,4 +16,9 @@
 
 **Cause** between two tries to reopen there is no run, so `group/GuardedReplica.java` takes the members as unknown. `handOver` erases the record in `/dev/shm`, and then hands it to nobody. A fix of S901 alone would leave this.
 
-**Test** `./tern bugs S902` is expected to fail.
+**Fix** The replica remembers its members between runs, and erases its record only once a member is willing to take it. Otherwise the record stays in memory, as after a kill.
+A start that was never admitted, as on a disk that is still full, also spoiled the record, since the witness took it for the last run. The page in memory now lists such starts, and a witness tells the last 64 that it heard.
+
+**Cost** Wire format 7: an answer between replicas has 8 more bytes for each such start. The page in memory has a new layout and name.
+
+**Test** In `AbsentMemberTest`, `aMemberThatIsStoppedOnAFullDiskKeepsItsRecord` and `startsThatWereNeverAdmittedDoNotSpoilTheRecord`. `aRunOnAnotherMachineIsNotHiddenByAStartThatWasNeverAdmitted` guards the other side.

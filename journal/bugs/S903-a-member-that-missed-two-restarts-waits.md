@@ -1,6 +1,6 @@
 # S903. A member that was paused through two restarts of another cannot make a majority with it
 
-**Open.** No fix has been tried.
+**Fixed.**
 
 **Found by** A test of the store from outside. The cause is from reading.
 
@@ -16,4 +16,8 @@
 
 **Cause** a run that goes by the record names only its immediate predecessor (`group/RejoinProtocol.java`). The sleeper knew the one before, so it takes a new number (`group/ReplicaIncarnations.java`), and must pass the guard with no record.
 
-**Test** `./tern bugs S903` is expected to fail.
+**Fix** A record names the last run that was admitted with no record, and those who admitted it. Every run that follows from it says so in its messages. A member that has met any run of that line accepts a later one.
+
+**Cost** Wire format 7: up to 24 more bytes in each message of a replica that went by its record.
+
+**Test** `AbsentMemberTest#aMemberThatMissedSeveralRunsGoesOnWithTheLast`.

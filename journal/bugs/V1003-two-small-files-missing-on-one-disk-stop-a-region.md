@@ -1,6 +1,6 @@
 # V1003. Two small files missing on one disk stop a region
 
-**Open.** No fix has been tried.
+**Fixed.**
 
 **Found by** A test of the core from outside. The cause is from reading.
 
@@ -16,4 +16,8 @@
 
 **Cause** (under `runtime/store-raft/src/main/java/dev/tern/store/raft/group`): `TermHistoryFile.java` takes a log with neither file for one of an older release, and gives its last term the id 0. `TermHistory.java` has that contradict the same term on the sound disks, so `MemberHistories.java` admits nobody. The replica writes the made-up list to disk, so by reading a restart does not help.
 
-**Test** `./tern bugs V1003` is expected to fail.
+**Fix** The disk alone cannot say which release wrote it, since other small files may be missing too. The members can. If a made-up list is in conflict with one of a majority that has real lists, its replica is kept aside and copied afresh, as one with garbled lists is.
+
+**Cost** A disk of format 3 that really is of another history is now kept aside in a restart of all, where the group waited. It already was if the others ran.
+
+**Test** `UnknownTermsTest#soIsOneWhoseListsAreBothMissing`.

@@ -72,12 +72,21 @@ final class UnknownTermsTest {
 
   @Test
   void aSoundDiskWhoseListsAreBothDamagedIsKeptAsideAndItsGroupHealsByItself() {
+    healsAfterAPowerCut(UnknownTermsTest::damageBoth);
+  }
+
+  @Test
+  void soIsOneWhoseListsAreBothMissing() {
+    healsAfterAPowerCut(UnknownTermsTest::forgetTerms);
+  }
+
+  private static void healsAfterAPowerCut(Consumer<SimDisk> toOne) {
     ScriptedStore.play(
         (cluster, episodes) -> {
           cluster.runMs(1_000, 3_000);
           StoreMachine damaged = cluster.any(cluster.machines);
           cluster.machines.forEach(it -> it.halt(true));
-          damageBoth(damaged.disk);
+          toOne.accept(damaged.disk);
           cluster.machines.forEach(StoreMachine::start);
 
           long sinceNanos = cluster.world.nanos();

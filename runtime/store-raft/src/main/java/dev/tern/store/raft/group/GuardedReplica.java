@@ -46,6 +46,9 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   /** What it tells the others between a failure and the next run that opens. */
   private @Nullable ReplicaStatus lastStanding;
 
+  /** The members, by the last run that knew them when it closed. */
+  private GroupMembers lastRoster = GroupMembers.UNKNOWN;
+
   /** A founder's disk is a first one only until it has held an entry. */
   private boolean mayFound;
 
@@ -73,10 +76,9 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
       stopByMs = Math.min(stopByMs, wire.nowMs() + 1);
     }
     if (stopping && wire.nowMs() >= stopByMs) {
-      GroupMembers roster = run == null ? GroupMembers.UNKNOWN : run.roster();
       closeRun(true);
       health = new ReplicaHealth(Phase.STOPPED, 0, 0, 0, 0, "stopped");
-      var _ = lastRunClosed.whenComplete((_, _) -> wire.loop().execute(() -> handOver(roster)));
+      var _ = lastRunClosed.whenComplete((_, _) -> wire.loop().execute(this::handOver));
       return;
     }
     wire.loop().scheduleMs(wire.tickMs(), this::tick);
@@ -103,17 +105,23 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   }
 
   /** Leaves the record with members, since the next run may be on another machine. */
-  private void handOver(GroupMembers roster) {
-    RunRecord record = wire.recorder().hasBegun() ? wire.recorder().read() : null;
-    wire.recorder().erase();
-    if (record == null
-        || !roster.everyone().contains(wire.self())
-        || !roster.hasMajority(it -> !it.equals(wire.self()))) {
-      stopped.complete(null);
-      return;
+  private void handOver() {
+    if (lastRoster.isKnown()
+        && (!lastRoster.everyone().contains(wire.self())
+            || !lastRoster.hasMajority(it -> !it.equals(wire.self())))) {
+      wire.recorder().erase();
     }
-    handover = new RunHandover(wire, roster, record, () -> stopped.complete(null));
-    handover.tick();
+    if (wire.recorder().hasBegun() && wire.recorder().read() instanceof RunRecord record) {
+      handover = new RunHandover(wire, lastRoster, record, this::finishStop);
+      handover.tick();
+    } else {
+      finishStop();
+    }
+  }
+
+  private void finishStop() {
+    wire.recorder().close();
+    stopped.complete(null);
   }
 
   private void publish(ReplicaHealth now) {
@@ -243,6 +251,7 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   private void closeRun(boolean planned) {
     if (run != null) {
       lastStanding = run.hasOpened() ? null : lastStanding;
+      lastRoster = run.roster().isKnown() ? run.roster() : lastRoster;
       mayFound &=
           !(run.disk() instanceof ReplicaStorage disk) || disk.end().equals(LogPosition.NONE);
       lastRunClosed = run.close(planned);

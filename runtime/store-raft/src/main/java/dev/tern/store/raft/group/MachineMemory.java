@@ -24,5 +24,8 @@ public interface MachineMemory {
   /** A page as the last process left it, or zeros. No other process has it until this one ends. */
   ByteBuffer open(String name);
 
+  /** Lets go of a page, and leaves it as it is. */
+  default void release(String name) {}
+
   void delete(String name);
 }

@@ -71,6 +71,24 @@ final class MemberHistories {
             || (verdict.roster().hasMajority(this::runs) && conflict(verdict) != null));
   }
 
+  /**
+   * Whether this disk came with no lineage, and a majority that has theirs shows that it should
+   * have had one. It is then no better than one whose lineage is damaged.
+   */
+  boolean hasLostItsLineage(RejoinDecision.Admit verdict) {
+    ReplicaHistory own = ReplicaHistory.of(disk);
+    Predicate<Address> sound =
+        it ->
+            poll.answers().get(it) instanceof ReplicaStatus standing
+                && !standing.emptied()
+                && !of(it).lineage().isAssumed();
+    return own.lineage().isAssumed()
+        && verdict.roster().hasMajority(sound)
+        && verdict.roster().everyone().stream()
+            .filter(sound)
+            .anyMatch(it -> own.lineage().forksFrom(of(it).lineage(), own.end()));
+  }
+
   private boolean runs(Address member) {
     return poll.answers().get(member) instanceof ReplicaStatus it
         && it.role() != ReplicaStatus.Role.RETURNING;

@@ -9,7 +9,6 @@ import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.group.guard.RejoinDecision;
 import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.group.guard.ReplicaStatus;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -90,7 +89,7 @@ final class RejoinProtocol {
             wire.self(), mayFound ? GroupMembers.of(settings.contacts()) : GroupMembers.UNKNOWN);
     poll = new StatusPoll(wire);
     histories = new MemberHistories(wire.self(), disk, poll);
-    witnesses = new RunWitnesses(wire.recorder(), poll);
+    witnesses = new RunWitnesses(wire.recorder(), wire.occupants(), poll);
     mending = new LogRepair(wire, disk, poll);
     contacts.addAll(settings.contacts());
     contacts.addAll(disk.roster().everyone());
@@ -124,7 +123,7 @@ final class RejoinProtocol {
   void waive() {
     GroupMembers roster = disk.roster().isKnown() ? disk.roster() : guard.founders();
     wire.coldStart().settle();
-    admit(new RejoinDecision.Admit(disk.term(), LogPosition.NONE, roster, false));
+    admit(new RejoinDecision.Admit(disk.term(), LogPosition.NONE, roster, false), LogPosition.NONE);
   }
 
   /** Asks, for as long as the replica has neither caught up nor a leader to catch up from. */
@@ -232,6 +231,9 @@ final class RejoinProtocol {
           onDiverged.accept(LogDiverged.fromMajority(disk.end()));
         } else if (histories.conflict(verdict) instanceof String reason) {
           waitingFor = reason;
+          if (admitted == null && histories.hasLostItsLineage(verdict)) {
+            onDiverged.accept(LogDiverged.perhaps(disk.end(), "its list of terms is missing"));
+          }
         } else if (!givesUpDamagedEntries(verdict) || !salvages(verdict.roster())) {
           consider(verdict, null);
         }
@@ -313,15 +315,14 @@ final class RejoinProtocol {
             "Group {} goes by the record of its last run here, and waits for no silent member",
             wire.settings().name());
       }
-      List<Occupant> by = new ArrayList<>(members);
-      if (predecessor != null) {
-        by.add(new Occupant(wire.self(), predecessor.number()));
-      }
-      wire.occupants().admitted(by, MultiRegionGuard.isHomebound(wire, verdict.roster()));
+      wire.occupants()
+          .admitted(members, predecessor, MultiRegionGuard.isHomebound(wire, verdict.roster()));
       RejoinDecision.Admit terms =
           noteColdStart(verdict, predecessor != null && !predecessor.cold());
       poll.close();
-      admit(terms);
+      // The mark may count entries that a leader has yet to write, and that its full disk never
+      // takes.
+      admit(terms, predecessor == null ? terms.mark() : predecessor.log());
     }
   }
 
@@ -331,8 +332,7 @@ final class RejoinProtocol {
    * they went back.
    */
   private RejoinDecision.Admit noteColdStart(RejoinDecision.Admit verdict, boolean wasWarm) {
-    Predicate<Address> warm = it -> it.equals(wire.self()) ? wasWarm : poll.isWarm(it);
-    if (verdict.roster().meetsEveryMajority(warm)) {
+    if (wasWarm || verdict.roster().meetsEveryMajority(poll::isWarm)) {
       if (admitted == null) {
         wire.coldStart().settle();
       }
@@ -391,7 +391,10 @@ final class RejoinProtocol {
     return List.copyOf(nodes);
   }
 
-  private void admit(RejoinDecision.Admit verdict) {
+  /**
+   * @param acknowledged no lower than any entry that an earlier run has acknowledged
+   */
+  private void admit(RejoinDecision.Admit verdict, LogPosition acknowledged) {
     if (admitted != null
         && RejoinGuard.jumpsBefore(verdict.term()) > RejoinGuard.jumpsBefore(admitted.term())) {
       // Only a run's first verdict sets its term, and this mark is safe only in the new one.
@@ -408,7 +411,7 @@ final class RejoinProtocol {
     mayElect = verdict.leaderless();
     waitingFor = "catching up to " + verdict.mark();
     if (first) {
-      wire.recorder().begin(verdict, disk);
+      wire.recorder().begin(verdict.term(), acknowledged, disk);
       onAdmit.accept(verdict);
     }
   }

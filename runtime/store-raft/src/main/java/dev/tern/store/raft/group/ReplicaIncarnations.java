@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which replica has each address. A machine that is taken for dead may still run when another takes
@@ -23,6 +24,10 @@ import java.util.stream.Stream;
  */
 final class ReplicaIncarnations {
   record Occupant(Address address, long number) {
+    boolean precedes(Occupant other) {
+      return address.equals(other.address) && number < other.number;
+    }
+
     static Occupant read(Input in) {
       return new Occupant(Address.read(in), in.readLong());
     }
@@ -39,7 +44,8 @@ final class ReplicaIncarnations {
    * @param sender the sender's own number
    * @param known others that it has heard of, so that a member which restarts learns of them again
    * @param admittedBy the numbers of those on whose answers it passed the guard, its own included,
-   *     and its predecessor's if it went by that one's {@link RunRecord}; none until it has
+   *     and its predecessor's if it went by that one's {@link RunRecord}; none until it has. Its
+   *     {@link #origin} comes first.
    * @param homebound whether the members that it knows are all in its own region
    * @param cold see {@link ColdStart}
    */
@@ -47,6 +53,11 @@ final class ReplicaIncarnations {
       long sender, List<Occupant> known, List<Long> admittedBy, boolean homebound, boolean cold) {
     /** Of a node that has no replica, or is too old to number it. It is always heeded. */
     static final Stamp NONE = new Stamp(0, List.of(), List.of(), false, true);
+
+    /** The first of the runs that led to the sender by their records, as far as it has said. */
+    long line() {
+      return admittedBy.isEmpty() ? sender : admittedBy.getFirst();
+    }
 
     static Stamp read(Input in) {
       return new Stamp(
@@ -59,11 +70,14 @@ final class ReplicaIncarnations {
 
     void write(Output out) {
       out.writeLong(sender).writeList(known, Occupant::write);
-      out.writeList(admittedBy, (number, to) -> to.writeLong(number))
+      out.writeList(admittedBy, ReplicaIncarnations::writeNumber)
           .writeBoolean(homebound)
           .writeBoolean(cold);
     }
   }
+
+  /** How many starts in a row may end unadmitted, and leave the record before them usable. */
+  private static final int MAX_STARTS = 64;
 
   private static final int RANDOM_BITS = 20;
   private static final int MAX_ADDRESSES = 64;
@@ -73,16 +87,17 @@ final class ReplicaIncarnations {
   private final Map<Address, Long> highest = new LinkedHashMap<>();
 
   /** At each address, the replica that this one has dealt with under its own present number. */
-  private final Map<Address, Long> met = new HashMap<>();
+  private final Map<Address, Stamp> met = new HashMap<>();
 
-  /** At each address, the number that this replica, as a member, saw the highest succeed. */
-  private final Map<Address, Long> predecessors = new HashMap<>();
+  /** At each address, the numbers that this replica, as a member, saw succeeded, newest first. */
+  private final Map<Address, List<Long>> predecessors = new HashMap<>();
 
   /** What replicas handed to this one as they stopped. */
   private final Map<Address, RunRecord> records = new HashMap<>();
 
   private long changes;
   private List<Long> admittedBy = List.of();
+  private List<Long> origin = List.of();
   private boolean homebound;
   private long own;
 
@@ -96,14 +111,39 @@ final class ReplicaIncarnations {
     return (count + 1) << RANDOM_BITS | loop.random().nextInt(1 << RANDOM_BITS);
   }
 
+  static void writeNumber(long number, Output out) {
+    out.writeLong(number);
+  }
+
   long own() {
     return own;
   }
 
-  /** Notes that this replica has passed the guard, on the answers of these. */
-  void admitted(Collection<Occupant> by, boolean atHome) {
-    admittedBy = Stream.concat(Stream.of(own), by.stream().map(Occupant::number)).toList();
+  /**
+   * Notes that this replica has passed the guard, on the answers of these.
+   *
+   * @param last the record that it went by, if any
+   */
+  void admitted(Collection<Occupant> by, @Nullable RunRecord last, boolean atHome) {
+    List<Long> now = Stream.concat(Stream.of(own), by.stream().map(Occupant::number)).toList();
+    origin = last == null ? now : last.origin();
+    admittedBy =
+        last == null
+            ? now
+            : Stream.of(origin, now, List.of(last.number()))
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
     homebound = atHome;
+    changes++;
+  }
+
+  /**
+   * The last run here that was admitted with no record, and then those who admitted it. Each run
+   * since holds all that the one before it did, so a member may have missed any number of them.
+   */
+  List<Long> origin() {
+    return origin;
   }
 
   /** The newest replica heard of at each other address. */
@@ -111,7 +151,7 @@ final class ReplicaIncarnations {
     return highest.entrySet().stream().map(it -> new Occupant(it.getKey(), it.getValue())).toList();
   }
 
-  /** Rises whenever {@link #known} changes. */
+  /** Rises whenever {@link #known} or {@link #origin} changes. */
   long changes() {
     return changes;
   }
@@ -124,10 +164,10 @@ final class ReplicaIncarnations {
 
   /** For the newest replica at an address. */
   RunWitnesses.Testimony testimonyFor(Address asker) {
-    long predecessor = predecessors.getOrDefault(asker, 0L);
+    List<Long> earlier = predecessors.getOrDefault(asker, List.of());
     RunRecord held = records.get(asker);
     return new RunWitnesses.Testimony(
-        predecessor, held != null && held.number() == predecessor ? held : null);
+        earlier, held != null && earlier.contains(held.number()) ? held : null);
   }
 
   boolean isHomebound() {
@@ -179,19 +219,19 @@ final class ReplicaIncarnations {
    * address has confirmed with the others, who may still heed that partner.
    */
   private void meet(Address address, Stamp stamp, Supplier<GroupMembers> roster) {
-    if (met.computeIfAbsent(address, _ -> stamp.sender()) == stamp.sender()) {
-      return;
-    }
+    Stamp partner = met.getOrDefault(address, stamp);
     // Only members are asked by every guard, and only they count towards a majority.
-    if (roster.get().everyone().containsAll(List.of(self, address))) {
+    if (partner.sender() != stamp.sender()
+        && roster.get().everyone().containsAll(List.of(self, address))) {
       if (stamp.admittedBy().isEmpty()) {
         return;
       }
-      if (!stamp.admittedBy().contains(own) && !stamp.admittedBy().contains(met.get(address))) {
+      if (Collections.disjoint(
+          stamp.admittedBy(), List.of(own, partner.sender(), partner.line()))) {
         renumber(own);
       }
     }
-    met.put(address, stamp.sender());
+    met.put(address, stamp);
   }
 
   private void renumber(long above) {
@@ -199,6 +239,7 @@ final class ReplicaIncarnations {
     admittedBy = List.of();
     homebound = false;
     met.clear();
+    predecessors.clear();
   }
 
   private void note(Address address, long number) {
@@ -210,7 +251,9 @@ final class ReplicaIncarnations {
       Long before = highest.put(address, number);
       changes++;
       // Until it is admitted, this replica may not have heard of those that came between the two.
-      predecessors.put(address, before == null || admittedBy.isEmpty() ? 0 : before);
+      if (before != null && !admittedBy.isEmpty()) {
+        predecessors.put(address, prepend(before, predecessors.getOrDefault(address, List.of())));
+      }
       if (highest.size() > MAX_ADDRESSES) {
         highest.values().remove(Collections.min(highest.values()));
         met.keySet().retainAll(highest.keySet());
@@ -218,6 +261,11 @@ final class ReplicaIncarnations {
         records.keySet().retainAll(highest.keySet());
       }
     }
+  }
+
+  /** Puts a number at the head of a list of starts, and drops the oldest if that is full. */
+  static List<Long> prepend(long number, List<Long> earlier) {
+    return Stream.concat(Stream.of(number), earlier.stream()).limit(MAX_STARTS).toList();
   }
 
   boolean isReplaced(Address sender, Stamp stamp) {

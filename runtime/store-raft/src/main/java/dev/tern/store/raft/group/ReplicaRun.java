@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One life of a replica: it opens the disk, passes the guard and runs JRaft, until it is stopped or
- * the disk fails. A new run trusts nothing that an earlier one knew.
+ * the disk fails. A new run trusts nothing of an earlier one but its {@link RunRecord}.
  */
 final class ReplicaRun {
   /** The replica that outlives its runs. All is called on the loop. */
@@ -68,6 +68,7 @@ final class ReplicaRun {
   }
 
   void open(ReplicatedStateMachine.Opener opener, ReplicaStorage.Doubt doubt, boolean firstDisk) {
+    wire.recorder().endRun();
     wire.coldStart().require();
     boolean unwitnessed = wire.owner().isUnwitnessed();
     then(

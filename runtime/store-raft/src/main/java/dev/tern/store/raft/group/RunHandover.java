@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Hands the {@link RunRecord} of a replica that has closed to the first running members who make a
- * majority with it. No others get it, or two of them could each admit a successor on it.
+ * majority with it. No others get it, or two of them could each admit a successor on it. If too few
+ * are willing, it stays in memory.
  */
 final class RunHandover {
   private final ReplicaContext wire;
@@ -84,6 +85,7 @@ final class RunHandover {
   private void advance() {
     if (handed == null
         && roster.hasMajority(it -> it.equals(wire.self()) || willing.containsKey(it))) {
+      wire.recorder().erase();
       handed = record.handedTo(List.copyOf(willing.values()));
       awaited.clear();
       awaited.addAll(willing.keySet());

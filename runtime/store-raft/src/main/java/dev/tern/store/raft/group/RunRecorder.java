@@ -5,10 +5,10 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.store.raft.group.ReplicaIncarnations.Occupant;
 import dev.tern.store.raft.group.guard.LogPosition;
-import dev.tern.store.raft.group.guard.RejoinDecision;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,25 @@ final class RunRecorder {
   private static final int SYNCED_LOG = 32;
 
   private static final int COLD = 48;
-  private static final int KNOWN = 56;
+
+  /** Where the {@link Lists} are. */
+  private static final int LISTS = 56;
+
+  /** The part of the page that seldom changes. It is there even if no record is. */
+  private record Lists(List<Occupant> known, List<Long> origin, List<Long> unadmitted) {
+    static final Lists NONE = new Lists(List.of(), List.of(), List.of());
+
+    static Lists read(Input in) {
+      return new Lists(
+          in.readList(Occupant::read), in.readList(Input::readLong), in.readList(Input::readLong));
+    }
+
+    void write(Output out) {
+      out.writeList(known, Occupant::write)
+          .writeList(origin, ReplicaIncarnations::writeNumber)
+          .writeList(unadmitted, ReplicaIncarnations::writeNumber);
+    }
+  }
 
   private final MachineMemory memory;
   private final String name;
@@ -35,7 +53,9 @@ final class RunRecorder {
   private final ReplicaIncarnations occupants;
   private final ColdStart coldStart;
   private @Nullable ReplicaStorage disk;
-  private long number;
+  private Lists lists;
+  private boolean begun;
+  private boolean closed;
   private long knownChanges;
 
   RunRecorder(
@@ -43,50 +63,99 @@ final class RunRecorder {
     this.memory = memory;
     this.occupants = occupants;
     this.coldStart = coldStart;
-    name = group + ".run1"; // Another layout of the page needs another name.
+    name = group + ".run2"; // Another layout of the page needs another name.
     page = memory.open(name);
+    lists = readLists();
   }
 
-  /** Replaces the record with that of a run which has just been admitted. */
-  void begin(RejoinDecision.Admit verdict, ReplicaStorage opened) {
+  private Lists readLists() {
+    byte[] bytes = new byte[page.capacity() - LISTS];
+    page.get(LISTS, bytes);
+    try {
+      return Lists.read(ChecksummedBytes.open(new Input(bytes)));
+    } catch (Malformed _) {
+      putNumber(0); // The guard then asks every member.
+      return Lists.NONE;
+    }
+  }
+
+  /**
+   * Replaces the record with that of a run which has just been admitted.
+   *
+   * @param log no lower than any entry that an earlier run has acknowledged
+   */
+  void begin(long term, LogPosition log, ReplicaStorage opened) {
     putNumber(0);
     disk = opened;
-    number = occupants.own();
-    page.put(TERM, new byte[KNOWN - TERM]).putLong(TERM, verdict.term());
-    raise(TOLD_LOG, verdict.mark());
+    begun = true;
+    page.put(TERM, new byte[LISTS - TERM]).putLong(TERM, term);
+    raise(TOLD_LOG, log);
     opened.log.onSynced(end -> raise(SYNCED_LOG, end));
-    knownChanges = -1;
-    update();
+    noteDisk();
+    putLists(occupants.own());
+  }
+
+  /** Keeps the record as the run that has closed left it, until the next is admitted. */
+  void endRun() {
+    noteDisk();
+    disk = null;
   }
 
   /** Whether the record is this replica's own, and no longer its predecessor's. */
   boolean hasBegun() {
-    return number != 0;
+    return begun;
+  }
+
+  /** The latest runs on this machine, if none of them was admitted; newest first. */
+  List<Long> unadmitted() {
+    return lists.unadmitted();
   }
 
   /** Call it before any message leaves. */
   void update() {
-    if (disk == null) {
-      return;
-    }
-    page.putLong(TERM, Math.max(page.getLong(TERM), disk.term()));
-    raise(TOLD_LOG, disk.end());
-    page.putLong(COLD, coldStart.isPending() ? 1 : 0);
-    if (knownChanges != occupants.changes()) {
-      knownChanges = occupants.changes();
-      putKnown();
+    noteDisk();
+    if (!closed && (knownChanges != occupants.changes() || isUnlisted())) {
+      putLists(page.getLong(NUMBER));
     }
   }
 
-  private void putKnown() {
-    putNumber(0);
-    Output out = new Output();
-    ChecksummedBytes.write(out, it -> it.writeList(occupants.known(), Occupant::write));
-    byte[] known = out.toBytes();
-    if (known.length <= page.capacity() - KNOWN) {
-      page.put(KNOWN, known);
-      putNumber(number);
+  private boolean isUnlisted() {
+    return !begun && !unadmitted().contains(occupants.own());
+  }
+
+  private void noteDisk() {
+    if (disk != null) {
+      page.putLong(TERM, Math.max(page.getLong(TERM), disk.term()));
+      raise(TOLD_LOG, disk.end());
+      page.putLong(COLD, coldStart.isPending() ? 1 : 0);
     }
+  }
+
+  private void putLists(long number) {
+    knownChanges = occupants.changes();
+    lists = begun ? new Lists(occupants.known(), occupants.origin(), List.of()) : inherited();
+    Output out = new Output();
+    ChecksummedBytes.write(out, lists::write);
+    byte[] bytes = out.toBytes();
+    putNumber(0);
+    if (bytes.length <= page.capacity() - LISTS) {
+      page.put(LISTS, bytes);
+      putNumber(number);
+    } else {
+      page.put(LISTS, new byte[page.capacity() - LISTS]);
+    }
+  }
+
+  /**
+   * A run that is not admitted yet may still help to admit another, which must not be forgotten.
+   */
+  private Lists inherited() {
+    List<Occupant> heard =
+        Stream.concat(lists.known().stream(), occupants.known().stream()).distinct().toList();
+    return new Lists(
+        heard.stream().filter(it -> heard.stream().noneMatch(it::precedes)).toList(),
+        lists.origin(),
+        isUnlisted() ? ReplicaIncarnations.prepend(occupants.own(), unadmitted()) : unadmitted());
   }
 
   private void putNumber(long value) {
@@ -111,24 +180,28 @@ final class RunRecorder {
     if (page.getLong(NUMBER) == 0) {
       return null;
     }
-    byte[] known = new byte[page.capacity() - KNOWN];
-    page.get(KNOWN, known);
-    try {
-      return new RunRecord(
-          page.getLong(NUMBER),
-          page.getLong(TERM),
-          positionAt(TOLD_LOG).max(positionAt(SYNCED_LOG)),
-          page.getLong(COLD) != 0,
-          ChecksummedBytes.open(new Input(known)).readList(Occupant::read),
-          List.of());
-    } catch (Malformed _) {
-      return null; // The guard then asks every member.
-    }
+    return new RunRecord(
+        page.getLong(NUMBER),
+        page.getLong(TERM),
+        positionAt(TOLD_LOG).max(positionAt(SYNCED_LOG)),
+        page.getLong(COLD) != 0,
+        lists.known(),
+        lists.origin(),
+        List.of());
   }
 
   void erase() {
-    disk = null;
-    putNumber(0);
-    memory.delete(name);
+    if (!closed) {
+      putNumber(0);
+      memory.delete(name);
+      close();
+    }
+  }
+
+  /** Leaves the page to the next replica on this machine, as a crash would. */
+  void close() {
+    endRun();
+    closed = true;
+    memory.release(name);
   }
 }

@@ -13,23 +13,26 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the members who confirm that a {@link RunRecord} is of this replica's predecessor. */
+/**
+ * Finds the members who confirm that a {@link RunRecord} is of the last run that was admitted here.
+ */
 final class RunWitnesses {
   /**
    * What a member says of the address from which it is asked.
    *
-   * @param predecessor the last number that it heard there before the asker's, or 0
-   * @param record what that replica handed to it, if anything
+   * @param predecessors the numbers that it heard there before the asker's, newest first
+   * @param record what one of those handed to it, if anything
    */
-  record Testimony(long predecessor, @Nullable RunRecord record) {
-    static final Testimony NONE = new Testimony(0, null);
+  record Testimony(List<Long> predecessors, @Nullable RunRecord record) {
+    static final Testimony NONE = new Testimony(List.of(), null);
 
     static Testimony read(Input in) {
-      return new Testimony(in.readLong(), in.readBoolean() ? RunRecord.read(in) : null);
+      return new Testimony(
+          in.readList(Input::readLong), in.readBoolean() ? RunRecord.read(in) : null);
     }
 
     void write(Output out) {
-      out.writeLong(predecessor).writeBoolean(record != null);
+      out.writeList(predecessors, ReplicaIncarnations::writeNumber).writeBoolean(record != null);
       if (record != null) {
         record.write(out);
       }
@@ -39,20 +42,27 @@ final class RunWitnesses {
   private final StatusPoll poll;
   private final Map<Address, Long> predecessors = new HashMap<>();
 
-  /** A replica that reopens has itself acknowledged more than its predecessor did. */
+  private final ReplicaIncarnations occupants;
+  private final List<Long> unadmitted;
+
+  /** Whether the record is this very replica's, from before it had to reopen its disk. */
   private final boolean reopened;
 
   private @Nullable RunRecord record;
 
-  RunWitnesses(RunRecorder recorder, StatusPoll poll) {
+  RunWitnesses(RunRecorder recorder, ReplicaIncarnations occupants, StatusPoll poll) {
+    this.occupants = occupants;
     this.poll = poll;
     reopened = recorder.hasBegun();
+    unadmitted = recorder.unadmitted();
     record = recorder.read();
   }
 
   /** Notes what came with a member's answer to the poll. */
   void note(Address member, Testimony told) {
-    predecessors.put(member, told.predecessor());
+    predecessors.put(
+        member,
+        told.predecessors().stream().filter(it -> !unadmitted.contains(it)).findFirst().orElse(0L));
     if (told.record() instanceof RunRecord held
         && (record == null || held.number() > record.number())) {
       record = held;
@@ -61,7 +71,7 @@ final class RunWitnesses {
 
   /** By the answers of the open round, or null if there is no record that may be used. */
   @Nullable LastRun lastRun() {
-    if (reopened || !(record instanceof RunRecord last)) {
+    if (!(record instanceof RunRecord last) || (reopened && last.number() != occupants.own())) {
       return null;
     }
     List<Occupant> witnesses =
@@ -75,10 +85,11 @@ final class RunWitnesses {
         witnesses.stream().map(Occupant::address).collect(Collectors.toSet()));
   }
 
+  /** A member that knew of a run after a reopened one would have made that take a new number. */
   private boolean confirms(Occupant member, RunRecord last) {
     return poll.answers().get(member.address()) instanceof ReplicaStatus standing
-        && standing.role() != ReplicaStatus.Role.RETURNING
-        && predecessors.getOrDefault(member.address(), 0L) == last.number()
+        && !standing.emptied()
+        && (reopened || predecessors.getOrDefault(member.address(), 0L) == last.number())
         && !last.knewSuccessorOf(member);
   }
 

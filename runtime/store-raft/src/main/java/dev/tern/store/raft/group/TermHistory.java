@@ -91,6 +91,11 @@ record TermHistory(List<Term> terms) {
         && earlier.terms.stream().allMatch(it -> it.number() < terms.getFirst().number());
   }
 
+  /** Whether it was made up for a log that came with none; see {@link #ofOlderRelease}. */
+  boolean isAssumed() {
+    return terms.size() == 1 && terms.getFirst().id() == 0;
+  }
+
   boolean endsIn(long term) {
     return !terms.isEmpty() && terms.getLast().number() == term;
   }

@@ -76,6 +76,17 @@ public final class SharedMemoryFolder implements MachineMemory {
   }
 
   @Override
+  public void release(String name) {
+    try {
+      if (locked.remove(name) instanceof FileChannel file) {
+        file.close();
+      }
+    } catch (IOException e) {
+      LOG.debug("The page {} was not released", name, e);
+    }
+  }
+
+  @Override
   public void delete(String name) {
     try (FileChannel _ = locked.remove(name)) {
       deletePage(page(name));

@@ -8,6 +8,6 @@ import java.util.Set;
  *
  * @param term no lower than any in which it has voted
  * @param log a log that reaches this holds every committed entry that it has acknowledged
- * @param witnesses the running members who confirm that no other run has come since
+ * @param witnesses the members who confirm that no other run has come since
  */
 public record LastRun(long term, LogPosition log, Set<Address> witnesses) {}
