@@ -1,11 +1,15 @@
-# KN16. A wait through `allOf` on its own thread hangs the Java client
+# KN16. A wait through `allOf` on its own thread hung the Java client
 
-**Partly fixed.**
+**Fixed.**
 
 **Found by** A trial as a new user would.
 
-**Showed** The JDK's future cannot refuse such a wait. `DeadlockBreaker` now fails the calls that the stuck continuation made itself. A wait for calls that were made elsewhere still hangs.
+**Showed** A continuation waited for calls through `CompletableFuture.allOf`, and the client never answered again.
 
-**Left to try** [Complete futures on other threads](../second-trial.md), or fail every open future.
+**Cause** The continuation runs on the thread that must bring the answers, and the JDK's future cannot refuse such a wait.
 
-**Test** `DeadlockBreakerTest` shows the part that is fixed. The rest has none.
+**Fix** `DeadlockBreaker` watches that thread. It first fails the calls that the stuck continuation made itself. If the same wait has lasted 2 s, it fails every call that is open, as in doubt.
+
+**Cost** Each call's future is in a concurrent set until it ends; that was not measured. A continuation that waits over 2 s for a future of its own now fails the open calls too, which it used to delay.
+
+**Test** `DeadlockBreakerTest`.

@@ -4,38 +4,54 @@ import dev.tern.api.InDoubt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Frees a client's thread that makes calls and then waits for them through a future of the JDK's,
- * such as that of {@code allOf}. A {@link ClientFuture} cannot see such a wait, so another thread
- * looks for it. The calls go out once the thread is free, and therefore fail as in doubt.
+ * Frees a client's thread that waits for calls through a future of the JDK's, such as that of
+ * {@code allOf}. A {@link ClientFuture} cannot see such a wait, so another thread looks for it. It
+ * fails the calls of the turn that waits, and if that does not end the wait, all that are open.
+ * They go on once the thread is free, and therefore fail as in doubt.
  */
 final class DeadlockBreaker {
+  /** A call's usual deadline, so that a shorter wait for something else fails no other's call. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+
   private final Executor loop;
   private final Duration patience;
+  private final Set<CompletableFuture<?>> open = ConcurrentHashMap.newKeySet();
   private final List<CompletableFuture<?>> madeThisTurn = new ArrayList<>();
+  private final AtomicBoolean watching = new AtomicBoolean();
+  private volatile @Nullable Thread client;
   private long turn;
-  private boolean watching;
 
   DeadlockBreaker(Executor loop, Duration patience) {
     this.loop = loop;
     this.patience = patience;
+    loop.execute(() -> client = Thread.currentThread());
   }
 
-  /** Must be called on the client's thread. */
-  synchronized void add(CompletableFuture<?> call) {
+  void add(CompletableFuture<?> call) {
+    open.add(call);
+    var _ = call.handle((_, _) -> open.remove(call));
+    if (Thread.currentThread().equals(client)) {
+      addToTurn(call);
+    }
+    if (!watching.get() && watching.compareAndSet(false, true)) {
+      Thread.ofVirtual().name("tern-deadlock-breaker").start(this::watch);
+    }
+  }
+
+  private synchronized void addToTurn(CompletableFuture<?> call) {
     if (madeThisTurn.isEmpty()) {
       loop.execute(this::endTurn);
     }
     madeThisTurn.add(call);
-    if (!watching) {
-      watching = true;
-      Thread client = Thread.currentThread();
-      Thread.ofVirtual().name("tern-deadlock-breaker").start(() -> watch(client));
-    }
   }
 
   private synchronized void endTurn() {
@@ -43,28 +59,50 @@ final class DeadlockBreaker {
     turn++;
   }
 
-  private void watch(Thread client) {
-    for (long seen = turnToWatch(); seen >= 0; seen = turnToWatch()) {
+  private void watch() {
+    Duration waited = Duration.ZERO;
+    do {
+      long seenTurn = turnToWatch();
+      Object seenWait = waitForFuture();
       LockSupport.parkNanos(patience.toNanos());
-      for (CompletableFuture<?> call : takeIfStuck(client, seen)) {
-        // What is chained to a call may wait too, and must not keep the others from failing.
-        Thread.startVirtualThread(
-            () -> call.completeExceptionally(new InDoubt(ClientFuture.WAITED)));
+      Object wait = waitForFuture();
+      waited = wait != null && wait.equals(seenWait) ? waited.plus(patience) : Duration.ZERO;
+      if (waited.compareTo(LONGEST_WAIT) >= 0) {
+        List.copyOf(open).forEach(DeadlockBreaker::fail);
+      } else if (wait != null) {
+        takeCallsOf(seenTurn).forEach(DeadlockBreaker::fail);
       }
+    } while (keepsWatching());
+  }
+
+  private boolean keepsWatching() {
+    if (!open.isEmpty()) {
+      return true;
     }
+    watching.set(false);
+    return !open.isEmpty() && watching.compareAndSet(false, true);
   }
 
-  /** Negative if the watch is over. */
+  /** What is chained to a call may wait too, and must not keep the others from failing. */
+  private static void fail(CompletableFuture<?> call) {
+    Thread.startVirtualThread(() -> call.completeExceptionally(new InDoubt(ClientFuture.WAITED)));
+  }
+
+  /** What stands for the client's present wait, if that is for a future. Each has its own. */
+  private @Nullable Object waitForFuture() {
+    Object blocker = client instanceof Thread it ? LockSupport.getBlocker(it) : null;
+    return blocker != null && blocker.getClass().getNestHost() == CompletableFuture.class
+        ? blocker
+        : null;
+  }
+
+  /** Negative if this turn has made no call. */
   private synchronized long turnToWatch() {
-    watching = !madeThisTurn.isEmpty();
-    return watching ? turn : -1;
+    return madeThisTurn.isEmpty() ? -1 : turn;
   }
 
-  private synchronized List<CompletableFuture<?>> takeIfStuck(Thread client, long seen) {
-    Object blocker = LockSupport.getBlocker(client);
-    if (turn != seen
-        || blocker == null
-        || blocker.getClass().getNestHost() != CompletableFuture.class) {
+  private synchronized List<CompletableFuture<?>> takeCallsOf(long seenTurn) {
+    if (turn != seenTurn) {
       return List.of();
     }
     List<CompletableFuture<?>> stuck = List.copyOf(madeThisTurn);

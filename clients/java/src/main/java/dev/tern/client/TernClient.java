@@ -202,7 +202,7 @@ public final class TernClient implements Tern, AutoCloseable {
   @Override
   public <T> CompletableFuture<T> newFuture() {
     CompletableFuture<T> future = new ClientFuture<>(endpoint);
-    if (endpoint.inLoop() && !closed.get()) {
+    if (!closed.get()) {
       deadlocks.add(future);
     }
     return future;

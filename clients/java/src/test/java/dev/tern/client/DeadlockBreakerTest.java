@@ -33,4 +33,24 @@ final class DeadlockBreakerTest {
       assertThat(earlier).isNotDone();
     }
   }
+
+  @Test
+  void aWaitForCallsThatAnotherThreadMadeFailsThose() {
+    try (ExecutorService loop = Executors.newSingleThreadExecutor()) {
+      DeadlockBreaker breaker = new DeadlockBreaker(loop, Duration.ofMillis(10));
+      var elsewhere = new CompletableFuture<Long>();
+      breaker.add(elsewhere);
+
+      var wait = CompletableFuture.runAsync(CompletableFuture.allOf(elsewhere)::join, loop);
+
+      try {
+        assertThat(wait)
+            .failsWithin(Duration.ofSeconds(10))
+            .withThrowableThat()
+            .withCauseInstanceOf(InDoubt.class);
+      } finally {
+        elsewhere.complete(0L);
+      }
+    }
+  }
 }
