@@ -54,4 +54,4 @@ After the first four changes, 35 calls on three clusters (25 greedy, and 10 that
   the method quarantined, needs a little memory and a running thread; without them the next owner runs the same race.
 - A task that recovers from a failed future with `exceptionally` or `handle` can swallow the error, since those are not `catch` blocks.
 - An honest run that makes garbage of half the free heap, just while another thread fills the heap, is stopped with it.
-- Work under `TaskContext.blocking` has no budget.
+- Work under `TaskContext.blocking` is measured [only by samples](bugs/E221-a-tasks-work-ended-node-after-node.md).

@@ -1,10 +1,16 @@
 # E300. Blocking work that spun could stall the thread that makes it give way
 
-**Showed** `BlockingRunTest#workThatSpinsOnEveryCoreHoldsUpNoOtherWork` failed in one whole run of the tests: new work had not begun after 30 s.
+**Fixed.**
 
-**Cause** Inferred by reading, since no thread dump was taken. A run lowers its flag under its own lock, and counted that under a second lock that all runs share. If it had to wait there, it lost its carrier to other work that spins.
-The one thread that raises flags then waited for the run's lock. So no work gave way again, and the run never got a carrier back.
+**Found by** a whole run of the tests.
 
-**Fix** The count is atomic, and takes no lock.
+**Showed** `BlockingRunTest#workThatSpinsOnEveryCoreHoldsUpNoOtherWork` failed now and then: new work had not begun after 30 s.
 
-**Test** The same test, unchanged. It failed too seldom to prove the fix.
+**Cause** Each run scheduled and cancelled its own ticks, under the lock of one executor's queue. A run that had to wait there lost its carrier to work that spins.
+That lock wakes only its first waiter, so the ticking thread waited behind the run, and no work gave way again. A first fix had removed only another such lock.
+
+**Fix** One thread walks the set of runs, which takes no lock, and it alone counts the carriers that they keep.
+
+**Cost** That thread wakes every 50 ms, also while there is no work.
+
+**Test** `BlockingRunTest#norWhileOtherWorkStartsAndEndsAllTheTime` hung without the fix.

@@ -77,6 +77,29 @@ public class Rogue {
         .thenCompose(_ -> RogueRef.of(context, to).add());
   }
 
+  /** Counts, and makes the mischief in blocking work. */
+  @Task
+  public static CompletableFuture<Long> workAside(TaskContext context, String how) {
+    return RogueRef.of(context, context.key())
+        .add()
+        .thenCompose(
+            count ->
+                context.blocking(
+                    () -> {
+                      Mischief.make(how, 2, new ArrayList<>());
+                      return count;
+                    }));
+  }
+
+  @Task
+  public static CompletableFuture<Long> workAsideOrReject(TaskContext context, String how) {
+    return workAside(context, how)
+        .exceptionally(
+            failure -> {
+              throw new Rejected(failure.getMessage());
+            });
+  }
+
   /** Makes the mischief in a later step of the task. */
   @Task
   public static CompletableFuture<Long> workLater(TaskContext context, String how) {

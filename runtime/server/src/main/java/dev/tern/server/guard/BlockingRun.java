@@ -3,50 +3,55 @@ package dev.tern.server.guard;
 import dev.tern.api.spi.RunStopped;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A task's blocking work, on its virtual thread. Nothing preempts such a thread, so work that
  * computes is made to give way at its woven checks, and if it meets none, its carrier is replaced.
  * Work that outlives its task is stopped, if need be by force, but only where {@link SafeStops}
- * allows. Until then it is slowed.
+ * allows. Until then it is slowed. Work that fills the heap is stopped wherever it is, as the JVM's
+ * own error would soon stop it.
+ *
+ * <p>A virtual thread that waits for a lock may get no carrier again until other work gives way. So
+ * the thread that ticks takes no lock that two runs share.
  */
 final class BlockingRun {
   private static final ThreadLocal<BlockingRun> CURRENT = new ThreadLocal<>();
   private static final long TURN_MS = 50;
   private static final long LONGEST_SLEEP_MS = 128;
-  private static final ScheduledThreadPoolExecutor TICKS =
-      new ScheduledThreadPoolExecutor(
-          1, Thread.ofPlatform().name("tern-blocking-watch").daemon().factory());
+  private static final Set<BlockingRun> ALL = ConcurrentHashMap.newKeySet();
 
   /** How many runs are past their limit, and computing where they cannot be stopped. */
   private static final AtomicInteger SLOWED = new AtomicInteger();
 
   static {
-    TICKS.setRemoveOnCancelPolicy(true);
+    Thread.ofPlatform().name("tern-blocking-watch").daemon().start(BlockingRun::tickAll);
   }
 
   private final Thread thread = Thread.currentThread();
+  private final RunMemory memory = new RunMemory(new CarrierAllocation(thread));
+  private final @Nullable RunningMethod task;
   private final SafeStops stops;
   private final long graceMs;
   private long leftMs;
   private boolean ended;
+  private boolean sawTick;
+  private volatile boolean greedy;
 
   /** Whether the work is to heed its next check. Such work is counted in {@link RunChecks}. */
   private boolean flagged;
 
-  /** Whether it has kept its carrier for a whole turn without heeding a check. */
-  private boolean keepsCarrier;
-
   private @Nullable Force force;
 
-  private BlockingRun(ClassLoader loader, long limitMs, long graceMs) {
+  private BlockingRun(
+      @Nullable RunningMethod task, ClassLoader loader, long limitMs, long graceMs) {
+    this.task = task;
     this.stops = new SafeStops(loader);
     this.leftMs = limitMs;
     this.graceMs = graceMs;
@@ -55,20 +60,26 @@ final class BlockingRun {
   /**
    * Does the work on the calling thread.
    *
+   * @param task what is quarantined if the work costs the node its heap
    * @param loader finds the classes of the application
    * @param graceMs how long after its limit it has to reach a check, before force is used
    */
-  static <T> T call(Callable<T> work, ClassLoader loader, long limitMs, long graceMs)
+  static <T> T call(
+      Callable<T> work,
+      @Nullable RunningMethod task,
+      ClassLoader loader,
+      long limitMs,
+      long graceMs)
       throws Exception {
-    BlockingRun run = new BlockingRun(loader, limitMs, graceMs);
+    BlockingRun run = new BlockingRun(task, loader, limitMs, graceMs);
     CURRENT.set(run);
-    Future<?> ticks =
-        TICKS.scheduleWithFixedDelay(run::tick, TURN_MS, TURN_MS, TimeUnit.MILLISECONDS);
     try {
+      run.judgeMemory();
+      ALL.add(run);
       return perform(work);
     } finally {
       CURRENT.remove();
-      ticks.cancel(false);
+      ALL.remove(run);
       run.end();
     }
   }
@@ -85,11 +96,47 @@ final class BlockingRun {
   /** If this thread is in blocking work, lets other work run when that is due, or stops this. */
   static void check() {
     if (CURRENT.get() instanceof BlockingRun run && run.takeFlag()) {
+      run.stopIfGreedy();
       if (run.isOverdue()) {
         run.stopOrSlowDown();
       } else {
         giveWay();
       }
+      // It may have another carrier now.
+      run.judgeMemory();
+    }
+  }
+
+  /** Stops this thread's blocking work, if it is in any that fills the heap. */
+  static void checkMemory() {
+    if (CURRENT.get() instanceof BlockingRun run) {
+      run.stopIfGreedy();
+    }
+  }
+
+  /** Tells of the work that fills the heap and has not ended. Returns whether there is any. */
+  static boolean condemnGreedy(Consumer<RunningMethod> quarantine) {
+    boolean any = false;
+    for (BlockingRun run : ALL) {
+      if (run.greedy && run.task != null) {
+        quarantine.accept(run.task);
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  private void judgeMemory() {
+    if (!greedy && memory.exceeded(1)) {
+      greedy = true;
+    }
+  }
+
+  private void stopIfGreedy() {
+    judgeMemory();
+    if (greedy) {
+      var _ = takeFlag();
+      throw new RunStopped(RunStopped.Kind.MEMORY);
     }
   }
 
@@ -121,7 +168,7 @@ final class BlockingRun {
         return i > 0 && stack.get(i).getMethodName().equals("perform");
       }
       if (stack.get(i).getClassName().equals("java.lang.VirtualThread")
-          || !stops.mayCutShort(stack.get(i))) {
+          || (greedy ? StopThrower.isShared(stack.get(i)) : !stops.mayCutShort(stack.get(i)))) {
         return false;
       }
     }
@@ -152,40 +199,56 @@ final class BlockingRun {
     }
   }
 
-  private synchronized void tick() {
-    if (ended) {
-      return;
-    }
-    leftMs -= TURN_MS;
-    if (leftMs <= 0) {
-      thread.interrupt();
-    }
-    boolean runnable = thread.getState() == Thread.State.RUNNABLE;
-    keepCarrier(flagged && runnable && SpareCarriers.isMounted(thread));
-    flag(runnable);
-    if (leftMs <= -graceMs && keepsCarrier && (force == null || !force.isAlive())) {
-      force = new Force();
-      force.start();
+  private static void tickAll() {
+    int keptCarriers = 0;
+    while (true) {
+      LockSupport.parkNanos(TURN_MS * 1_000_000);
+      try {
+        int kept = 0;
+        for (BlockingRun run : ALL) {
+          run.judgeMemory();
+          kept += run.tick() ? 1 : 0;
+        }
+        if (kept != keptCarriers) {
+          SpareCarriers.countKept(kept - keptCarriers);
+          keptCarriers = kept;
+        }
+      } catch (OutOfMemoryError _) {
+        // The next tick may have the memory to stop whatever took it.
+      }
     }
   }
 
+  /** Returns whether the work has kept its carrier for a whole turn without heeding a check. */
+  private synchronized boolean tick() {
+    if (ended || !(sawTick || greedy)) {
+      // Its first turn starts now.
+      sawTick = true;
+      return false;
+    }
+    leftMs -= TURN_MS;
+    if (leftMs <= 0 || greedy) {
+      thread.interrupt();
+    }
+    boolean keepsCarrier = flagged && SpareCarriers.carrierOf(thread) != null;
+    flag(greedy || thread.getState() == Thread.State.RUNNABLE);
+    if ((greedy || (leftMs <= -graceMs && keepsCarrier)) && (force == null || !force.isAlive())) {
+      force = new Force();
+      force.start();
+    }
+    return keepsCarrier;
+  }
+
+  /** That of greedy work stays raised, which carries the stop out of any loop that catches it. */
   private synchronized boolean takeFlag() {
     boolean was = flagged;
-    flag(false);
+    flag(greedy);
     return was;
   }
 
   private synchronized void end() {
     ended = true;
     flag(false);
-    keepCarrier(false);
-  }
-
-  private void keepCarrier(boolean keeps) {
-    if (keeps != keepsCarrier) {
-      keepsCarrier = keeps;
-      SpareCarriers.countKept(keeps ? 1 : -1);
-    }
   }
 
   private void flag(boolean raised) {
@@ -197,7 +260,7 @@ final class BlockingRun {
 
   private final class Force extends StopThrower {
     Force() {
-      super(thread, new RunStopped(RunStopped.Kind.SPINNING));
+      super(thread, new RunStopped(greedy ? RunStopped.Kind.MEMORY : RunStopped.Kind.SPINNING));
     }
 
     @Override

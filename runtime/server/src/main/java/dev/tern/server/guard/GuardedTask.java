@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.RunStopped;
+import dev.tern.core.ActorId;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -108,8 +109,12 @@ final class GuardedTask implements TaskContext {
     checkUse();
     CompletableFuture<T> told = newFuture();
     BiConsumer<T, Throwable> tell = (value, e) -> step(it -> settle(it, value, e), told);
+    RunningMethod task =
+        code.type() instanceof ActorType<?> type
+            ? new RunningMethod(ActorId.of(type.id(), key()), methodId)
+            : null;
     Callable<T> guarded =
-        () -> BlockingRun.call(work, loader, BLOCKING_LIMIT_MS, BLOCKING_GRACE_MS);
+        () -> BlockingRun.call(work, task, loader, BLOCKING_LIMIT_MS, BLOCKING_GRACE_MS);
     var _ = context.blocking(guarded).whenComplete(tell);
     return told;
   }

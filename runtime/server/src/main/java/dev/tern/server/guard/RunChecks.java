@@ -43,9 +43,9 @@ public final class RunChecks {
   }
 
   private static void checkMemory() {
-    if (ActorThread.current() instanceof ActorThread thread
-        && thread.run() > 0
-        && thread.memory.exceeded(thread.run())) {
+    if (!(ActorThread.current() instanceof ActorThread thread)) {
+      BlockingRun.checkMemory();
+    } else if (thread.run() > 0 && thread.memory.exceeded(thread.run())) {
       thread.stopForMemory();
     }
   }

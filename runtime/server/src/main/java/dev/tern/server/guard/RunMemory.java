@@ -2,6 +2,7 @@ package dev.tern.server.guard;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.function.LongSupplier;
 
 /**
  * Judges whether a thread's run is filling the heap. The thread itself must have allocated a lot,
@@ -11,18 +12,26 @@ import java.lang.management.ManagementFactory;
 final class RunMemory {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-  private final long threadId;
+  private final LongSupplier allocation;
   private long run;
   private long allocatedBeforeBytes;
   private long mostRoomBytes;
 
   RunMemory(Thread thread) {
-    threadId = thread.threadId();
+    this(() -> allocatedBytes(thread));
+  }
+
+  RunMemory(LongSupplier allocation) {
+    this.allocation = allocation;
+  }
+
+  static long allocatedBytes(Thread thread) {
+    return THREADS.getThreadAllocatedBytes(thread.threadId());
   }
 
   /** Whether the run has taken half of the room that there was, or half of the reserve. */
   synchronized boolean exceeded(long number) {
-    long allocatedBytes = THREADS.getThreadAllocatedBytes(threadId);
+    long allocatedBytes = allocation.getAsLong();
     if (number != run) {
       run = number;
       allocatedBeforeBytes = allocatedBytes;

@@ -2,6 +2,7 @@ package dev.tern.server.guard;
 
 import java.lang.management.ManagementFactory;
 import jdk.management.VirtualThreadSchedulerMXBean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives virtual threads a further carrier for each one that blocking work keeps to itself. The
@@ -15,13 +16,17 @@ final class SpareCarriers {
       ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
   private static final int USUAL = SCHEDULER.getParallelism();
 
+  private static final String MOUNTED = "/runnable@";
+
   private static int kept;
 
   private SpareCarriers() {}
 
   /** Its state is the same while it waits for a carrier. Only its description names one. */
-  static boolean isMounted(Thread virtual) {
-    return virtual.toString().contains("/runnable@");
+  static @Nullable String carrierOf(Thread virtual) {
+    String description = virtual.getState() == Thread.State.RUNNABLE ? virtual.toString() : "";
+    int at = description.lastIndexOf(MOUNTED);
+    return at < 0 ? null : description.substring(at + MOUNTED.length());
   }
 
   static boolean anyWorkWaits() {

@@ -101,7 +101,7 @@ public final class Watchdog {
 
   /** Tells of the runs that were stopped for memory and have not ended. Returns whether any was. */
   static boolean condemnGreedyRuns() {
-    boolean any = false;
+    boolean any = BlockingRun.condemnGreedy(whenUnstoppable);
     for (Watchdog each : ALL) {
       if (each.watched.stop() instanceof RunStopped it && it.kind() == RunStopped.Kind.MEMORY) {
         if (each.watched.methodOf(0) instanceof RunningMethod method) {

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
@@ -48,6 +49,28 @@ final class BlockingRunTest {
                   () -> start(() -> "done", NO_LIMIT_MS), Thread.ofPlatform()::start)
               .join();
       assertThat(fromALoop).succeedsWithin(PATIENCE).isEqualTo("done");
+    }
+  }
+
+  /** Work that starts or ends must share no lock with the thread that makes the spins give way. */
+  @Test
+  void norWhileOtherWorkStartsAndEndsAllTheTime() {
+    for (int round = 0; round < 30; round++) {
+      AtomicBoolean roundOver = new AtomicBoolean();
+      Callable<Object> spin =
+          () -> {
+            while (!roundOver.get() && !over) {
+              RunChecks.pollInLoop();
+            }
+            return "over";
+          };
+      Callable<Object> wait = () -> new CountDownLatch(1).await(100, TimeUnit.MILLISECONDS);
+      int spinsFrom = 5000 - 2 * Runtime.getRuntime().availableProcessors();
+      for (int i = 0; i < 5000; i++) {
+        var _ = start(i < spinsFrom ? wait : spin, NO_LIMIT_MS);
+      }
+      assertThat(start(wait, NO_LIMIT_MS)).succeedsWithin(PATIENCE);
+      roundOver.set(true);
     }
   }
 
@@ -253,7 +276,8 @@ final class BlockingRunTest {
         () -> {
           try {
             end.complete(
-                BlockingRun.call(work, BlockingRunTest.class.getClassLoader(), limitMs, graceMs));
+                BlockingRun.call(
+                    work, null, BlockingRunTest.class.getClassLoader(), limitMs, graceMs));
           } catch (Throwable e) {
             end.complete(e);
           }

@@ -144,7 +144,11 @@ class FullHeapTest {
       Habit.LOG_A_MEMORY_ERROR.run();
       thread.exit();
       BlockingRun.call(
-          Executors.callable(Habit.LOG_A_MEMORY_ERROR), Habit.class.getClassLoader(), 60_000, 0);
+          Executors.callable(Habit.LOG_A_MEMORY_ERROR),
+          null,
+          Habit.class.getClassLoader(),
+          60_000,
+          0);
       WatchdogTest.woven(WatchdogTest.newLoader(), Habit.LOG_A_MEMORY_ERROR).run();
       System.out.println("went on");
     }

@@ -63,6 +63,25 @@ class HeapIT {
   }
 
   @Test
+  void greedyBlockingWorkFailsAndCostsNoNode() throws IOException {
+    try (var rogues = new RogueCluster(HeapIT.class, THREE_NODES)) {
+      for (String how : List.of("fillHeapAndCatch", "fillHeap", "fillHeapInJdk")) {
+        Reply reply = rogues.insist("Rogue/" + how + "/workAsideOrReject", how);
+        rogues.assertNoNodeDied();
+        assertThat(reply.detail()).as(how).contains("too much memory");
+        assertThat(rogues.count("Rogue/" + how)).as(how).isEqualTo(1);
+      }
+      assertThat(rogues.insist("Rogue/honest/workAside", "churn").status())
+          .isEqualTo(Status.CONFIRMED);
+
+      assertThat(rogues.http().call("Rogue/heedless/workAside", "fillHeapAndCatch").inDoubt())
+          .isTrue();
+      Patience.until("the task to be listed", rogues::logs, it -> it.contains("is stuck"));
+      rogues.assertNoNodeDied();
+    }
+  }
+
+  @Test
   void aLeakEndsOneNodeAndRejectsNobody() throws IOException {
     try (var rogues = new RogueCluster(HeapIT.class, THREE_NODES)) {
       int confirmed = 0;
