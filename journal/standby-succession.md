@@ -30,8 +30,9 @@ To add a spare, or to drop a successor, takes only a new revision: a leader that
 A region keeps one guest store for another, since an address names only the region. So the spare cannot be filled while it is the spare.
 The standby is first made its own successor, which sheds the spare by the same four steps. That is also how a spare is replaced. Two roles in one guest store would have changed what its log means.
 
-So with three regions, a standby that is out of reach cannot be succeeded, and its leave waits. `EffectsIT` found that, by having a region leave behind a cut with no detour.
+So with three regions, a standby that is out of reach cannot be succeeded. `EffectsIT` found that, by having a region leave behind a cut with no detour.
 To give the standby up then would have put the bug back for that case. A spare is never promoted, so its guest store could bear another name than its region's, and run beside a successor. That was not built.
+Nor was having the leaver seal both holders, which would hold up effects abroad for a whole fill. Instead [the other holder passes the log on](bugs/R2102-a-standby-out-of-reach-cannot-leave.md) to a standby that leaves.
 
 ## When the log has outrun the standby
 

@@ -17,7 +17,7 @@
 | WC10 | Three planted bugs pass their tests, and `WatchesAdvance` can fail falsely. |
 
 **Put back** WC1, the excuse in R5.d for tentative updates lost in the second before a power cut, is gone, and the check's self-test plants that loss. Of WC9, the lost commit is tried again, in `UnjournaledKeyTest#andThoughItsCommitHasToBeSentAgain`.
-| WC11 | A tentative answer now waits for a prompt store, so the bounds of `JournalMirrorTest` and `UnjournaledKeyTest` rose from 8 to 20 ms to 140 and 1,040. `TernNodeTest` accepts five answers without a receipt. Two cases of `ManySocketsTest` are skipped if their open call ends first, which a regression could cause too. `EffectsIT` turns standbys off before its leave (R2102). `ManyVerdictsTest` no longer sees a dead client's verdicts expire. |
+| WC11 | A tentative answer now waits for a prompt store, so the bounds of `JournalMirrorTest` and `UnjournaledKeyTest` rose from 8 to 20 ms to 140 and 1,040. `TernNodeTest` accepts five answers without a receipt. Two cases of `ManySocketsTest` are skipped if their open call ends first, which a regression could cause too. `ManyVerdictsTest` no longer sees a dead client's verdicts expire. |
 
 **Left to try** Put each back, or replace it with one as strict.
 

@@ -62,12 +62,13 @@ record RegionLeave(HostLoop host, String name) {
   }
 
   /** Its silence would have the leave refused, though it may only be restarting. */
-  private static Optional<String> brieflySilentWard(MembershipStatus status, Topology.Region own) {
+  private Optional<String> brieflySilentWard(MembershipStatus status, Topology.Region own) {
     List<Integer> wards =
         new SiteDuties(status.topology(), own).wards().stream().map(Topology.Region::id).toList();
     return status.links().stream()
         .filter(it -> wards.contains(it.region()))
         .filter(it -> !it.answeredWithin(HEARD_WITHIN_MS) && it.silenceMs() < AWAITED_FOR_MS)
+        .filter(it -> !host.membership().answersAnother(it.region()))
         .map(MembershipStatus.Link::name)
         .findFirst();
   }

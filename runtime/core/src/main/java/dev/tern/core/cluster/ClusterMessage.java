@@ -278,6 +278,7 @@ sealed interface ClusterMessage extends Message {
    * @param echoedMs the {@code sentMs} of the last ping received
    * @param heldMs how long ago that was, or {@link #NO_ECHO}
    * @param newsHeldMs the sender's {@link ShardHost#newsHeldMs}
+   * @param hears the ids of the regions that answer the sender
    */
   record Ping(
       Address from,
@@ -289,6 +290,7 @@ sealed interface ClusterMessage extends Message {
       long echoedMs,
       int heldMs,
       int newsHeldMs,
+      BitSet hears,
       @Nullable ClockReading clock)
       implements ClusterMessage {
     static final int NO_ECHO = Integer.MAX_VALUE;
@@ -322,6 +324,7 @@ sealed interface ClusterMessage extends Message {
           in.readLong(),
           in.readVarInt(),
           in.readVarInt(),
+          BitSet.valueOf(in.readBytes()),
           ClockReading.read(in));
     }
 
@@ -331,6 +334,7 @@ sealed interface ClusterMessage extends Message {
       known.write(out.writeVarLong(region).writeByte(kind.ordinal()));
       news.write(out);
       out.writeLong(sentMs).writeLong(echoedMs).writeVarLong(heldMs).writeVarLong(newsHeldMs);
+      out.writeBytes(hears.toByteArray());
       ClockReading.write(clock, out);
     }
   }

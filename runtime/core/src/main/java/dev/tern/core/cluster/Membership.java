@@ -241,7 +241,13 @@ public final class Membership extends ViewRoutes implements Cluster {
   private boolean isSilent(int region) {
     return abroad.region(region) instanceof RemoteRegion far
         && !far.pinged().isEmpty()
-        && loop.millis() - far.echoedAtMs() >= OUTAGE_MS;
+        && loop.millis() - far.echoedAtMs() >= OUTAGE_MS
+        && !answersAnother(region);
+  }
+
+  /** Whether a third region says that one answers it, which this host may be unable to reach. */
+  public boolean answersAnother(int region) {
+    return abroad.answersAnother(region);
   }
 
   /** A region that is not answering makes a poor heir, however near it was. */

@@ -4,6 +4,7 @@ import dev.tern.core.cluster.ClusterMessage.Ping;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** A host of another region, and the state of this host's pings with it. Times are real, in ms. */
@@ -101,6 +102,7 @@ final class RemoteHost {
       boolean answer,
       RegionClock clock,
       int newsHeldMs,
+      BitSet hears,
       long nowMs) {
     sentAtMs = nowMs;
     ViewUpdate news = chart.newsFor(told);
@@ -127,6 +129,7 @@ final class RemoteHost {
                 theirSentMs,
                 heldMs,
                 newsHeldMs,
+                hears,
                 !tellsTime
                     ? null
                     : kind == Ping.Kind.ROUTINE ? clock.read() : clock.readWithLeaps()));

@@ -27,6 +27,9 @@ final class RemoteRegion {
   private long outageEndedAtMs = MembershipTimeouts.NEVER;
   private long roundTripMs = -1;
 
+  /** When a third region last said that this one answers it. */
+  long heardOfAtMs = MembershipTimeouts.NEVER;
+
   /** The oldest {@link #newsAtMs} of the shards that the latest assignment has moved. */
   private long movedNewsAtMs = Long.MAX_VALUE;
 

@@ -49,6 +49,7 @@ final class RemoteRegions {
   /** It takes a look at every shard, so all the pings of one moment share it. */
   private int newsHeldMs;
 
+  private BitSet hears = new BitSet();
   private long newsHeldAtMs = MembershipTimeouts.NEVER;
 
   RemoteRegions(
@@ -80,6 +81,10 @@ final class RemoteRegions {
         .filter(
             far ->
                 chart.region() != 0 && far.id != chart.region() && !chart.topology().gone(far.id));
+  }
+
+  boolean answersAnother(int id) {
+    return region(id) instanceof RemoteRegion far && loop.millis() - far.heardOfAtMs <= QUIET_MS;
   }
 
   /** Follows a change of the chart, and makes it known abroad at once. */
@@ -183,6 +188,11 @@ final class RemoteRegions {
       clock.heard(ping.from(), ping.clock(), ping.timely(loop.millis()));
       RemoteHost from = far.host(ping.from());
       far.heard(from, ping, loop.millis());
+      for (RemoteRegion third : regions) {
+        if (ping.hears().get(third.id) && ping.timely(loop.millis())) {
+          third.heardOfAtMs = loop.millis();
+        }
+      }
       boolean getsRoutinePings = from.pinged() && !chart.topology().gone(far.id);
       if (ping.kind() == Ping.Kind.QUESTION
           || (ping.kind() == Ping.Kind.ROUTINE && !getsRoutinePings)) {
@@ -200,8 +210,12 @@ final class RemoteRegions {
     if (nowMs != newsHeldAtMs) {
       newsHeldAtMs = nowMs;
       newsHeldMs = newsHeld.getAsInt();
+      hears = new BitSet();
+      others()
+          .filter(it -> it.roundTripMs() >= 0 && nowMs - it.echoedAtMs() <= QUIET_MS)
+          .forEach(it -> hears.set(it.id));
     }
-    host.ping(self.address(), chart, known(far), answer, clock, newsHeldMs, nowMs);
+    host.ping(self.address(), chart, known(far), answer, clock, newsHeldMs, hears, nowMs);
   }
 
   private ViewVersion known(RemoteRegion far) {

@@ -6,6 +6,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
+import dev.tern.core.standby.WayToHolder;
 import dev.tern.testkit.world.SimGuestStore;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.SimStandbyLink;
@@ -33,6 +34,8 @@ public final class SimStandbys {
   private final Map<GuestName, SimGuestStore> guests = new HashMap<>();
   private final Map<SiteName, SimRegion> promoted = new HashMap<>();
 
+  private final Map<SimProcess, Topology> known = new HashMap<>();
+  private final Map<SimProcess, Map<Integer, WayToHolder>> ways = new HashMap<>();
   private final Set<Integer> unableToFound = new HashSet<>();
 
   SimStandbys(SimCluster cluster) {
@@ -42,7 +45,13 @@ public final class SimStandbys {
   /** The way from a process to the guest stores that a region's entry names. */
   public SimStandbyLink link(SimProcess from, Topology.Region region) {
     return new SimStandbyLink(
-        cluster.world, cluster.links, from, holder -> guestStore(region, holder));
+        cluster.world,
+        cluster.links,
+        from,
+        region.standby(),
+        () -> known.getOrDefault(from, Topology.EMPTY),
+        ways.computeIfAbsent(from, _ -> new HashMap<>()),
+        holder -> guestStore(region, holder));
   }
 
   /** What a holder keeps of a region, if it has begun to. */
@@ -84,6 +93,7 @@ public final class SimStandbys {
     if (own.standby().siteTerm() != store.siteTerm()) {
       return;
     }
+    known.put(store.process(), topology);
     store.logs().forEach(log -> log.follow(own.standby(), () -> link(store.process(), own)));
     if (store.siteTerm() == 0) {
       topology.regions().forEach(other -> host(site, own.id(), other));

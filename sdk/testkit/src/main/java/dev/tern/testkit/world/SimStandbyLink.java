@@ -2,12 +2,16 @@ package dev.tern.testkit.world;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.directory.Standby;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Result;
 import dev.tern.core.standby.StandbyHeader;
 import dev.tern.core.standby.StandbyLink;
 import dev.tern.core.standby.StandbyReply;
 import dev.tern.core.standby.StandbyRequest;
+import dev.tern.core.standby.WayToHolder;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,11 +25,26 @@ public final class SimStandbyLink implements StandbyLink {
   private final SimLinks links;
   private final SimProcess caller;
   private final IntFunction<@Nullable SimGuestStore> guests;
-  private final Map<Integer, SimStoreRequests> ways = new HashMap<>();
+  private final Standby plan;
+  private final Supplier<Topology> topology;
+  private final Map<Integer, WayToHolder> ways;
+  private final Map<List<Integer>, SimStoreRequests> requests = new HashMap<>();
 
-  /** {@code guests} gives the guest store that a holder keeps, if it keeps one. */
+  /**
+   * {@code guests} gives the guest store that a holder keeps, if it keeps one. The {@code ways} are
+   * the process's, by holder.
+   */
   public SimStandbyLink(
-      World world, SimLinks links, SimProcess caller, IntFunction<@Nullable SimGuestStore> guests) {
+      World world,
+      SimLinks links,
+      SimProcess caller,
+      Standby plan,
+      Supplier<Topology> topology,
+      Map<Integer, WayToHolder> ways,
+      IntFunction<@Nullable SimGuestStore> guests) {
+    this.plan = plan;
+    this.ways = ways;
+    this.topology = topology;
     this.world = world;
     this.links = links;
     this.caller = caller;
@@ -52,12 +71,22 @@ public final class SimStandbyLink implements StandbyLink {
       Supplier<String> what,
       Function<SimGuestStore, T> effect,
       Consumer<Result<T>> done) {
-    if (!(guests.apply(holder) instanceof SimGuestStore guest)) {
+    WayToHolder way = ways.computeIfAbsent(holder, _ -> new WayToHolder(world::millis));
+    int stop = way.firstStop(topology.get(), plan, holder);
+    if (!(guests.apply(holder) instanceof SimGuestStore guest)
+        || !(guests.apply(stop) instanceof SimGuestStore first)) {
       caller.at(world.nanos() + World.MS, () -> done.accept(new Result.Failed<>("no guest store")));
       return;
     }
-    ways.computeIfAbsent(holder, _ -> new SimStoreRequests(world, links, caller, guest.host))
-        .run(what, guest.host.writeNanos(), () -> new Result.Ok<>(effect.apply(guest)), done);
+    requests
+        .computeIfAbsent(
+            List.of(stop, holder),
+            _ -> new SimStoreRequests(world, links, caller, first.host, guest.host))
+        .run(
+            what,
+            guest.host.writeNanos(),
+            () -> new Result.Ok<>(effect.apply(guest)),
+            way.noting(done));
   }
 
   private void count(StandbyRequest request, StandbyHeader after) {

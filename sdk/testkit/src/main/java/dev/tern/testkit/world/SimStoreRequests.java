@@ -15,10 +15,20 @@ final class SimStoreRequests {
   private final SimLinks links;
   private final SimProcess caller;
   private final SimStore store;
+
+  /** The store whose nodes pass the requests on, which is as a rule the same. */
+  private final SimStore firstStop;
+
   private long lastSentNanos = -1;
   private long lastArrivalNanos;
 
   SimStoreRequests(World world, SimLinks links, SimProcess caller, SimStore store) {
+    this(world, links, caller, store, store);
+  }
+
+  SimStoreRequests(
+      World world, SimLinks links, SimProcess caller, SimStore firstStop, SimStore store) {
+    this.firstStop = firstStop;
     this.world = world;
     this.links = links;
     this.caller = caller;
@@ -33,7 +43,7 @@ final class SimStoreRequests {
       Supplier<String> what, long workNanos, Supplier<Result<T>> effect, Consumer<Result<T>> done) {
     long timeoutAtNanos = caller.nowNanos() + TIMEOUT_NANOS;
     FaultRates mishaps = links.mishaps();
-    if (!store.reachableFrom(caller) || world.chance(mishaps.storeFails())) {
+    if (!reachable() || world.chance(mishaps.storeFails())) {
       fail("store: request failed", what, done);
       return;
     }
@@ -54,7 +64,9 @@ final class SimStoreRequests {
         arrivalNanos - world.nanos(),
         () -> {
           Result<T> result = apply(what, effect);
-          if (hidden || !links.passes(store.process(), caller)) {
+          if (hidden
+              || !links.passes(store.process(), firstStop.process())
+              || !links.passes(firstStop.process(), caller)) {
             fail("store: success reported as failure", what, done);
           } else {
             caller.at(world.nanos() + hopNanos() + workNanos, () -> done.accept(result));
@@ -94,7 +106,14 @@ final class SimStoreRequests {
     return result;
   }
 
+  private boolean reachable() {
+    return firstStop.reachableFrom(caller)
+        && (firstStop.equals(store) || store.reachableFrom(firstStop.process()));
+  }
+
   private long hopNanos() {
-    return links.delayNanos(links.distanceNanos(caller, store.process()));
+    long onwardNanos =
+        firstStop.equals(store) ? 0 : links.distanceNanos(firstStop.process(), store.process());
+    return links.delayNanos(links.distanceNanos(caller, firstStop.process()) + onwardNanos);
   }
 }

@@ -198,13 +198,6 @@ class EffectsIT {
     update("virginia", "friend", PlayerRef::login);
     update("oregon", "emigrant", PlayerRef::login);
     cluster.run("fault cut virginia oregon --no-detour");
-    // The leave would wait for the cut to heal, since oregon has virginia's standby.
-    cluster.run("standby off --accept-data-loss");
-    until(
-        "the cut to show",
-        () -> cluster.attempt("status").output(),
-        it -> it.contains("Partition"));
-    cluster.run("standby on");
     update("oregon", "emigrant", it -> it.give("friend", 30));
     update("oregon", "emigrant", PlayerRef::craftLantern);
 

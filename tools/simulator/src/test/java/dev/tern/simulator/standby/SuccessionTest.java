@@ -25,7 +25,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A region can be promoted, with all its purchases, at every step of a change of its holders. */
 class SuccessionTest {
@@ -57,7 +57,6 @@ class SuccessionTest {
   }
 
   @Test
-  @ExpectedToFail("R2102")
   void aStandbyThatItsRegionCannotReachCanLeave() {
     found(3);
     SimRegion leaver = standby();
@@ -67,6 +66,27 @@ class SuccessionTest {
     leaver.nodes().getFirst().requestLeave(spare().name());
 
     assertThat(world.runUntil(() -> leaver.is(Standing.LEFT), 120_000)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3000, 5000, 7000, 15_000, 40_000})
+  void andItServesUntilItsSuccessorIsFilled(int destroyedAfterMs) {
+    found(3);
+    SimRegion leaver = standby();
+    SimRegion heir = spare();
+    home.store().logs().forEach(it -> it.delayFillsMs(LONG_FILL_MS));
+    links.add(StandbyCluster.between(home.name(), leaver.name()));
+    buyForMs(5000);
+
+    leaver.nodes().getFirst().requestLeave(heir.name());
+    buyForMs(destroyedAfterMs);
+
+    assertThat(leaver.is(destroyedAfterMs > LONG_FILL_MS ? Standing.LEFT : Standing.LEAVING))
+        .isTrue();
+    assertThat(world.runUntil(() -> bought.size() == lastTag, 2000))
+        .as("no purchase fails meanwhile")
+        .isTrue();
+    assertPurchasesSurvive(heir);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.port.Result;
+import dev.tern.core.standby.WayToHolder;
 import dev.tern.store.raft.wire.GuestId;
 import dev.tern.store.raft.wire.ReplicaReply;
 import dev.tern.store.raft.wire.ReplicaReply.Verdict;
@@ -48,6 +49,7 @@ public final class HolderClient {
   private final long patienceMs;
   private final Map<Target, Route> routes = new HashMap<>();
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
+  private final Map<Integer, WayToHolder> ways = new HashMap<>();
   private long nextId;
   private boolean ticking;
 
@@ -99,6 +101,48 @@ public final class HolderClient {
           route.unansweredBytes = Math.max(route.unansweredBytes, out.size() - before);
         };
     send(route, id -> new HolderMessage.ToLog(id, guest, group, counted), done);
+  }
+
+  WayToHolder wayTo(int holder) {
+    return ways.computeIfAbsent(holder, _ -> new WayToHolder(loop::millis));
+  }
+
+  /** As {@link #send}, by way of a node of another region. */
+  void sendThrough(
+      Topology.Region other,
+      GuestId guest,
+      int holder,
+      int group,
+      Consumer<Output> entry,
+      Consumer<Result<Input>> done) {
+    Route route = routeTo(guest, other, group);
+    Output out = new Output();
+    entry.accept(out);
+    route.unansweredBytes = Math.max(route.unansweredBytes, out.size());
+    send(
+        route,
+        id ->
+            new HolderMessage.PassOn(
+                holder, new HolderMessage.Arrived(id, guest, group, out.toBytes())),
+        done);
+  }
+
+  /** Serves {@link #sendThrough}. */
+  void passOn(Topology.Region holder, HolderMessage.ToLog request, Consumer<ReplicaReply> answer) {
+    send(
+        request.guest(),
+        holder,
+        request.group(),
+        request.entry(),
+        result ->
+            answer.accept(
+                switch (result) {
+                  case Result.Ok<Input>(Input in) ->
+                      new ReplicaReply(request.id(), Verdict.DONE, in.readRaw(in.remaining()));
+                  case Result.Failed<Input>(String reason, boolean forGood) ->
+                      ReplicaReply.refusal(
+                          request.id(), forGood ? Verdict.NEVER : Verdict.LATER, reason);
+                }));
   }
 
   /** Asks the node that last took an entry for a group. */

@@ -8,6 +8,7 @@ import dev.tern.core.port.Result;
 import dev.tern.core.standby.StandbyLink;
 import dev.tern.core.standby.StandbyReply;
 import dev.tern.core.standby.StandbyRequest;
+import dev.tern.core.standby.WayToHolder;
 import dev.tern.store.raft.adapter.GroupClient;
 import dev.tern.store.raft.machine.FillState;
 import dev.tern.store.raft.machine.FillStep;
@@ -61,11 +62,17 @@ public record HolderLink(HolderClient client, Supplier<Topology> topology, int r
       Consumer<Output> entry,
       Function<Input, T> reader,
       Consumer<Result<T>> done) {
-    client.send(
-        GuestId.at(holder, region, plan),
-        Objects.requireNonNull(topology.get().region(holder)),
-        group,
-        entry,
-        result -> done.accept(GroupClient.decode(result, reader)));
+    GuestId guest = GuestId.at(holder, region, plan);
+    WayToHolder way = client.wayTo(holder);
+    Topology latest = topology.get();
+    Topology.Region first =
+        Objects.requireNonNull(latest.region(way.firstStop(latest, plan, holder)));
+    Consumer<Result<Input>> answered =
+        way.noting(result -> done.accept(GroupClient.decode(result, reader)));
+    if (first.id() == holder) {
+      client.send(guest, first, group, entry, answered);
+    } else {
+      client.sendThrough(first, guest, holder, group, entry, answered);
+    }
   }
 }

@@ -21,12 +21,11 @@ sealed interface HolderMessage extends Message {
   static HolderMessage read(Input in) {
     int tag = in.readByte();
     return switch (tag) {
-      case ToLog.TAG ->
-          new Arrived(
-              in.readVarLong(), GuestId.read(in), in.readVarInt(), in.readRaw(in.remaining()));
+      case ToLog.TAG -> Arrived.read(in);
       case Logged.TAG -> new Logged(ReplicaReply.read(in), in.readList(Address::read));
       case KeepLog.TAG -> new KeepLog(in.readVarInt(), in.readVarLong());
       case AskObjection.TAG -> new AskObjection(in.readVarLong());
+      case PassOn.TAG -> new PassOn(in.readVarInt(), Arrived.read(in));
       default -> throw new Malformed("no standby message is numbered " + tag);
     };
   }
@@ -37,15 +36,38 @@ sealed interface HolderMessage extends Message {
 
     @Override
     public void write(Output out) {
-      entry.accept(guest.write(out.writeByte(TAG).writeVarLong(id)).writeVarLong(group));
+      writeBody(out.writeByte(TAG));
+    }
+
+    private void writeBody(Output out) {
+      entry.accept(guest.write(out.writeVarLong(id)).writeVarLong(group));
     }
   }
 
   /** A {@link ToLog}, as it is read. */
   record Arrived(long id, GuestId guest, int group, byte[] entry) implements HolderMessage {
+    private static Arrived read(Input in) {
+      return new Arrived(
+          in.readVarLong(), GuestId.read(in), in.readVarInt(), in.readRaw(in.remaining()));
+    }
+
+    ToLog asSent() {
+      return new ToLog(id, guest, group, to -> to.writeRaw(entry));
+    }
+
     @Override
     public void write(Output out) {
-      new ToLog(id, guest, group, to -> to.writeRaw(entry)).write(out);
+      asSent().write(out);
+    }
+  }
+
+  /** An entry for another holder, which its sender cannot reach. */
+  record PassOn(int holder, Arrived request) implements HolderMessage {
+    static final int TAG = 4;
+
+    @Override
+    public void write(Output out) {
+      request.asSent().writeBody(out.writeByte(TAG).writeVarLong(holder));
     }
   }
 

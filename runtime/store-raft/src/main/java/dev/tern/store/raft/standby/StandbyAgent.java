@@ -204,6 +204,14 @@ public final class StandbyAgent implements AutoCloseable {
         ReplicaReply reply = new ReplicaReply(it.id(), ReplicaReply.Verdict.DONE, objection);
         from.send(new HolderMessage.Logged(reply, List.of()));
       }
+      case HolderMessage.PassOn it -> {
+        if (topology.region(it.holder()) instanceof Topology.Region holder) {
+          holders.passOn(
+              holder,
+              it.request().asSent(),
+              reply -> from.send(new HolderMessage.Logged(reply, List.of())));
+        }
+      }
       case HolderMessage.Logged it -> holders.receive(it);
       case HolderMessage.KeepLog it -> keepFrom.put(it.group(), it.fromIndex());
       case HolderMessage.ToLog _ -> {} // It is read as Arrived.
