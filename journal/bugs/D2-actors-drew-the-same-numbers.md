@@ -10,6 +10,6 @@
 
 **Cost** One SHA-256 for a call that asks for random numbers. While two releases run, a tentative draw can differ from the verdict, as it always may.
 
-**Attacked** By reading. Nothing was found. Queries of one actor in one millisecond still draw alike, as they have no id.
+**Attacked** By reading. Nothing was found. Queries of one actor in one millisecond drew alike, as they have no id. Their seed now has a draw of the host's too, which the last case of that test shows.
 
 **Found by** The reviewers of `675720e5`.

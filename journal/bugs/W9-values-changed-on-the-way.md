@@ -18,8 +18,8 @@ script that showed it passes.
 measured.
 
 **Attacked.** 200,000 random values with awkward names came back unchanged from `decode` and `encode`. The proxy stood being
-frozen, compared, listed and changed, though Node prints it in a plain object's order. `-0` is sent as 0, which the documents
-now say. Also found were [W22](W22-watch-given-a-value-that-was-not-read.md) and
+frozen, compared, listed and changed, though Node prints it in a plain object's order. `-0` was sent as 0. It is now sent as `-0.0`,
+from C# too, and a parameter of a whole type still takes it as 0. Also found were [W22](W22-watch-given-a-value-that-was-not-read.md) and
 [W24](W24-many-escapes-overflowed-the-stack.md).
 
 **Found by** The reviewers of `675720e5`.

@@ -51,6 +51,7 @@ internal static class ClusterTests
         Same(await mirror.Values(values), values);
         Holds((await mirror.Values(values)).Huge == values.Huge, "a large number changed");
         Same(await mirror.Quotients(0), new[] { double.PositiveInfinity, double.NegativeInfinity, double.NaN });
+        Same((await mirror.Quotients(-0.0))[0], double.NegativeInfinity);
         Same((await mirror.Many(20_000))[^1].Text, "item-19999");
         var sack = new Sack { All = [new Gem { Gem_ = 3, Suit = Suit.CUPS }, new Gem(), new LootCoin { Value = Coin.PENNY }, new Sack()] };
         Same(((Sack)await mirror.GetType_(sack)).All.Cast<object>(), sack.All.Cast<object>());

@@ -45,7 +45,7 @@ const SPARE_BYTES = 180;
 
 /** Random, so that no string of the application's can be taken for one that was wrapped here. */
 const WRAP = randomName();
-const WRAPPED = new RegExp(`"${WRAP}(-?\\d+)"`, "g");
+const WRAPPED = new RegExp(`"${WRAP}(-?[\\d.]+)"`, "g");
 
 /** A frame as text, which later changes to the objects in it do not reach. */
 export function encode(frame: Frame): string {
@@ -73,6 +73,7 @@ function exactly(this: Record<string, unknown>, name: string, value: unknown): u
   if (value instanceof Map || value instanceof Set) {
     throw new Invalid("a Map or a Set cannot be sent; give an object or an array");
   }
+  if (Object.is(value, -0)) return `${WRAP}-0.0`;
   const large = Number.isInteger(value) && !Number.isSafeInteger(value);
   return large || typeof value === "bigint" ? WRAP + BigInt(value as number | bigint) : value;
 }

@@ -389,9 +389,9 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
       await assert.rejects(log.append(value as never), Invalid);
     }
 
-    log.append([2 ** 60, 0.1] as never).catch(() => {});
+    log.append([2 ** 60, 0.1, -0, 0] as never).catch(() => {});
 
-    assert.match((await script.asked()).requests[0]!, /\[1152921504606846976,0\.1\]/);
+    assert.match((await script.asked()).requests[0]!, /\[1152921504606846976,0\.1,-0\.0,0\]/);
   });
 
   test("a result with millions of escapes arrives", async (t) => {

@@ -173,6 +173,9 @@ namespace Tern.Json
             where T : IFormattable => new(
             json => parse(json.ReadRealAsText()),
             (json, it) => json.WriteRaw(
-                isFinite(it) ? it.ToString(exactFormat, Invariant) : throw new InvalidCallException($"{it} cannot be sent; give a finite number")));
+                isFinite(it) ? KeepingSign(it.ToString(exactFormat, Invariant)) : throw new InvalidCallException($"{it} cannot be sent; give a finite number")));
+
+        // A node reads -0 as a whole number, which has no sign.
+        private static string KeepingSign(string number) => number == "-0" ? "-0.0" : number;
     }
 }

@@ -27,7 +27,12 @@ record CopyRuns(Shard shard, ActorId id) {
     CallMessage.Call call = query.call();
     Answer answer = source.unreadable();
     if (answer == null) {
-      answer = source.query(call.method(), call.arguments(), shard.site().regionClock().nowMs());
+      answer =
+          source.query(
+              call.method(),
+              call.arguments(),
+              shard.site().regionClock().nowMs(),
+              shard.site().loop().random());
     }
     if (pauseIfStopped(source, query)) {
       return StopCause.REFUSAL;

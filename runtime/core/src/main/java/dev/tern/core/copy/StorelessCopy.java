@@ -295,7 +295,12 @@ public final class StorelessCopy {
     LiveState source = tentative ? view().state() : prefix.live();
     Answer answer = source.unreadable();
     if (answer == null) {
-      answer = source.query(call.method(), call.arguments(), shard.site().regionClock().nowMs());
+      answer =
+          source.query(
+              call.method(),
+              call.arguments(),
+              shard.site().regionClock().nowMs(),
+              shard.site().loop().random());
     }
     if (teller.runs().pauseIfStopped(source, attempt)) {
       return StopCause.REFUSAL;

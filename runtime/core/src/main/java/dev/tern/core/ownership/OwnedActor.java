@@ -467,7 +467,8 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   /** A caller that is told what a query threw must not then be shown an older copy. */
   Answer query(CallMessage.Call call, long wallMs) {
     LiveState state = live();
-    Answer answer = state.query(call.method(), call.arguments(), wallMs);
+    Answer answer =
+        state.query(call.method(), call.arguments(), wallMs, shard.site().loop().random());
     if (state.readClock()) {
       home.noteClockRead();
     }

@@ -229,7 +229,7 @@ final class ActorObject {
   /** Runs a method of the loaded object. {@code version} is that of the answer, if it succeeds. */
   Answer invoke(RecordedUpdate turn, boolean updating, long version, boolean counted) {
     Object target = actor();
-    context.begin(turn);
+    context.begin(turn, updating);
     scratch.truncate(0);
     try {
       if (updating) {

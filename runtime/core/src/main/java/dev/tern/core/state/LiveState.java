@@ -14,6 +14,7 @@ import dev.tern.core.schema.SchemaHistory;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -213,8 +214,13 @@ public final class LiveState {
     return unreadable != null ? unreadable : object.unwritable();
   }
 
-  /** Answers {@code Confirmed}, as if this state were; or {@code Rejected} or {@code Invalid}. */
-  public Answer query(int method, byte[] arguments, long wallMs) {
+  /**
+   * Answers {@code Confirmed}, as if this state were; or {@code Rejected} or {@code Invalid}.
+   *
+   * @param chance seeds the query's random numbers, if it asks for any
+   */
+  public Answer query(int method, byte[] arguments, long wallMs, RandomGenerator chance) {
+    context.chanceOfQueries = chance;
     boolean mayChange = !object.onlyReads(method);
     if (isOwner() || mayChange) {
       fixCheckpoint();

@@ -29,6 +29,7 @@ final class TurnContext implements UpdateContext {
   private final ActorId id;
   private final long secret;
   private RecordedUpdate turn = NO_TURN;
+  private boolean updating;
   private long wallMs;
   private @Nullable RandomGenerator random;
   private @Nullable List<Effect> effects;
@@ -40,12 +41,16 @@ final class TurnContext implements UpdateContext {
 
   boolean readClock;
 
+  /** A query has no id to tell it from the next, and is never run again. */
+  @Nullable RandomGenerator chanceOfQueries;
+
   TurnContext(ActorId id, long secret) {
     this.id = id;
     this.secret = secret;
   }
 
-  void begin(RecordedUpdate turn) {
+  void begin(RecordedUpdate turn, boolean updating) {
+    this.updating = updating;
     this.turn = turn;
     wallMs = turn.wallMs();
     random = null;
@@ -113,6 +118,9 @@ final class TurnContext implements UpdateContext {
       // A call's id is unique only within its actor, and a player knows all but the secret.
       Output seed = new Output().writeLong(secret).writeBytes(id.bytes()).writeLong(wallMs);
       turn.id().write(seed);
+      if (!updating && chanceOfQueries != null) {
+        seed.writeLong(chanceOfQueries.nextLong());
+      }
       random = new SplittableRandom(CallId.digestOf(seed.toBytes()).client());
     }
     return random;

@@ -157,7 +157,8 @@ final class WriteMarksTest {
   }
 
   private byte[] query(Request request) {
-    var answer = (Answer.Confirmed) live.query(request.method().id(), request.arguments(), 0);
+    var answer =
+        (Answer.Confirmed) live.query(request.method().id(), request.arguments(), 0, () -> 0);
     return Objects.requireNonNull(answer.result());
   }
 

@@ -31,6 +31,7 @@ class ManySocketsTest {
 
   private final ScriptedNode node = new ScriptedNode(MOST);
   private final List<Socket> sockets = new ArrayList<>();
+  private long knockedNanos;
 
   @AfterEach
   void stop() throws IOException {
@@ -177,10 +178,11 @@ class ManySocketsTest {
     assertThat(unparsed.count()).isZero();
   }
 
-  /** The next message. On a machine that stalls, call 1 may run out of time first. */
-  private static String beforeTheOpenCallEnds(Socket player) throws IOException {
+  /** The next message. Call 1 may end first only if the test has outlasted that call's time. */
+  private String beforeTheOpenCallEnds(Socket player) throws IOException {
     String next = readTo(player, "}\n");
-    Assumptions.assumeFalse(next.contains("\"id\":1"));
+    boolean stalled = System.nanoTime() - knockedNanos > 1_000_000_000L;
+    Assumptions.assumeFalse(stalled && next.contains("\"id\":1"));
     return next;
   }
 
@@ -189,6 +191,7 @@ class ManySocketsTest {
   }
 
   private Socket knock() throws IOException {
+    knockedNanos = System.nanoTime();
     Socket socket = new Socket("127.0.0.1", node.port);
     sockets.add(socket);
     socket.setSoTimeout(30_000);

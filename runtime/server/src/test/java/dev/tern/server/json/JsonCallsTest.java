@@ -60,6 +60,8 @@ class JsonCallsTest {
           nothing | []                                     | null
           repeat  | ["ab", 2]                              | "abab"
           number  | [12.0]                                 | 12
+          number  | [-0.0]                                 | 0
+          huge    | [-0.0]                                 | "0"
           number  | [1e3]                                  | 1000
           big     | [9007199254740993.0]                   | 9007199254740993
           decimal | [0.10000000000000000000010]            | "0.10000000000000000000010"

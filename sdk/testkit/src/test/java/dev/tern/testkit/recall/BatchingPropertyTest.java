@@ -219,7 +219,7 @@ final class BatchingPropertyTest {
     }
 
     String show() {
-      var answer = (Answer.Confirmed) live.query(ArmoryType.SHOW.id(), NOTHING, 0);
+      var answer = (Answer.Confirmed) live.query(ArmoryType.SHOW.id(), NOTHING, 0, () -> 0);
       return ArmoryType.SHOW.decode(requireNonNull(answer.result()));
     }
 
