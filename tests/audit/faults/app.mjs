@@ -43,7 +43,7 @@ export async function buildTraps(cluster) {
     fs.copyFileSync(new URL(file, PURSE), `${project}/src/main/java/audit/${file}`);
   }
   const sample = fs.readFileSync(`${project}/src/main/resources/dev/tern/lanternfall/rules.toml`, 'utf8');
-  const open = ['Trap', 'MultiTrap'].map((actor) => `\n[[security.rules]]\nactor = "${actor}"\nkey = "*"\nmethods = ["*"]\n`);
+  const open = ['Trap', 'MultiTrap'].map((actor) => `\n[[security.rules]]\nactor = "${actor}"\nkey = "*"\nmethods = ["*"${actor === 'Trap' ? ', "work"' : ''}]\n`);
   fs.writeFileSync(`${project}/rules.toml`, sample + open.join(''));
   return ['--app', project, '--rules', `${project}/rules.toml`];
 }

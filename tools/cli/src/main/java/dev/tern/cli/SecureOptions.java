@@ -29,7 +29,7 @@ final class SecureOptions {
       names = "--rules",
       paramLabel = "FILE",
       description =
-          "A TOML file of [[security.rules]], which implies --secure (default: the sample's, or with --app, that each subject may call and move the actors of its own key).")
+          "A TOML file of [[security.rules]], which implies --secure (default: the sample's, or with --app, that each subject may query, update and move the actors of its own key).")
   @Nullable Path rules;
 
   boolean wanted() {

@@ -87,8 +87,14 @@ public record AccessPolicy(Catalog catalog, List<AccessRule> rules, RenamedKeys 
         ? null
         : new Answer.Invalid(
             Flaw.FORBIDDEN,
-            "no rule lets %s call %s.%s with this key; use another token, or add to security.rules"
-                .formatted(pass.identity(), method.type().name(), method.name()));
+            "no rule lets %s call %s.%s with this key; use another token, or %s"
+                .formatted(
+                    pass.identity(),
+                    method.type().name(),
+                    method.name(),
+                    method.kind() == ActorMethod.Kind.TASK
+                        ? "name it in security.rules, where \"*\" leaves out tasks"
+                        : "add to security.rules"));
   }
 
   private Answer.@Nullable Invalid objectionToMove(

@@ -43,9 +43,10 @@ public record AccessRule(String role, String actor, KeyPattern key, Set<String> 
         && key.matches(actorKey, caller);
   }
 
+  /** No rule judges the actors that a task calls or trades with, so a task must be named. */
   private boolean covers(ActorMethod method) {
     return methods.contains(method.name())
-        || methods.contains(ANY)
+        || (method.kind() != ActorMethod.Kind.TASK && methods.contains(ANY))
         || (method.kind() == ActorMethod.Kind.QUERY && methods.contains(QUERIES));
   }
 }

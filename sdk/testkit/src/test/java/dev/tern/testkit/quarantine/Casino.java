@@ -45,7 +45,7 @@ abstract class Casino {
     KeyPattern any = KeyPattern.parse("*");
     cluster.secure(
         List.of(
-            new AccessRule(AccessRule.ANY, "Table", any, Set.of(AccessRule.ANY)),
+            new AccessRule(AccessRule.ANY, "Table", any, Set.of(AccessRule.ANY, "play")),
             new AccessRule(AccessRule.ANY, "Hall", any, Set.of(AccessRule.ANY))),
         VerifiedToken.OPEN);
     home = cluster.start(new RegionShape("home", 3, 1, 1, 1 << 30));

@@ -46,6 +46,7 @@ final class AccessTest {
       List.of(
           new AccessRule(
               AccessRule.ANY, "SingleProbe", KeyPattern.parse("{sub}"), Set.of(AccessRule.ANY)),
+          new AccessRule(AccessRule.ANY, "SingleProbe", KeyPattern.parse("ana"), Set.of("relay")),
           new AccessRule(
               AccessRule.ANY, "MultiProbe", KeyPattern.parse("guild-*"), Set.of(AccessRule.ANY)),
           new AccessRule(
@@ -116,6 +117,17 @@ final class AccessTest {
     return requireNonNull(
             ((Answer.Tentative) new SubjectCallIds(subject).labelled(answer)).receipt())
         .token();
+  }
+
+  @Test
+  void aTaskReachesOtherActorsSoOnlyARuleThatNamesItAllowsIt() {
+    SimClient bo = player(scenario.west, "bo");
+
+    assertThat(outcome(bo, SingleProbeRef.Requests.relay("bo", 12, "ana", "hall")))
+        .matches(it -> is(Flaw.FORBIDDEN, it))
+        .asString()
+        .contains("name it");
+    assertThat(version(SingleProbeRef.Requests.look("ana"))).isZero();
   }
 
   @Test

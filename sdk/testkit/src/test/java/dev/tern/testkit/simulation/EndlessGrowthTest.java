@@ -65,7 +65,7 @@ final class EndlessGrowthTest {
   @Test
   void aPlayerCannotGrowAHeaderThroughTheTasksOfASharedActorEither() {
     AccessRule rule =
-        new AccessRule(AccessRule.ANY, "Till", KeyPattern.parse("shop"), Set.of(AccessRule.ANY));
+        new AccessRule(AccessRule.ANY, "Till", KeyPattern.parse("shop"), Set.of("pay"));
     scenario.cluster.secure(List.of(rule), VerifiedToken.OPEN);
     scenario.deploy(new Catalog(List.of(SingleProbeType.INSTANCE, TillType.INSTANCE)));
     VerifiedToken pass = VerifiedToken.until(Long.MAX_VALUE, Identity.of("eve"));

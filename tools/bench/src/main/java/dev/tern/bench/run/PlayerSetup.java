@@ -65,7 +65,7 @@ final class PlayerSetup {
                 "key",
                 "*",
                 "methods",
-                List.of(AccessRule.ANY, AccessRule.MOVE))));
+                List.of(AccessRule.ANY, AccessRule.MOVE, "relay"))));
     return settings;
   }
 
