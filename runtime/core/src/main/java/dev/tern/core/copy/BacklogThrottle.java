@@ -10,8 +10,8 @@ package dev.tern.core.copy;
  * old only if it was when the sequencer was last heard, and one that grew old during a cut, a
  * failover or a handover is first given time to drain.
  *
- * <p>Nor does age that comes of a slow store, the sequencer's or the region's own. A backlog may be
- * older by several of its commits, and is still bounded if the store never recovers.
+ * <p>Nor does age that comes of a slow store or standby, the sequencer's or the region's own. A
+ * backlog may be older by several of its commits, and is still bounded if the store never recovers.
  */
 final class BacklogThrottle {
   /** An overloaded backlog settles at about this age, so it must be short of promise 4's 3 s. */

@@ -135,7 +135,7 @@ final class Journal {
   /** Null if another update may be added; otherwise why not. */
   Answer.@Nullable Refused refusal() {
     long nowMs = shard.site().loop().millis();
-    throttle.storeLags(shard.lane().lagMs(), nowMs);
+    throttle.storeLags(shard.exit().lagMs(), nowMs);
     if (totalBytes > MAX_BYTES
         || (throttle.refuses(accepted - resolved, waitedMs(), nowMs) && !shard.lane().stalled())) {
       return new Answer.Refused(

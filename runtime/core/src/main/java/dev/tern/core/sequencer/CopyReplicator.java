@@ -375,7 +375,7 @@ public final class CopyReplicator {
             follower.position,
             lastPages,
             heavy,
-            shard.lane().lagMs());
+            shard.exit().lagMs());
     boolean taken =
         !heavy
             && verdicts <= shard.site().thresholds().updatesAtOnce()

@@ -158,7 +158,7 @@ public final class InboxBudget {
     boolean needsNone = !account.credited && !budget.exceeded();
     int creditBytes = needsNone ? Received.FREE_BYTES : (int) account.creditBytes;
     shard.send(
-        to.region, new Received(id, to.received, creditBytes, dropped, shard.lane().lagMs()));
+        to.region, new Received(id, to.received, creditBytes, dropped, shard.exit().lagMs()));
   }
 
   private void endCreditWhenDue(Account account) {

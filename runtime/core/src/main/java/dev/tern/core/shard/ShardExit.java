@@ -5,6 +5,7 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage;
@@ -81,6 +82,14 @@ public final class ShardExit {
     return !gate.isSafe(gate.seen());
   }
 
+  /**
+   * How long a commit takes, as a verdict from abroad feels it. That passes fewer gates than
+   * commits, so a wait for the standby counts half.
+   */
+  public long lagMs() {
+    return Math.max(shard.lane().lagMs(), gate.waitedMs() / 2);
+  }
+
   /** Starts a message's wait at the gate, and returns the way to send it to a region later. */
   public IntConsumer prepare(ShardMessage message) {
     LogVector needs = gate.seen();
@@ -132,9 +141,18 @@ public final class ShardExit {
       gate.whenSurvives(gate.seen(), size.size(), () -> sendAtOnce(region, stamp, message));
       return true;
     }
+    if (restsOnNothing && message instanceof ShardMessage.Forward it && fenceIsShippedLate()) {
+      // With neither hint nor mark it says no more than its client could, and rests on no epoch.
+      ShardMessage bare = new ShardMessage.Forward(it.call(), Location.UNKNOWN);
+      return sendAtOnce(region, CommitStamp.NONE, bare);
+    }
     return (restsOnNothing && mayLeaveAtOnce())
         ? sendAtOnce(region, stampAtOnce(), message)
         : shard.site().links().send(region, shard.number(), shard.witnesses().postmark(), message);
+  }
+
+  private boolean fenceIsShippedLate() {
+    return !gate.isSafe(fenced) && gate.isLate() && !shard.sealed() && !mayBeFenced();
   }
 
   private boolean sendAtOnce(int region, CommitStamp stamp, ShardMessage message) {

@@ -112,8 +112,17 @@ public final class StandbyGate {
    * dropping it, that has no bound.
    */
   public long heldMs() {
-    long heldMs = leaving.peek() instanceof Held oldest ? loop.millis() - oldest.sinceMs() : 0;
-    return heldMs > LONGEST_WAIT_MS / 2 || stalled() ? Long.MAX_VALUE : heldMs;
+    return waitedMs() > LONGEST_WAIT_MS / 2 || stalled() ? Long.MAX_VALUE : waitedMs();
+  }
+
+  /** How long the oldest output for another region has waited, or 0 if there is none. */
+  public long waitedMs() {
+    return leaving.peek() instanceof Held oldest ? loop.millis() - oldest.sinceMs() : 0;
+  }
+
+  /** Whether that is longer than a standby takes that keeps up. */
+  public boolean isLate() {
+    return waitedMs() > Shipper.LATE_MS;
   }
 
   /** The bytes that wait. Other threads may read it loosely, as they may the next. */
