@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Consecutive commits, merged so that each shard and each key is written once. */
 final class MergedCommits {
@@ -119,6 +120,18 @@ final class MergedCommits {
         stale = Set.of((Integer[]) row.getArray("stale").getArray());
         misplaced = Set.of((Integer[]) row.getArray("misplaced").getArray());
       }
+    } catch (SQLException e) {
+      if (!blamesTheData(e)) {
+        throw e;
+      }
+      for (PostgresRequest<Commit, int[]> request : requests) {
+        if (requests.size() > 1) {
+          serve(connection, List.of(request));
+        } else {
+          request.failForGood("PostgreSQL failed: " + e.getMessage());
+        }
+      }
+      return;
     }
     for (PostgresRequest<Commit, int[]> request : requests) {
       List<Integer> shards =
@@ -131,6 +144,16 @@ final class MergedCommits {
         request.fail(Store.TOO_EARLY);
       }
     }
+  }
+
+  /**
+   * Whether a value was bad, broke a constraint or passed a limit. A division by zero is {@link
+   * PostgresDatabase#STILL_FIT}'s.
+   */
+  private static boolean blamesTheData(SQLException failure) {
+    return failure.getSQLState() instanceof String state
+        && Stream.of("22", "23", "54").anyMatch(state::startsWith)
+        && !state.equals("22012");
   }
 
   private void bind(PreparedStatement call) throws SQLException {

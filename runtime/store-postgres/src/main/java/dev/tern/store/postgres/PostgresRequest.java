@@ -9,6 +9,9 @@ import java.util.function.Consumer;
 final class PostgresRequest<Q, A> {
   private static final int TIMEOUT_MS = 1500;
 
+  /** A repeat sends all its bytes again, so one that is given no time for them never succeeds. */
+  private static final int LEAST_BYTES_A_MS = 1 << 10;
+
   final Q question;
   private final Loop loop;
   private final Consumer<Result<A>> done;
@@ -22,10 +25,14 @@ final class PostgresRequest<Q, A> {
 
   /** Call it on the loop. */
   PostgresRequest(Loop loop, Q question, Consumer<Result<A>> done) {
+    this(loop, question, 0, done);
+  }
+
+  PostgresRequest(Loop loop, Q question, int questionBytes, Consumer<Result<A>> done) {
     this.loop = loop;
     this.question = question;
     this.done = done;
-    this.timeout = loop.scheduleMs(TIMEOUT_MS, this::timeOut);
+    this.timeout = loop.scheduleMs(TIMEOUT_MS + questionBytes / LEAST_BYTES_A_MS, this::timeOut);
   }
 
   /** Leaves the request to a later round. Only its line's thread may call this, or the next two. */
@@ -71,6 +78,11 @@ final class PostgresRequest<Q, A> {
   /** Does nothing if the request has succeeded already. */
   void fail(String reason) {
     loop.execute(() -> deliver(new Result.Failed<>(reason)));
+  }
+
+  /** Says that no repeat of the request can succeed. */
+  void failForGood(String reason) {
+    loop.execute(() -> deliver(new Result.Failed<>(reason, true)));
   }
 
   private void deliver(Result<A> result) {

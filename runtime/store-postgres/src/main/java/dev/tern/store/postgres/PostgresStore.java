@@ -68,7 +68,7 @@ public final class PostgresStore implements Store, AutoCloseable {
 
   @Override
   public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
-    commits.add(new PostgresRequest<>(loop, commit, done));
+    commits.add(new PostgresRequest<>(loop, commit, commit.bytes().length, done));
   }
 
   @Override

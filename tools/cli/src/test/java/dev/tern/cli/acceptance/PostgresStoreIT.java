@@ -18,8 +18,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -167,6 +169,42 @@ class PostgresStoreIT extends StoreContract {
     }
   }
 
+  @Test
+  void aCommitThatTheDatabaseWillNeverTakeFailsForGoodAndAlone() throws SQLException {
+    try (PostgresStore store = open(server, "never")) {
+      fence(store).join();
+      PostgresStoreIT.<Store.Fence>ask(store, (it, done) -> it.fence(1, 1, done)).join();
+      byte[] noise = new byte[8000];
+      new Random(1).nextBytes(noise);
+      String beyondTheIndex = HexFormat.of().formatHex(noise);
+
+      // The first has to connect, and the other two share the next statement.
+      var first = commit(store, 1);
+      var bad = commit(store, new Batch(1, 1, 1).put(beyondTheIndex, "v"));
+      var good = commit(store, 2);
+
+      assertThat(bad.join())
+          .isInstanceOfSatisfying(Result.Failed.class, it -> assertThat(it.forGood()).isTrue());
+      assertThat(List.of(first.join(), good.join())).allMatch(Result.Ok.class::isInstance);
+    }
+  }
+
+  @Test
+  void aLargeCommitIsGivenTimeToArrive() throws SQLException {
+    try (PostgresStore store = open(server, "slow")) {
+      fence(store).join();
+      server.execute(
+          """
+          CREATE FUNCTION slow.dawdle() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN PERFORM pg_sleep(2); RETURN NULL; END';
+          CREATE TRIGGER dawdle AFTER INSERT ON slow.entries
+            FOR EACH ROW EXECUTE FUNCTION slow.dawdle()""");
+
+      assertThat(commit(store, new Batch(0, 1, 1).put("k", "v".repeat(8 << 20))).join())
+          .isInstanceOf(Result.Ok.class);
+    }
+  }
+
   /** Tries again after a failure, as a shard does. */
   private static void read(Store store, int key, Consumer<Optional<byte[]>> then) {
     store.read(
@@ -189,8 +227,11 @@ class PostgresStoreIT extends StoreContract {
   }
 
   private static CompletableFuture<Result<int[]>> commit(Store store, int sequence) {
-    return ask(
-        store, (it, done) -> it.commit(0, commitOf(new Batch(0, 1, sequence).put("k", "v")), done));
+    return commit(store, new Batch(0, 1, sequence).put("k", "v"));
+  }
+
+  private static CompletableFuture<Result<int[]>> commit(Store store, Batch batch) {
+    return ask(store, (it, done) -> it.commit(0, commitOf(batch), done));
   }
 
   private static <T> CompletableFuture<Result<T>> ask(
