@@ -82,11 +82,14 @@ public final class RegionPlanner {
       List<Address> usable = roster.usableNodes();
       steadyPlans().forEach(plan -> repair(plan, usable).ifPresent(wanted -> want(plan, wanted)));
       // Tidying copies whole replicas, so it goes one at a time and never beside a repair.
-      if (receiving.isEmpty()) {
-        tidy(shortlist(usable));
+      if (receiving.stream().noneMatch(allowed)) {
+        tidy(shortlist(usable.stream().filter(allowed).toList()));
       }
-      if (receiving.isEmpty()) {
+      if (receiving.stream().noneMatch(allowed)) {
         spreadLeaders();
+      }
+      if (receiving.isEmpty() && Arrays.stream(plans).allMatch(it -> it.successor() == null)) {
+        tidy(shortlist(usable.stream().filter(allowed.negate()).toList()));
       }
     }
     return List.of(plans);

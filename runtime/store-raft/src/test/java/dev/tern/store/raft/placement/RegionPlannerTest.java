@@ -28,6 +28,8 @@ class RegionPlannerTest {
   private final Set<Node> draining = new HashSet<>();
   private final Set<Node> failing = new HashSet<>();
   private final List<GroupView> groups = new ArrayList<>();
+  private final Set<Address> unlisted = new HashSet<>();
+  private List<PlacementPlan> lastPlans = List.of();
   private RegionPlanner planner;
   private long nowMs;
   private int moves;
@@ -161,12 +163,39 @@ class RegionPlannerTest {
     assertEachGroupSpansThreeZones();
   }
 
+  @Test
+  void spreadsLeadersThoughAnUnlistedNodeRunsAndThenAsksForThatNode() {
+    found(3, 9);
+    live.add(node(3));
+    unlisted.add(live.getLast().address());
+    Address first = live.getFirst().address();
+    groups.replaceAll(it -> new GroupView(it.group(), it.term(), first, it.members()));
+
+    runSeconds(30);
+
+    assertThat(share(groups.stream().map(GroupView::leader)).getMax()).isEqualTo(3);
+    assertThat(lastPlans).anyMatch(this::wantsUnlisted);
+  }
+
+  @Test
+  void givesListedNodesTheirShareThoughAnUnlistedOneRuns() {
+    found(3, 6);
+    IntStream.range(3, 6).mapToObj(RegionPlannerTest::node).forEach(live::add);
+    unlisted.add(node(3).address());
+
+    runSeconds(60);
+
+    for (Node listed : List.of(node(4), node(5))) {
+      assertThat(groups).filteredOn(it -> it.members().contains(listed.address())).hasSize(3);
+    }
+  }
+
   private void found(int nodes, int count) {
     IntStream.range(0, nodes).mapToObj(RegionPlannerTest::node).forEach(live::add);
     InitialMembers.members(live, count)
         .forEach(
             members -> groups.add(new GroupView(groups.size(), 1, members.getFirst(), members)));
-    planner = new RegionPlanner(groups, _ -> true, REPLACE_AFTER_MS, nowMs);
+    planner = new RegionPlanner(groups, it -> !unlisted.contains(it), REPLACE_AFTER_MS, nowMs);
   }
 
   private void runSeconds(int seconds) {
@@ -186,8 +215,13 @@ class RegionPlannerTest {
                 0),
             nowMs);
       }
-      planner.plan(nowMs).forEach(this::obey);
+      lastPlans = planner.plan(nowMs);
+      lastPlans.stream().filter(it -> !wantsUnlisted(it)).forEach(this::obey);
     }
+  }
+
+  private boolean wantsUnlisted(PlacementPlan plan) {
+    return plan.wanted().stream().anyMatch(unlisted::contains);
   }
 
   private void obey(PlacementPlan plan) {
