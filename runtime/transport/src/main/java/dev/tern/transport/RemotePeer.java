@@ -56,6 +56,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
   private boolean backingOff;
   private long backoffMs = LEAST_BACKOFF_MS;
   private long lastWantedMs;
+  private long lostThroughMs = Long.MIN_VALUE;
 
   private String lastRefusal = "";
   private String tokenShown = "";
@@ -100,7 +101,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
         dial();
       } else {
         connection = null;
-        swept.abort();
+        giveUp(swept, endpoint.millis());
       }
     } else if (relayedBy != null) {
       routes.worksThrough(relayedBy, address, endpoint.millis());
@@ -172,10 +173,10 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
     }
     cancelDials();
     if (old != null && goesBack) {
-      endpoint.scheduleMs(RETIRE_RELAYED_AFTER_MS, old::abort);
+      retire(old, RETIRE_RELAYED_AFTER_MS);
     } else if (old != null) {
       LOG.info("Replacing the silent connection to {}", address);
-      endpoint.scheduleMs(RETIRE_AFTER_MS, old::abort);
+      retire(old, RETIRE_AFTER_MS);
     }
     relayedBy = dial.relay();
     if (relayedBy != null) {
@@ -190,6 +191,21 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
     tokenShown = dial.token();
     renewToken();
     flush();
+  }
+
+  private void retire(Connection old, long afterMs) {
+    long replacedAtMs = endpoint.millis();
+    endpoint.scheduleMs(afterMs, () -> giveUp(old, replacedAtMs));
+  }
+
+  private void giveUp(Connection old, long usedThroughMs) {
+    lostThroughMs = Math.max(lostThroughMs, usedThroughMs);
+    old.abort();
+  }
+
+  @Override
+  public long lostThroughMs() {
+    return lostThroughMs;
   }
 
   /** It goes ahead of what is queued, and past a full queue, or the old token would run out. */

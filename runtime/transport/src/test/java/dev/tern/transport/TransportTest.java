@@ -339,6 +339,29 @@ class TransportTest {
   }
 
   @Test
+  void aPeerSaysWhichMessagesWentOnTheConnectionThatWasReplaced() throws Exception {
+    try (TunnelProxy proxy = new TunnelProxy()) {
+      Party client = client(EAST.withProxy(proxy.address()));
+      Address far = server(WEST).endpoint.address();
+      client.reach(far);
+      proxy.cut();
+      long cutAtMs = client.endpoint.submit(client.endpoint::millis).get();
+      client.heard.clear();
+      proxy.heal();
+      client.reach(far);
+
+      long lostMs = Long.MIN_VALUE;
+      for (int i = 0; i < 200 && lostMs < cutAtMs; i++) {
+        Thread.sleep(100);
+        lostMs = client.endpoint.submit(() -> client.endpoint.peer(far).lostThroughMs()).get();
+      }
+
+      assertThat(lostMs).isGreaterThanOrEqualTo(cutAtMs);
+      assertThat(client.disconnects).isEmpty();
+    }
+  }
+
+  @Test
   void aPeerThatListensButNeverAnswersKeepsItsConnection() throws Exception {
     try (TunnelProxy proxy = new TunnelProxy()) {
       Party client = client(EAST.withProxy(proxy.address()));

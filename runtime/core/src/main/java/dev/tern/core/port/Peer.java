@@ -11,6 +11,14 @@ public interface Peer {
    */
   boolean send(Message message);
 
+  /**
+   * The time, by the loop, up to which messages went on a connection that has since been given up
+   * for its silence. They get no reply, though the peer may well answer later ones.
+   */
+  default long lostThroughMs() {
+    return Long.MIN_VALUE;
+  }
+
   /** Whether it had connected to this loop, and that connection has ended. */
   default boolean disconnected() {
     return false;

@@ -19,7 +19,11 @@ import java.util.function.Consumer;
 final class LeaderRequests {
   private record Waiting(Request request, long sinceMs, Consumer<Result<Input>> done) {}
 
-  private record Sent(ReplicaLiveness to, long atMs, Consumer<Result<Input>> done) {}
+  private record Sent(ReplicaLiveness to, long atMs, Consumer<Result<Input>> done) {
+    boolean isOverdue(long nowMs) {
+      return nowMs - atMs > REPLY_TIMEOUT_MS || atMs <= to.peer().lostThroughMs();
+    }
+  }
 
   private static final int MAX_REQUESTS = 8192;
   private static final long MAX_WAITING_BYTES = 128 << 20;
@@ -101,7 +105,7 @@ final class LeaderRequests {
 
   void tick() {
     long now = loop.millis();
-    while (!sent.isEmpty() && now - sent.get(sent.firstLongKey()).atMs() > REPLY_TIMEOUT_MS) {
+    while (!sent.isEmpty() && sent.get(sent.firstLongKey()).isOverdue(now)) {
       Sent overdue = sent.removeFirst();
       overdue.to().excused();
       fail(overdue.done(), "the store's leader at " + overdue.to().address() + " did not answer");

@@ -46,6 +46,11 @@ public final class StampedNetwork implements Network {
     }
 
     @Override
+    public long lostThroughMs() {
+      return peer.lostThroughMs();
+    }
+
+    @Override
     public String toString() {
       return peer.toString();
     }

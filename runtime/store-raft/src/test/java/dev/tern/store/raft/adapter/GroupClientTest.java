@@ -42,6 +42,24 @@ class GroupClientTest {
   }
 
   @Test
+  void failsOnlyWhatWentOnAConnectionThatWasReplacedThoughTheLeaderAnswersProbes() {
+    group.silent.add(1);
+    propose();
+    assertThat(after(100)).isEmpty();
+    long replacedAtMs = group.millis();
+    group.silent.clear();
+    group.syncMs = 3000;
+    assertThat(after(1)).isEmpty();
+    propose();
+    assertThat(after(2000)).isEmpty();
+
+    group.lostThroughMs = replacedAtMs;
+
+    assertThat(after(100)).containsExactly("failed");
+    assertThat(after(900)).containsExactly("node 1");
+  }
+
+  @Test
   void givesUpOnASilentLeaderAndHoldsRetriesForTheNext() {
     group.silent.add(1);
     propose();

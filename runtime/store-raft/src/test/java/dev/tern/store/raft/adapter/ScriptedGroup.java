@@ -2,6 +2,7 @@ package dev.tern.store.raft.adapter;
 
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import dev.tern.core.port.Message;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
@@ -39,6 +40,7 @@ final class ScriptedGroup implements Loop, Network {
   int leader = 1;
   long term = 1;
   long syncMs = 1;
+  long lostThroughMs = Long.MIN_VALUE;
   int requests;
   int readMessages;
 
@@ -72,6 +74,21 @@ final class ScriptedGroup implements Loop, Network {
 
   @Override
   public Peer peer(Address address) {
+    Peer replica = replicaAt(address);
+    return new Peer() {
+      @Override
+      public boolean send(Message message) {
+        return replica.send(message);
+      }
+
+      @Override
+      public long lostThroughMs() {
+        return lostThroughMs;
+      }
+    };
+  }
+
+  private Peer replicaAt(Address address) {
     int node = address.port();
     byte[] number = {(byte) node};
     return message -> {
