@@ -1,14 +1,21 @@
 # O160. After an accepted loss, a restore preferred an older backup
 
+**Partly fixed.**
+
 **Showed** A backup was taken, a loss accepted, three updates confirmed, and a second backup taken. Restored from both, the actor had the updates that were given up, and lacked the three. The exit code was 0.
 
 **Found by** a tester, on real processes.
 
 **Cause** Of two states the restore takes the higher version, and an accepted loss takes versions back.
 
-**Fix** A backup notes for each shard how many losses it had accepted, and that counts before the version. Deleting the file `marks` counts no loss, so the runbook says to put aside the backups from before that.
+**Fix** A backup notes for each shard how many losses it had accepted, and that counts before the version.
 
-**Test** Both cases of `GivenUpHistoryTest` fail without the fix. The tester's script passed afterwards.
+A store that goes back with all its witnesses, as when every file `marks` is deleted, counts no loss. `RivalHistories` has a restore refused if the backup with the later clock of a shard has the lower version of an actor. For that, backups that share a region are read once more.
+
+**Left** Until the store has run for as long as it lost, its backup holds just what an earlier one of the other history could. Only their dates differ, and no restore goes by those. `GivenUpHistoryTest#evenIfItHasNotYetRunForAsLongAgain` is expected to fail.
+Backups of stopped disks and of earlier releases are not compared, since their clocks were not saved.
+
+**Test** The other cases of `GivenUpHistoryTest` fail without the fix. The tester's script passed afterwards.
 
 **Cost** One more row in the backup of such a shard. Backups of earlier releases lack it.
 

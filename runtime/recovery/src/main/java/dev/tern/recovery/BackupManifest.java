@@ -39,10 +39,16 @@ public record BackupManifest(
     List<Integer> unshipped,
     List<Integer> untrusted) {
   private static final int FIRST_TO_HOLD_LETTERS = 3;
+  private static final int FIRST_TO_SAVE_CLOCKS = 6;
 
   /** Whether the release that took this backup held letters while it ran. */
   boolean heldLetters() {
     return format >= FIRST_TO_HOLD_LETTERS;
+  }
+
+  /** Whether it had each shard save its clock, so that no later backup has an earlier one. */
+  boolean savedClocks() {
+    return format >= FIRST_TO_SAVE_CLOCKS;
   }
 
   public List<String> regionNames() {

@@ -3,6 +3,7 @@ package dev.tern.recovery;
 import dev.tern.api.spi.Input;
 import dev.tern.core.ActorId;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.Lineage;
 import dev.tern.core.data.ScanRange;
 import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.state.Delta;
@@ -39,7 +40,11 @@ public record BackupReader(BackupFolder folder, BackupManifest manifest) {
           .map(it -> new Holding(it.location().generation(), settledRow(snapshot, it.actor())))
           .forEach(it -> latest.merge(it.row.actor(), it, LATER));
     }
-    return latest.values().stream().map(Holding::row).filter(ActorRow::exists).toList();
+    Lineage then = lineage();
+    return latest.values().stream()
+        .map(it -> it.row.readIn(then))
+        .filter(ActorRow::exists)
+        .toList();
   }
 
   /**
@@ -62,6 +67,16 @@ public record BackupReader(BackupFolder folder, BackupManifest manifest) {
                                     && tradesOf(first).findAny().isEmpty()))
             .distinct()
             .toList();
+  }
+
+  public Lineage lineage() {
+    return Lineage.of(manifest.topology());
+  }
+
+  /** Whether the actor had traded in the week before. */
+  public boolean hasTradesOf(ActorId actor) {
+    return folder.read(manifest, actor.shard()).stream()
+        .anyMatch(it -> it.tradeRecords(actor).findAny().isPresent());
   }
 
   /** Whether its files have any row of the actor besides the mark of its deletion. */

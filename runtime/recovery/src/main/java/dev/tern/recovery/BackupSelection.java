@@ -24,7 +24,9 @@ final class BackupSelection {
     /** A complete backup from after a loss or a promotion is given too, and may lack its actors. */
     OUTDATED,
     /** It may hold updates that a promotion gave up, whose versions were then used again. */
-    GIVEN_UP
+    GIVEN_UP,
+    /** It may hold updates that a restore of its region gave up, by going without it. */
+    PASSED_OVER
   }
 
   /** One snapshot of a region's shard, in a backup that is used. */
@@ -34,6 +36,11 @@ final class BackupSelection {
       int region,
       Branch branch,
       StoreProgress progress) {
+    /** Whether the other has all that had happened here. */
+    private boolean ledTo(Reading other) {
+      return region == other.region && LATER.compare(this, other) <= 0;
+    }
+
     boolean predates(Topology other) {
       return manifest.predatesPromotion(region, other);
     }
@@ -136,20 +143,29 @@ final class BackupSelection {
       // Further rounds have only the actors that were on the move, or a rival history.
       for (int i = 0; i < snapshots.size(); i++) {
         int region = manifest.regions().get(i % regions);
-        if (passedOver(manifest, region).filter(this::hasRightfulBackups).isPresent()) {
-          continue;
-        }
         StoreProgress progress = snapshots.get(i % regions).progress();
         readings.add(
             new Reading(snapshots.get(i), manifest, region, branchOf(manifest, region), progress));
       }
     }
+    List<Reading> rightful = readings.stream().filter(it -> !isPassedOver(it)).toList();
+    readings.replaceAll(
+        it ->
+            isPassedOver(it) && rightful.stream().noneMatch(it::ledTo)
+                ? new Reading(it.snapshot, it.manifest, it.region, Branch.PASSED_OVER, it.progress)
+                : it);
     Comparator<Reading> later =
         moments.isEmpty()
             ? LATER
             : Comparator.comparing(it -> requireNonNull(moments.get(it.manifest)), Moment.ORDER);
     readings.sort(later.reversed());
     return readings;
+  }
+
+  private boolean isPassedOver(Reading reading) {
+    return passedOver(reading.manifest, reading.region)
+        .filter(this::hasRightfulBackups)
+        .isPresent();
   }
 
   /**

@@ -1,7 +1,6 @@
 package dev.tern.recovery;
 
 import dev.tern.core.Limits;
-import dev.tern.core.data.Lineage;
 import dev.tern.core.directory.RestoreAttempt;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.SchemaHistory;
@@ -13,12 +12,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +71,7 @@ public final class Restore {
   private final List<Source> given;
   private final String heir;
   private final Set<String> givenUp;
+  private final Optional<String> rivals;
   private final TradeLedger trades = new TradeLedger();
   private final Erasures erasures = new Erasures();
   private List<BackupFolder> neighbours = List.of();
@@ -96,6 +96,7 @@ public final class Restore {
         sources.stream()
             .sorted(Comparator.comparing(Source::manifest, BY_TOPOLOGY).reversed())
             .toList();
+    this.rivals = RivalHistories.among(given);
     this.heir = heir;
     this.givenUp = Set.copyOf(givenUp);
   }
@@ -162,12 +163,7 @@ public final class Restore {
     BackupSelection backups = new BackupSelection(frozen, given);
     backups.leftOut().forEach(progress);
     backups.rank();
-    Set<Long> clusters =
-        Stream.concat(Stream.of(frozen), given.stream().map(it -> it.manifest().topology()))
-            .map(it -> Lineage.of(it).cluster())
-            .collect(Collectors.toSet());
-    Stream.concat(given.stream().map(Source::folder), neighbours.stream())
-        .forEach(it -> erasures.addFrom(it, clusters, progress));
+    erasures.addFrom(frozen, given, neighbours, progress);
     // A survivor's backup counts too: it holds the actors that moved to a lost region later.
     IntFunction<ShardRestore> shards =
         shard -> new ShardRestore(envoy, frozen, shard, backups, acceptsLoss, progress);
@@ -264,6 +260,7 @@ public final class Restore {
       }
     }
     SchemaHistory history = withBackedUpSchemas(topology);
+    rivals.ifPresent(losses::add);
     for (Source source : backups.used()) {
       for (int region : backups.givenUpIn(source.manifest())) {
         losses.add(

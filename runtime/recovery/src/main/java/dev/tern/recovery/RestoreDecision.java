@@ -34,11 +34,7 @@ sealed interface RestoreDecision {
    */
   static RestoreDecision of(
       Topology topology, List<LocationReport> living, List<LocationReport> past) {
-    Location latest =
-        Stream.concat(living.stream(), past.stream())
-            .map(LocationReport::location)
-            .max(Comparator.comparingLong(Location::generation))
-            .orElseThrow();
+    Location latest = latest(living, past);
     for (LocationReport sighting : living) {
       Location at = sighting.location();
       // A handover that was never acknowledged may have been taken, and the actor moved on.
@@ -64,6 +60,13 @@ sealed interface RestoreDecision {
     return living.stream().anyMatch(it -> it.location().generation() == latest.generation())
         ? new Stranded(latest)
         : new Orphaned(new Location(lostHeir(topology, latest.region()), latest.generation() + 1));
+  }
+
+  static Location latest(List<LocationReport> living, List<LocationReport> past) {
+    return Stream.concat(living.stream(), past.stream())
+        .map(LocationReport::location)
+        .max(Comparator.comparingLong(Location::generation))
+        .orElseThrow();
   }
 
   /** An heir creates an actor only if its pointer names the lost region itself. */

@@ -183,6 +183,10 @@ final class ShardBackup {
     return under(StoreKeys.memoryOfRegion(0)).toList();
   }
 
+  long clockS() {
+    return clockS;
+  }
+
   long acceptedLosses() {
     return rows.get(StoreKeys.acceptedLosses()) instanceof byte[] it
         ? new Input(it).readVarLong()

@@ -180,8 +180,8 @@ final class ShardRestore {
 
   /** A trade that a promotion may have given up counts only if an actor goes on from after it. */
   CompletableFuture<Void> addBackedUpTrades(TradeLedger trades) {
-    List<Reading> givenUp = readings(true).toList();
-    for (Reading reading : readings(false).toList()) {
+    List<Reading> givenUp = readings(Branch.GIVEN_UP).toList();
+    for (Reading reading : readings(Branch.MAIN, Branch.OUTDATED).toList()) {
       boolean beforeAny =
           givenUp.stream().noneMatch(it -> it.predates(reading.manifest().topology()));
       reading.snapshot().tradeRecords().forEach(beforeAny ? trades::addOfEveryBranch : trades::add);
@@ -204,13 +204,29 @@ final class ShardRestore {
   }
 
   private CompletableFuture<Void> gather() {
-    readings(false).forEach(this::consider);
+    readings(Branch.MAIN, Branch.OUTDATED).forEach(this::consider);
     return ShardSweep.together(survivors, this::survey)
-        .thenRun(() -> readings(true).forEach(this::consider));
+        .thenRun(() -> readings(Branch.GIVEN_UP).forEach(this::consider))
+        .thenRun(() -> readings(Branch.PASSED_OVER).forEach(this::offerEmigrants));
   }
 
-  private Stream<Reading> readings(boolean givenUp) {
-    return readings.stream().filter(it -> (it.branch() == Branch.GIVEN_UP) == givenUp);
+  private Stream<Reading> readings(Branch... branches) {
+    return readings.stream().filter(it -> List.of(branches).contains(it.branch()));
+  }
+
+  /** The restore of a region gave up nothing of an actor that had left it. */
+  private void offerEmigrants(Reading reading) {
+    for (LocationReport then : reading.snapshot().sightings().toList()) {
+      if (dossiers.get(then.actor()) instanceof Dossier known) {
+        Location last = RestoreDecision.latest(known.living, known.past);
+        if (last.region() != reading.region()
+            && last.era() == then.location().era()
+            && last.generation() >= then.location().generation()) {
+          offer(
+              new Relic(then, reading.snapshot(), reading.manifest().topology(), Branch.OUTDATED));
+        }
+      }
+    }
   }
 
   /** Actors go in before any pointer to them, so that a repeat finds whatever is pointed at. */

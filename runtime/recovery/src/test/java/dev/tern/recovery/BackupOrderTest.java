@@ -72,6 +72,26 @@ final class BackupOrderTest {
     assertThat(drill.call("west", tooDear).getFirst()).isInstanceOf(Answer.Rejected.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackupThatARestoreWentWithoutStillServesAnActorThatHadMovedAway(boolean wasTheLater) {
+    BackupFolder first = drill.backUp(parent.resolve("first"), "south");
+    market.in("south").create("ana");
+    market.confirm(MerchantRef.Requests.dealAlone("ana", 1));
+    drill.rejoin("north");
+    BackupFolder whole = drill.backUp(parent.resolve("whole"));
+    market.in("north").create("ana");
+    market.holdings("ana");
+    BackupFolder used = wasTheLater ? first : drill.backUp(parent.resolve("last"), "south");
+    market.lose("south");
+    drill.restore("west", used);
+
+    market.lose("north");
+    drill.restore("west", whole, used);
+
+    assertThat(market.deals("ana")).containsExactly(1L);
+  }
+
   @Test
   void theProgressOfAShardNeverFallsWhileAnActorMovesAwayAndBack() {
     market.create("ana");

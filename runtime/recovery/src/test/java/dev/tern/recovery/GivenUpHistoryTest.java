@@ -1,6 +1,7 @@
 package dev.tern.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.core.ActorId;
 import dev.tern.testkit.cluster.SimNode;
@@ -10,9 +11,11 @@ import dev.tern.testkit.world.SimStore;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An accepted loss takes an actor's version back, so an earlier backup may hold a higher one. */
 final class GivenUpHistoryTest {
@@ -45,6 +48,44 @@ final class GivenUpHistoryTest {
     next.restore("east", before, since);
 
     assertThat(next.confirm("east", SingleProbeRef.Requests.look("ana"))).containsExactly(1L, 5L);
+  }
+
+  @Test
+  void aStoreThatWentBackUnnoticedIsShownUpByItsBackups() {
+    BackupFolder[] both = backUpAroundAnUnnoticedLoss(60_000);
+    Drill next = new Drill(2, "tern-2", 1, "east");
+
+    assertThatThrownBy(() -> next.restore("east", both))
+        .hasMessageContaining("two histories of 'ana'");
+    next.restore("east", both[1]);
+
+    assertThat(next.confirm("east", SingleProbeRef.Requests.look("ana"))).containsExactly(1L, 5L);
+  }
+
+  @Test
+  @ExpectedToFail("O160")
+  void evenIfItHasNotYetRunForAsLongAgain() {
+    BackupFolder[] both = backUpAroundAnUnnoticedLoss(10_000);
+    Drill next = new Drill(2, "tern-2", 1, "east");
+
+    assertThatThrownBy(() -> next.restore("east", both))
+        .hasMessageContaining("two histories of 'ana'");
+  }
+
+  private BackupFolder[] backUpAroundAnUnnoticedLoss(long runsOnForMs) {
+    SimStore store = drill.region("east").store();
+    append(1);
+    SimStore.Copy older = store.copy();
+    List.of(2, 3, 4).forEach(this::append);
+    drill.world.runForMs(30_000);
+    BackupFolder before = drill.backUp(parent.resolve("before"));
+    drill.cluster.nodes().forEach(SimNode::crash);
+    drill.cluster.nodes().forEach(SimNode::forgetMarks);
+    store.putBack(older);
+    drill.cluster.nodes().forEach(SimNode::start);
+    drill.world.runForMs(runsOnForMs);
+    append(5);
+    return new BackupFolder[] {before, drill.backUp(parent.resolve("since"))};
   }
 
   private void append(int tag) {

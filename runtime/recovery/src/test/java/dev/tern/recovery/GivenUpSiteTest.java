@@ -1,10 +1,16 @@
 package dev.tern.recovery;
 
 import static dev.tern.recovery.Merchants.deal;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.ScanRange;
+import dev.tern.core.data.StateReader;
+import dev.tern.core.state.StateRestore;
 import dev.tern.testkit.trades.Merchant;
+import dev.tern.testkit.trades.MerchantType;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -101,6 +107,26 @@ final class GivenUpSiteTest {
         .map(it -> it.substring(it.indexOf('\'')))
         .containsExactlyInAnyOrder(
             ofBo, ofBo, ofBo, "'ana', 'wes': the part of 'ana' may be missing; check it by hand.");
+  }
+
+  @Test
+  void oneActorIsNotPutBackPastATradeWhoseVersionTheOldSiteHadUsed() {
+    promoteAfterACut(false);
+    StateReader reader =
+        new StateReader((call, then) -> drill.region("west").nodes().getFirst().call(call, then));
+    ActorRow now = drill.await(reader.get(MerchantType.INSTANCE, "ana", true));
+    ScanRange ana = new ScanRange(now.actor().type(), "ana".getBytes(UTF_8), true, new byte[0]);
+    ActorRow givenUp = BackupReader.open(oldSite).rows(now.actor().shard(), ana).getFirst();
+    ActorRow since =
+        BackupReader.open(drill.backUp(parent.resolve("since")))
+            .rows(now.actor().shard(), ana)
+            .getFirst();
+    StateRestore restore = new StateRestore(MerchantType.INSTANCE);
+
+    assertThatThrownBy(() -> drill.await(reader.call(restore.request(now, givenUp, now.version()))))
+        .hasMessageContaining("last with 'wes'");
+    assertThat(drill.await(reader.call(restore.request(now, since, now.version()))).version())
+        .isEqualTo(now.version() + 1);
   }
 
   /** A region on whose machines neither the operator nor the promoted region is. */

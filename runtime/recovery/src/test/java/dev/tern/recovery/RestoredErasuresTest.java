@@ -19,6 +19,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ana's two actors are erased after a backup. Bo's is not. */
@@ -37,7 +39,7 @@ final class RestoredErasuresTest {
     populate(drill);
     anaBefore = row(drill, SINGLE, "ana");
     before = drill.backUp(root.resolve("before"));
-    erasures = List.of(erase(SINGLE), erase(MULTI));
+    erasures = List.of(erase(drill, SINGLE), erase(drill, MULTI));
   }
 
   @Test
@@ -77,6 +79,25 @@ final class RestoredErasuresTest {
     next.restore("west", before);
 
     assertOnlyBoIsIn(next);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesTheClusterThatWasRestoredFromIt(boolean byNote) {
+    Drill second = new Drill(2, "tern-2", 3, "west");
+    second.restore("west", before);
+    List<Erasure> since = List.of(erase(second, SINGLE), erase(second, MULTI));
+    Drill third = new Drill(3, "tern-3", 3, "west");
+    if (byNote) {
+      since.forEach(before::note);
+    } else {
+      BackupFolder later = second.backUp(root.resolve("later"));
+      third.choices = it -> it.heedingErasuresIn(List.of(later));
+    }
+
+    third.restore("west", before);
+
+    assertOnlyBoIsIn(third);
   }
 
   @Test
@@ -136,7 +157,7 @@ final class RestoredErasuresTest {
     in.confirm("east", SingleProbeRef.Requests.append("bo", 1, 0));
   }
 
-  private Erasure erase(ActorType<?> type) {
+  private static Erasure erase(Drill drill, ActorType<?> type) {
     for (int minutes = 0; ; minutes++) {
       ErasureStep step = drill.await(ErasureStep.take(readerOf(drill), type, "ana"));
       if (step.left().isEmpty()) {

@@ -69,7 +69,8 @@ final class EraseCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    List<Path> folders = backupFolders();
+    // A folder that cannot be read erases nothing. It is listed again after the wait.
+    var _ = backupFolders("Nothing was erased.");
     try (StateRequests requests = new StateRequests(where, authority, Duration.ofMinutes(1))) {
       // All are looked up first, so that a slip in one name erases none.
       Map<String, ActorId> actors = new LinkedHashMap<>();
@@ -81,7 +82,7 @@ final class EraseCommand implements Callable<Integer> {
         actors.put(target, ActorRow.read(new Input(found.body())).actor());
       }
       boolean done = erase(requests);
-      folders.forEach(folder -> search(folder, actors));
+      backupFolders("Repeat the command.").forEach(folder -> search(folder, actors));
       if (backups == null) {
         say("Backups from before now may still hold the data. --backups names them.");
       }
@@ -121,13 +122,12 @@ final class EraseCommand implements Callable<Integer> {
     }
   }
 
-  private List<Path> backupFolders() {
+  private List<Path> backupFolders(String ifUnreadable) {
     try (Stream<Path> all = backups == null ? Stream.of() : Files.list(backups)) {
       List<Path> folders = all.filter(Files::isDirectory).sorted().toList();
       return folders.isEmpty() && backups != null ? List.of(backups) : folders;
     } catch (IOException e) {
-      throw new LocalClusterException(
-          backups + " cannot be read (" + e + "). Nothing was erased.", e);
+      throw new LocalClusterException(backups + " cannot be read (" + e + "). " + ifUnreadable, e);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.Lineage;
 import dev.tern.core.data.ScanRange;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.state.Delta;
@@ -78,8 +79,14 @@ final class RestoreActorCommand implements Callable<Integer> {
       ActorRow earlier = find(reader, present(requests, path).actor());
       for (int i = 0; i < TRIES; i++) {
         ActorRow present = present(requests, path);
+        if (!acceptsLoss && earlier.era() != present.era() && reader.hasTradesOf(earlier.actor())) {
+          throw new LocalClusterException(
+              "The actor has traded, and a restore or a promotion has followed this backup. So either state may have trades that the other lacks. To restore it all the same, add --accept-data-loss.");
+        }
         String query = options + "&if_version=" + present.version();
-        JsonNode answer = StateRequests.json(requests.post(path + query, change(present, earlier)));
+        JsonNode answer =
+            StateRequests.json(
+                requests.post(path + query, change(present, earlier, reader.lineage())));
         if (!answer.path("status").asText().equals("rejected")) {
           report(answer, earlier);
           return 0;
@@ -131,13 +138,14 @@ final class RestoreActorCommand implements Callable<Integer> {
         .orElseThrow(() -> new LocalClusterException("The backup lacks this actor. Use another."));
   }
 
-  private static byte[] change(ActorRow present, ActorRow earlier) {
+  private static byte[] change(ActorRow present, ActorRow earlier, Lineage then) {
     byte[] delta = Delta.between(present.state(), earlier.state(), Limits.ARGUMENT_BYTES);
     if (delta == null) {
       throw new LocalClusterException("The two states differ in over 1 MiB. Use a later backup.");
     }
     return ActorRow.of(earlier.actor(), earlier.version(), false, delta)
         .withLeases(earlier.leases())
+        .readIn(then)
         .write(new Output())
         .toBytes();
   }

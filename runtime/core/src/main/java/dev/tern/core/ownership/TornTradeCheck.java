@@ -63,7 +63,11 @@ final class TornTradeCheck {
             .filter(it -> !it.actor().equals(actor))
             .map(it -> "'" + it.actor().key() + "'")
             .collect(joining(", "));
-    return Optional.of("the actor has traded since that state, last with " + others)
+    String when =
+        terms.version() == 0
+            ? ", perhaps since that state of before a restore or a promotion"
+            : " since that state";
+    return Optional.of("the actor has traded" + when + ", last with " + others)
         .filter(_ -> trade.shareOf(actor).version() > terms.version());
   }
 }

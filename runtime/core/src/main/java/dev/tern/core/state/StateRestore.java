@@ -32,7 +32,10 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
     NONE
   }
 
-  /** What the arguments say of trades, and the version of their state. */
+  /**
+   * What the arguments say of trades, and the version of their state. That is 0 if a restore or a
+   * promotion has come between, since versions are then used again.
+   */
   public record Terms(RefusedTrades refused, long version) {
     public static Terms read(Input in) {
       return new Terms(in.readEnum(RefusedTrades.values()), in.readVarLong());
@@ -80,7 +83,7 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
             present.actor().key(),
             new Output()
                 .writeByte(refused.ordinal())
-                .writeVarLong(earlier.version())
+                .writeVarLong(earlier.era() == present.era() ? earlier.version() : 0)
                 .writeInt(checksum)
                 .writeBytes(earlier.leases())
                 .writeRaw(delta)

@@ -54,7 +54,12 @@ record RestoreOrder(
       byte[] state = Delta.apply(present.state(), new Input(earlier.state()));
       earlier =
           new ActorRow(
-              earlier.actor(), earlier.presence(), earlier.version(), state, 0, earlier.leases());
+              earlier.actor(),
+              earlier.presence(),
+              earlier.version(),
+              state,
+              earlier.era(),
+              earlier.leases());
     }
     Request request =
         new StateRestore(type)
