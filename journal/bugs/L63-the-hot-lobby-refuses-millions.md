@@ -27,6 +27,7 @@ That test now passes, with `StoredResultsTest` and `CreditTest`. In one run of t
 If an actor shares part of its state with a static field, and a query's helper changes it there, later answers can show that change. An owner does not save it.
 
 **Attacked** By reading: arrays that hold parts of the state, variables that are assigned again or bound by a loop or a pattern, method references, and names that hide the helper. A query could change a view only through a static field, as the cost says.
-The plainest such case is a helper that hands out one cached array, which the state holds too and the query copies into. The proof does not read the helper, so there it trusts and does not prove.
+The plainest such case was a helper that hands out one cached array, which the state holds too and the query copies into. The proof now reads the helper (`FreshArrays`), as `QueryProofTest#aHelpersArrayMayBeFilledOnlyIfItIsNew` shows.
+A helper that itself changes a static object which the state holds is a case of [D202](D202-a-collection-differed-until-it-was-loaded.md).
 
 **Found by** A developer, in runs of the lobby workload.

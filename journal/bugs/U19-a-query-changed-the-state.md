@@ -15,7 +15,7 @@ It fails whatever it does not know, and nothing that an owner saves rests on it.
 **Cost** One decoding for each query of a small state, for each unproved query of any state, and for each turn from queries to updates. An unproved query of a tentative view also costs an encoding.
 For a megabyte that is milliseconds of a loop. That broke the hot lobby, whose `read` was not proved ([L63](L63-the-hot-lobby-refuses-millions.md)). A `transient` cache does not outlive a query that uses it.
 
-**Limits** The proof goes by names. It takes `List`, `Math` and the like for the JDK's.
+**Limits** The proof goes by names. It takes `List`, `Math` and the like for the JDK's only if the game has no such class in scope (`QueryProofTest#aClassOfTheGameThatBearsANameOfTheJdkIsNotTrusted`).
 
 **Attacked** A `get` in a map in order of access did change an answer, and is now mended: [U40](U40-a-collection-that-changes-when-read.md). By reading, no other code that changes state passes the proof, short of a class that takes a JDK name, and no query's change can be saved.
 Also by reading, the decoding of an unproved query counts as its time, so a burst of them is paced as slow calls are. The changed cases are as strict.

@@ -175,7 +175,10 @@ final class ReadingBody extends TreeScanner<Void, Void> {
       case NewClassTree _, NewArrayTree _ -> true;
       case ConditionalExpressionTree it ->
           isOwn(it.getTrueExpression()) && isOwn(it.getFalseExpression());
-      case MethodInvocationTree it -> seesNoState(it);
+      case MethodInvocationTree call when call.getMethodSelect() instanceof MemberSelectTree it ->
+          isClass(it.getExpression())
+              && helpers.makesItsResult(
+                  it.getExpression().toString(), it.getIdentifier().toString());
       case null, default -> false;
     };
   }
@@ -183,7 +186,7 @@ final class ReadingBody extends TreeScanner<Void, Void> {
   private boolean seesNoState(MethodInvocationTree invocation) {
     return invocation.getMethodSelect() instanceof MemberSelectTree it
         && isClass(it.getExpression())
-        && (ALOOF.contains(it.toString())
+        && ((ALOOF.contains(it.toString()) && isOfJdk(it.getExpression().toString()))
             || helpers.seesNoState(it.getExpression().toString(), it.getIdentifier().toString()));
   }
 
@@ -193,11 +196,15 @@ final class ReadingBody extends TreeScanner<Void, Void> {
         && !proof.declaresField(it.toString());
   }
 
+  private boolean isOfJdk(String name) {
+    return !variables.contains(name) && helpers.isOfJdk(name);
+  }
+
   /** Null unless the call is of {@link System#arraycopy}. */
   private @Nullable Tree copiedInto(MethodInvocationTree invocation) {
     return invocation.getMethodSelect() instanceof MemberSelectTree it
             && it.toString().equals("System.arraycopy")
-            && isClass(it.getExpression())
+            && isOfJdk("System")
             && invocation.getArguments().size() == 5
         ? invocation.getArguments().get(2)
         : null;
@@ -259,7 +266,8 @@ final class ReadingBody extends TreeScanner<Void, Void> {
     }
     require(READERS.contains(name) || (proof.declaresMethod(name) && !JDK_METHODS.contains(name)));
     String type = receiver.toString();
-    if (!JDK_CLASSES.contains(type) && !type.equals("Map.Entry") && !proof.isEncoded(type)) {
+    String outer = type.equals("Map.Entry") ? "Map" : type;
+    if (!(JDK_CLASSES.contains(outer) && isOfJdk(outer)) && !proof.isEncoded(type)) {
       scanOwner(receiver);
     }
   }
@@ -274,7 +282,10 @@ final class ReadingBody extends TreeScanner<Void, Void> {
   private void create(NewClassTree creation) {
     String type = SourceChecks.typeName(creation.getIdentifier());
     require(creation.getClassBody() == null);
-    require(COLLECTIONS.contains(type) || type.equals("Rejected") || proof.isPlainRecord(type));
+    require(
+        (COLLECTIONS.contains(type) && isOfJdk(type))
+            || type.equals("Rejected")
+            || proof.isPlainRecord(type));
     scan(creation.getArguments(), null);
   }
 

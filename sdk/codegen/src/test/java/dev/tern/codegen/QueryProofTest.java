@@ -102,6 +102,56 @@ class QueryProofTest {
     assertThat(type.onlyReads(type.methods().getFirst().id())).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          return new long[n];                                          | true
+          long[] all = new long[n]; all[0] = 1; return all;            | true
+          return n > 1 ? Arrays.copyOf(KEPT, n) : copy();              | true
+          return KEPT;                                                 | false
+          return n > 1 ? copy() : kept();                              | false
+          long[] all = new long[n]; if (n > 1) all = KEPT; return all; | false
+          if (n > 1) return KEPT; long[] KEPT = {1}; return KEPT;      | false
+          """)
+  void aHelpersArrayMayBeFilledOnlyIfItIsNew(String body, boolean proved) {
+    ActorType<?> type =
+        Compilation.of(
+                """
+                class Runes {
+                  static final long[] KEPT = new long[4];
+                  static long[] kept() { return KEPT; }
+                  static long[] copy() { return KEPT.clone(); }
+                  static long[] some(int n) { %s }
+                }
+                @Actor(Instances.SINGLE) class Hero {
+                  long[] runes = Runes.KEPT;
+                  @Query long look() { long[] to = Runes.some(4); System.arraycopy(runes, 0, to, 1, 2); return to[0]; }
+                }"""
+                    .formatted(body))
+            .load()
+            .type();
+
+    assertThat(type.onlyReads(type.methods().getFirst().id())).isEqualTo(proved);
+  }
+
+  @Test
+  void aClassOfTheGameThatBearsANameOfTheJdkIsNotTrusted() {
+    ActorType<?> type =
+        Compilation.of(
+                """
+                class Objects { static long count(List<Long> all) { return all.removeLast(); } }
+                @Actor(Instances.SINGLE) class Hero {
+                  final List<Long> scores = new ArrayList<>();
+                  @Query long look() { return Objects.count(scores); }
+                }""")
+            .load()
+            .type();
+
+    assertThat(type.onlyReads(type.methods().getFirst().id())).isFalse();
+  }
+
   @Test
   void norIfItCallsAnImportedMethodThatBearsTheNameOfAComponent() {
     ActorType<?> type =
