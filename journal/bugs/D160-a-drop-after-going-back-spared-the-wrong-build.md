@@ -10,8 +10,10 @@
 
 **Test** `LongAbsentBuildTest#aDropWaitsAtANodeThatHadGoneBackToABuildWhichIsNotTheLast` and `#andAtOneThatDoesNotRememberItsBuild` fail without the fix.
 
-**Cost** Such a drop waits for one more rollout. `tern check` does not foresee that, so `tern upgrade` stops a node and fails after three minutes. In a cluster of one region too, each rollout changes the topology once more, and going back waits for the directory.
+**Cost** Such a drop waits for one more rollout. `tern check` and `tern upgrade` apply the node's own rule, wait 30 s for the cluster to note a finished rollout, and then refuse the build with no node stopped (`SchemaChangeIT#aDropThatWouldWaitForARolloutStopsNoNode`). In a cluster of one region too, each rollout changes the topology once more, and going back waits for the directory.
 
-**Attacked** On real processes, the drop of the first case waited, and `/readyz` said why. `tern check` does not foresee that wait, and `tern upgrade` stopped the only node and failed after three minutes. In another run, a new build of the mover after going back let the drop through, and going back across it and forward again lost nothing. That attack was on the first fix.
+**Left** Once, a drop that came within two seconds of going back passed the check, and its node then waited. The build before had run for two seconds too. We infer that the region was for a moment still recorded as up to date. The test now sees the check pass before it goes back.
+
+**Attacked** On real processes, the drop of the first case waited, and `/readyz` said why. `tern check` did not yet foresee that wait, and `tern upgrade` stopped the only node and failed after three minutes. In another run, a new build of the mover after going back let the drop through, and going back across it and forward again lost nothing. That attack was on the first fix.
 
 **Attacked, by reading** No hole was found in the second fix. An older build does not serve while the topology says that its region runs the last one, and the directory orders that correction and the drop. If the drop comes first, the older build is judged against it before it is let in.

@@ -3,11 +3,13 @@ package dev.tern.server;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tern.api.spi.Input;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.server.config.BadConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,37 +17,56 @@ import java.util.stream.Stream;
 
 /** Judges a build as a node would, without starting one. */
 public final class BuildCheck {
+  private final Topology topology;
   private final SchemaHistory history;
 
-  private BuildCheck(SchemaHistory history) {
-    this.history = history;
+  private BuildCheck(Topology topology) {
+    this.topology = topology;
+    this.history = topology.schemas();
   }
 
   /** As in a cluster that has only ever run these jars. */
   public static BuildCheck after(List<Path> apps) {
-    return new BuildCheck(SchemaHistory.NONE.with(AppScanner.schemaOf(apps)));
+    return new BuildCheck(
+        new Topology(1, List.of(), SchemaHistory.NONE.with(AppScanner.schemaOf(apps))));
   }
 
   /** By the newest that any of these nodes knows. Each is the body of {@code GET /v1/status}. */
   public static BuildCheck byStatus(List<byte[]> statuses) {
-    long newest = 0;
-    SchemaHistory history = SchemaHistory.NONE;
+    Topology newest = Topology.EMPTY;
     try {
       for (byte[] status : statuses) {
         JsonNode topology = new ObjectMapper().readTree(status).path("region").path("topology");
-        if (topology.path("version").asLong() > newest) {
-          newest = topology.path("version").asLong();
-          history = SchemaHistory.read(new Input(topology.required("schemas").binaryValue()));
+        if (topology.path("version").asLong() > newest.version()) {
+          newest = outlineOf(topology);
         }
       }
     } catch (IOException e) {
       throw new BadConfig("A node's status cannot be read (" + e + "). Is it a node of Tern?", e);
     }
-    if (newest == 0) {
+    if (newest.version() == 0) {
       throw new BadConfig(
           "No node has said what was deployed before, so the build cannot be checked. Try again once the cluster serves.");
     }
-    return new BuildCheck(history);
+    return new BuildCheck(newest);
+  }
+
+  private static Topology outlineOf(JsonNode topology) throws IOException {
+    List<Topology.Region> regions = new ArrayList<>();
+    for (JsonNode it : topology.path("regions")) {
+      var standing = Topology.Standing.valueOf(it.required("standing").asText());
+      regions.add(
+          new Topology.Region(
+              it.path("id").asInt(), it.path("name").asText(), standing, 0, List.of()));
+    }
+    byte[] schemas = topology.required("schemas").binaryValue();
+    return new Topology(
+        topology.path("version").asLong(), regions, SchemaHistory.read(new Input(schemas)));
+  }
+
+  /** Why a node would wait and not serve with these jars, or nothing. */
+  public String obstacleTo(List<Path> apps) {
+    return topology.obstacleToDrop(AppScanner.schemaOf(apps));
   }
 
   /** By type, the old fields that these jars drop, and that no actor must have any more. */

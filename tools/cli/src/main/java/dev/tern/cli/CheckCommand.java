@@ -3,6 +3,7 @@ package dev.tern.cli;
 import dev.tern.cli.project.Project;
 import dev.tern.local.LocalCluster;
 import dev.tern.server.BuildCheck;
+import dev.tern.server.config.BadConfig;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
@@ -27,6 +28,12 @@ import picocli.CommandLine.Spec;
         "Say whether a build would lose or strand stored data, without deploying it. Exits with 1 if so.",
     sortOptions = false)
 final class CheckCommand implements Callable<Integer> {
+  private static final int SETTLING_S = 30;
+
+  interface Cluster {
+    BuildCheck check() throws InterruptedException;
+  }
+
   static final class Against {
     @Option(names = "--dir", paramLabel = "D", description = "A local cluster's folder.")
     @Nullable Path dir;
@@ -61,9 +68,10 @@ final class CheckCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     PrintWriter out = command.commandLine().getOut();
-    BuildCheck check = check();
     List<Path> jars = Project.jarsOf(apps);
+    BuildCheck check = check();
     List<String> findings = new ArrayList<>(check.requireFit(jars));
+    requireNoWait(check, this::check, jars);
     Map<String, Set<String>> ended = check.migrationsEndedBy(jars);
     if (against.earlier.isEmpty()) {
       MigrateCommand.requireFinished(
@@ -89,6 +97,19 @@ final class CheckCommand implements Callable<Integer> {
     out.println(
         findings.isEmpty() ? "The build keeps all that is stored." : "A node would admit it.");
     return ExitCode.OK;
+  }
+
+  /** Asks for a while, since a cluster takes some seconds to note that a rollout has ended. */
+  static void requireNoWait(BuildCheck first, Cluster cluster, List<Path> jars)
+      throws InterruptedException {
+    String obstacle = first.obstacleTo(jars);
+    for (int asked = 0; !obstacle.isEmpty(); asked++) {
+      if (asked == SETTLING_S) {
+        throw new BadConfig(obstacle);
+      }
+      Thread.sleep(1000);
+      obstacle = cluster.check().obstacleTo(jars);
+    }
   }
 
   private BuildCheck check() throws InterruptedException {

@@ -45,6 +45,7 @@ final class UpgradeCommand extends ClusterCommand implements Callable<Integer> {
       throws InterruptedException {
     BuildCheck check = cluster.rollout().check();
     check.requireFit(jars).forEach(say);
+    CheckCommand.requireNoWait(check, cluster.rollout()::check, jars);
     MigrateCommand.requireFinished(
         check.migrationsEndedBy(jars),
         CallCommand.Where.of(cluster.dir(), null),

@@ -8,7 +8,6 @@ import dev.tern.core.port.Result;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
 import java.util.Collection;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,7 +115,7 @@ final class BuildGate {
   Topology recordedIn(Topology next) {
     SchemaHistory history = next.schemas();
     return objectionOf(history).isEmpty()
-            && obstacleToDrop(next).isEmpty()
+            && next.obstacleToDrop(schema).isEmpty()
             && recordedIn(history) instanceof SchemaHistory recorded
         ? new Topology(next.version(), next.regions(), recorded)
         : next;
@@ -152,7 +151,7 @@ final class BuildGate {
       }
       completeValues(topology);
     } else if (mayPropose(topology)) {
-      awaited = obstacleToDrop(topology);
+      awaited = topology.obstacleToDrop(schema);
       if (awaited.isEmpty() && recordedIn(history) instanceof SchemaHistory recorded) {
         propose(topology.withSchemas(recorded));
       }
@@ -206,19 +205,6 @@ final class BuildGate {
         && history.upToDate().contains(chart.region())
         && history.includes(schema, node.digest())
         && !history.isLast(schema, node.digest());
-  }
-
-  /** The last build that was recorded outlasts a drop, so it must be the one that runs. */
-  private String obstacleToDrop(Topology topology) {
-    SchemaHistory history = topology.schemas();
-    if (!history.upgraded() || !history.losesFieldTo(schema)) {
-      return "";
-    }
-    List<String> behind = topology.onOlderBuilds();
-    return behind.isEmpty()
-        ? ""
-        : "This build drops a field, and serves once every host runs the last build that was recorded, which may have moved its value. That is not yet known of %s. Start this node on that build, and finish its rollout first. If you have gone back from it, roll out a new one."
-            .formatted(String.join(", ", behind));
   }
 
   /** Old code that was built again has a new digest, and must not pass for a later release. */

@@ -4,6 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
+import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
 import java.util.ArrayList;
 import java.util.List;
@@ -192,6 +193,18 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
         .filter(it -> schemas.upgraded() && !gone(it.id) && !schemas.upToDate().contains(it.id))
         .map(Region::name)
         .toList();
+  }
+
+  /** The last build that was recorded outlasts a drop, so it must be the one that runs. */
+  public String obstacleToDrop(Schema build) {
+    if (!schemas.upgraded() || !schemas.losesFieldTo(build)) {
+      return "";
+    }
+    List<String> behind = onOlderBuilds();
+    return behind.isEmpty()
+        ? ""
+        : "This build drops a field, and serves once every host runs the last build that was recorded, which may have moved its value. That is not yet known of %s. Finish the rollout of that build first, on every node. If you have gone back from it, roll out a new one."
+            .formatted(String.join(", ", behind));
   }
 
   public boolean lost(int id) {

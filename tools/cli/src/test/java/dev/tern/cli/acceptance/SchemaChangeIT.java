@@ -149,6 +149,26 @@ class SchemaChangeIT {
     }
   }
 
+  @Test
+  void aDropThatWouldWaitForARolloutStopsNoNode() throws IOException {
+    Path first = compile(FIRST);
+    try (TestCluster cluster = new TestCluster(SchemaChangeIT.class)) {
+      cluster.run(
+          "up --regions 1 --nodes 1 --loops 1 --heap-mib 256 --app %s --base-port %d"
+              .formatted(first, ClusterSpec.freeBasePort()));
+      cluster.run("upgrade --app " + compile(FIRST.replace("10_000", "20_000")));
+      cluster.run("check --app " + compile(CAREFUL));
+      cluster.run("upgrade --app " + first);
+      List<Long> pids = pids(cluster);
+
+      TestCluster.Outcome refused = cluster.attempt("upgrade --app " + compile(CAREFUL));
+
+      assertThat(refused.exitCode()).isOne();
+      assertThat(refused.output()).contains("not yet known of virginia");
+      assertThat(pids(cluster)).isEqualTo(pids);
+    }
+  }
+
   /** A refusal is waited out, but the first confirmed balance must be right. */
   private static void awaitBalances(HttpEntrance http, int gold) {
     for (String saver : SAVERS) {
