@@ -7,7 +7,7 @@ namespace Tern.Wire
     internal static class Tokens
     {
         /// <summary>Whom a token names. Whether it is genuine is for the nodes to say.</summary>
-        public static string? SubjectOf(string? token)
+        public static (string? Issuer, string? Sub)? SubjectOf(string? token)
         {
             if (token?.Split('.') is not { Length: 3 } parts)
             {
@@ -17,14 +17,17 @@ namespace Tern.Wire
             try
             {
                 var json = new JsonReader(Convert.FromBase64String(claims.PadRight((claims.Length + 3) / 4 * 4, '=')));
-                for (json.BeginObject(); json.NextName() is string name; json.Skip())
+                string? issuer = null, sub = null;
+                for (json.BeginObject(); json.NextName() is string name;)
                 {
-                    if (name == "sub")
+                    switch (name)
                     {
-                        return json.ReadString();
+                        case "iss": issuer = json.ReadRealAsText(); break;
+                        case "sub": sub = json.ReadRealAsText(); break;
+                        default: json.Skip(); break;
                     }
                 }
-                return null;
+                return (issuer, sub);
             }
             catch (FormatException)
             {

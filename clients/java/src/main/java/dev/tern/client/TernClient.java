@@ -71,7 +71,7 @@ public final class TernClient implements Tern, AutoCloseable {
   private final Transport transport;
   private final Endpoint endpoint;
   private final Routes routes;
-  private final SubjectCallIds scope;
+  private final TokenSubject holder;
   private final Supplier<@Nullable String> traceparent;
   private final Caller caller;
   private final CompletableFuture<Boolean> routed = new CompletableFuture<>();
@@ -80,6 +80,10 @@ public final class TernClient implements Tern, AutoCloseable {
   private final AtomicBoolean closed = new AtomicBoolean();
   private final StateReader states;
   private final DeadlockBreaker deadlocks;
+
+  /** Set once a node has said whom the token stands for, before any call is made. */
+  private volatile SubjectCallIds scope = new SubjectCallIds("");
+
   private volatile int birthRegion;
   private volatile SchemaHistory schemas = SchemaHistory.NONE;
 
@@ -88,9 +92,9 @@ public final class TernClient implements Tern, AutoCloseable {
       Endpoint endpoint,
       Routes routes,
       CallerSettings settings,
-      SubjectCallIds scope,
+      TokenSubject holder,
       Supplier<@Nullable String> traceparent) {
-    this.scope = scope;
+    this.holder = holder;
     this.traceparent = traceparent;
     this.transport = transport;
     this.endpoint = endpoint;
@@ -171,7 +175,7 @@ public final class TernClient implements Tern, AutoCloseable {
    *     receipts mean nothing
    */
   public void renewToken(String token) {
-    if (!scope.isOf(TokenSubject.of(token))) {
+    if (!holder.equals(TokenSubject.of(token))) {
       throw new IllegalArgumentException(
           "the token names another subject, or none; use a client for each subject");
     }
@@ -406,7 +410,7 @@ public final class TernClient implements Tern, AutoCloseable {
       transport.present(token);
       CompletableFuture<String> refused = refusalByAll(transport);
       try {
-        SubjectCallIds scope = new SubjectCallIds(TokenSubject.of(token));
+        TokenSubject holder = TokenSubject.of(token);
         Endpoint endpoint = transport.endpoint(0, linger.toNanos());
         TernClient client =
             endpoint
@@ -417,12 +421,13 @@ public final class TernClient implements Tern, AutoCloseable {
                             endpoint,
                             routing.apply(new RemoteRoutes(endpoint, endpoint, seeds)),
                             settings,
-                            scope,
+                            holder,
                             traceparent))
                 .join();
         client.routed.completeOnTimeout(false, connectTimeout.toMillis(), TimeUnit.MILLISECONDS);
         CompletableFuture.anyOf(client.routed, refused).join();
         if (client.routed.getNow(false)) {
+          client.scope = new SubjectCallIds(transport.subject());
           return client;
         }
         if (refused.isDone()) {

@@ -2,20 +2,24 @@ package dev.tern.client;
 
 import com.nimbusds.jwt.SignedJWT;
 import java.text.ParseException;
+import java.util.Map;
 import java.util.Objects;
 
-/** Reads whom a client's own token names. Whether it is genuine is for the nodes to say. */
-final class TokenSubject {
-  private TokenSubject() {}
+/** Whom a client's own token names. Whether it is genuine is for the nodes to say. */
+record TokenSubject(String issuer, String sub) {
+  private static final TokenSubject NONE = new TokenSubject("", "");
 
-  /** Empty if there is no token, or the nodes are going to refuse it. */
-  static String of(String token) {
+  /** Both are empty if there is no token, or the nodes are going to refuse it. */
+  static TokenSubject of(String token) {
     try {
-      return token.isEmpty()
-          ? ""
-          : Objects.requireNonNullElse(SignedJWT.parse(token).getJWTClaimsSet().getSubject(), "");
+      Map<String, Object> claims =
+          token.isEmpty() ? null : SignedJWT.parse(token).getPayload().toJSONObject();
+      return claims == null
+          ? NONE
+          : new TokenSubject(
+              Objects.toString(claims.get("iss"), ""), Objects.toString(claims.get("sub"), ""));
     } catch (ParseException e) {
-      return "";
+      return NONE;
     }
   }
 }

@@ -260,6 +260,7 @@ final class ConnectAttempt extends ByteToMessageDecoder {
           return;
         }
         requireRegion(reply.text());
+        endpoint.transport().welcomedAs(reply.subject());
         over = true;
         deadline.cancel();
 

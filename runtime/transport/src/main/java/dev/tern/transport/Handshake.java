@@ -97,15 +97,23 @@ final class Handshake {
 
   /**
    * @param text in a welcome to a node, the region of the node that gives it; otherwise the reason
+   * @param subject in a welcome to a client, whom its token stands for here; otherwise empty
    */
-  record Reply(Verdict verdict, String text) {
+  record Reply(Verdict verdict, String text, String subject) {
+    Reply(Verdict verdict, String text) {
+      this(verdict, text, "");
+    }
 
     ByteBuf encode() {
-      return wrap(new Output().writeByte(verdict.ordinal()).writeString(text));
+      Output body = new Output().writeByte(verdict.ordinal()).writeString(text);
+      return wrap(subject.isEmpty() ? body : body.writeString(subject));
     }
 
     static Reply read(Input in) {
-      return new Reply(in.readEnum(Verdict.values()), in.readString());
+      return new Reply(
+          in.readEnum(Verdict.values()),
+          in.readString(),
+          in.remaining() == 0 ? "" : in.readString());
     }
   }
 

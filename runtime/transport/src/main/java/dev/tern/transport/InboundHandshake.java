@@ -14,7 +14,6 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -85,7 +84,7 @@ final class InboundHandshake extends ByteToMessageDecoder {
     if (rest.isReadable()) {
       throw new Malformed("the caller did not wait to be welcomed");
     }
-    Consumer<Endpoint> welcome = admission.admit(channel, hello);
+    PeerAuthenticator.Admission welcome = admission.admit(channel, hello);
     if (hello.onward() instanceof Address target) {
       relay(channel, hello, target);
       return;
@@ -101,9 +100,9 @@ final class InboundHandshake extends ByteToMessageDecoder {
         channel,
         () -> {
           transport.sockets().prepare(channel);
-          welcome.accept(endpoint);
+          welcome.attach().accept(endpoint);
           String region = hello.node() ? wanted.settings().region() : "";
-          Reply reply = new Reply(Verdict.WELCOME, region);
+          Reply reply = new Reply(Verdict.WELCOME, region, welcome.subject());
           channel.writeAndFlush(reply.encode(), channel.voidPromise());
         });
   }

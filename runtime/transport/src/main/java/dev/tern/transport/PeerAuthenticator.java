@@ -44,11 +44,17 @@ final class PeerAuthenticator {
   }
 
   /**
-   * Returns what makes the channel a peer of an endpoint, to be run on that endpoint.
+   * @param subject is empty unless the caller has shown a token
+   * @param attach makes the channel a peer of an endpoint, and is to be run on that endpoint
+   */
+  record Admission(String subject, Consumer<Endpoint> attach) {}
+
+  /**
+   * Judges a caller by its certificate or its token.
    *
    * @throws Malformed with why the caller may not come in
    */
-  Consumer<Endpoint> admit(Channel channel, Hello hello) {
+  Admission admit(Channel channel, Hello hello) {
     if (doorman == null || hello.node()) {
       if (settings.tls() != null && !Tls.reachesNodeOf(settings.cluster(), channel)) {
         throw new Malformed(
@@ -58,7 +64,7 @@ final class PeerAuthenticator {
       if (limiter != null) {
         limiter.exemptNode(channel);
       }
-      return endpoint -> new InboundPeer(endpoint, channel, hello.region());
+      return new Admission("", endpoint -> new InboundPeer(endpoint, channel, hello.region()));
     }
     VerifiedToken pass = verify(doorman, hello.token());
     ConnectionLimiter.Client client =
@@ -68,7 +74,9 @@ final class PeerAuthenticator {
       throw new Malformed("this subject has too many connections here; close some");
     }
     crowd.identify(channel, client);
-    return endpoint -> new ClientPeer(endpoint, channel, hello.region(), doorman, pass);
+    return new Admission(
+        pass.identity().subject(),
+        endpoint -> new ClientPeer(endpoint, channel, hello.region(), doorman, pass));
   }
 
   /** Logs a refusal, but not so often that a stranger could fill the disk. */

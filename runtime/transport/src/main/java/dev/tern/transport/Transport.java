@@ -1,5 +1,6 @@
 package dev.tern.transport;
 
+import dev.tern.api.spi.Malformed;
 import dev.tern.core.port.Address;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -45,6 +46,7 @@ public final class Transport implements AutoCloseable {
   private final Map<String, Transport> guests = new ConcurrentHashMap<>();
   private final @Nullable Transport portOwner;
   private volatile String token = "";
+  private volatile String subject = "";
   private volatile BiConsumer<Address, String> refusals = (_, _) -> {};
   private volatile @Nullable Address self;
   private @Nullable TurnLoop acceptor;
@@ -143,6 +145,19 @@ public final class Transport implements AutoCloseable {
   public void present(String newer) {
     token = newer;
     endpoints.values().forEach(Endpoint::renewToken);
+  }
+
+  /** Whom a node last took this client's token for. Only a node knows its issuer's prefix. */
+  public String subject() {
+    return subject;
+  }
+
+  /** Under another subject, the repeat of an open call would be a new one. */
+  void welcomedAs(String named) {
+    if (!subject.isEmpty() && !subject.equals(named)) {
+      throw new Malformed("that node takes the token for another subject; use a client for each");
+    }
+    subject = named;
   }
 
   /** Sets who hears, on an endpoint's thread, why an address would not take a connection. */

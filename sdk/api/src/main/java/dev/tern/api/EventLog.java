@@ -39,7 +39,8 @@ public final class EventLog<E> {
 
   /** Adds an event, and returns its number. The first is 1. Call this in an update. */
   public long publish(Context context, E event) {
-    if (entries.size() == capacity) {
+    // One more is kept for its stamp, by which a follower that has missed nothing knows its place.
+    if (entries.size() > capacity) {
       entries.removeFirst();
     }
     entries.addLast(new Entry<>(context.now().toEpochMilli(), Objects.requireNonNull(event)));
@@ -55,9 +56,11 @@ public final class EventLog<E> {
     List<Integer> stamps = new ArrayList<>();
     for (Entry<E> entry : entries.reversed()) {
       stamps.add((int) entry.atMs);
-      if (number < 0
-          ? entry.atMs < entries.getLast().atMs - RECENT_MS
-          : last - found.size() <= number) {
+      boolean isEarlier =
+          number < 0
+              ? entry.atMs < entries.getLast().atMs - RECENT_MS
+              : last - found.size() <= number;
+      if (isEarlier || found.size() == capacity) {
         break;
       }
       found.add(entry.event);

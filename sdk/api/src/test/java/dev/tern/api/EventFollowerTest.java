@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower of three events, whose log goes back and grows again, or cannot be reached. */
 final class EventFollowerTest {
@@ -30,7 +31,7 @@ final class EventFollowerTest {
   private Consumer<Reading<Events<Integer>>> watcher = _ -> {};
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2, 3, 10})
+  @ValueSource(ints = {0, 2, 3, 10, 101, 102})
   void itEndsIfSomeOfThoseWereTakenBack(int publishedSince) {
     Watch follower = followAndGoBackTo(1, publishedSince);
 
@@ -39,8 +40,15 @@ final class EventFollowerTest {
     assertThat(heard).containsExactly(1, 2, 3);
   }
 
+  /** Its numbers jump, so it knows only that it has missed some. */
+  @Test
+  @ExpectedToFail("C3003")
+  void evenIfTheLogHasDroppedEventsThatItLacks() {
+    itEndsIfSomeOfThoseWereTakenBack(103);
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 10})
+  @ValueSource(ints = {0, 1, 10, 100})
   void itGoesOnIfNoneWas(int publishedSince) {
     Watch follower = followAndGoBackTo(3, publishedSince);
 

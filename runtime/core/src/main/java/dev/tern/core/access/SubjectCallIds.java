@@ -37,10 +37,6 @@ public final class SubjectCallIds {
     return subject.isEmpty();
   }
 
-  public boolean isOf(String other) {
-    return subject.equals(other);
-  }
-
   long inward(long client) {
     if (isShared()) {
       return client;

@@ -1,0 +1,17 @@
+# C3003. A follower kept events that had been taken back
+
+**Partly fixed.**
+
+**Found by** A test of the clients from outside.
+
+**Showed** While a follower was away, `restore-actor` took back its last three events. The log then moved on by just its capacity. The follower went on with no jump and no failure.
+
+**Cause** A follower knows its last event by a stamp ([C1003](C1003-a-follower-skipped-events-after-a-promotion.md)), and the log had dropped that one.
+
+**Fix** A log keeps one entry more than it shows. So a follower whose numbers do not jump is always checked.
+
+**Left** One whose numbers jump is not told that earlier events were taken back too. It looks like any follower that fell behind, and to end those would refuse ordinary use. The log would have to learn of each restore, as for O909b.
+
+**Cost** One more event in each full log.
+
+**Test** `EventFollowerTest`, whose `evenIfTheLogHasDroppedEventsThatItLacks` is expected to fail.
