@@ -8,7 +8,6 @@
 
 | id | what was loosened |
 | --- | --- |
-| WC3 | The standby seeds excuse a replaced site's views after it has heard of its promotion. |
 | WC4 | Failures of R5.a, R5.d, R6.b, R37, R38 and R60 were run again, or left untraced. |
 | WC6 | Around a promotion, the check on real nodes drops most lines, and judges little of the feed. |
 | WC7 | `VisibleInTime` excuses a stalled link. |

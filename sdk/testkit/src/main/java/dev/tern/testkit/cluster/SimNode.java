@@ -10,6 +10,7 @@ import dev.tern.core.cluster.MembershipSettings;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.cluster.NodeBuild;
 import dev.tern.core.directory.Directory;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.host.Host;
 import dev.tern.core.host.HostSettings;
 import dev.tern.core.port.Address;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A node, across all its restarts. Each run is wired as the server wires a real one. */
 public final class SimNode {
@@ -76,6 +78,11 @@ public final class SimNode {
   /** What its first loop would tell an operator. */
   public MembershipStatus status() {
     return loops.getFirst().membership().status();
+  }
+
+  /** Whether it runs, with a loop whose topology does not yet show something. */
+  public boolean runsUnawareOf(Predicate<Topology> news) {
+    return process.alive() && !loops.stream().allMatch(it -> news.test(it.membership().topology()));
   }
 
   /** What its first loop declines to run. */

@@ -199,8 +199,9 @@ public final class StandbySimulation {
     world.count("standby: promoted a region that was " + (destroyed ? "destroyed" : "cut off"));
     if (!destroyed) {
       oldSiteReturns(doomed, cut);
+    } else {
+      economy.oldSitesStopped();
     }
-    economy.oldSitesStopped();
   }
 
   /** A change that the region has asked for may still be on its way to the directory. */
@@ -240,6 +241,22 @@ public final class StandbySimulation {
     }
   }
 
+  /** A site's old views are excused only until it hears that it has been replaced. */
+  private void noteWhenHeard(List<SimRegion> old) {
+    if (old.stream().anyMatch(this::isUnaware)) {
+      world.after(World.MS, () -> noteWhenHeard(old));
+    } else {
+      economy.oldSitesStopped();
+    }
+  }
+
+  private boolean isUnaware(SimRegion site) {
+    int id = site.entry().orElseThrow().id();
+    return site.nodes().stream()
+        .anyMatch(
+            node -> node.runsUnawareOf(it -> it.standby(id).retires(site.store().siteTerm())));
+  }
+
   /** Machines that are only switched off may be started again by whatever looks after them. */
   private CompletableFuture<Void> powerOffForAWhile(String machines) {
     if (world.chance(0.6)) {
@@ -253,6 +270,7 @@ public final class StandbySimulation {
   /** Its clients go on calling it. */
   private void oldSiteReturns(List<SimRegion> old, SimLinks.Cut cut) {
     old.forEach(site -> site.nodes().forEach(SimNode::start));
+    noteWhenHeard(old);
     world.runForMs(world.random().nextLong(5000));
     cluster.links().remove(cut);
     world.runForMs(2000);
