@@ -1,6 +1,6 @@
 # U2003. Once a task had become an update, a retry under its key paid twice
 
-**Partly fixed.** No record is kept of a task that was removed. So a later build can give its name to an update, and a key from before may then be applied again.
+**Fixed.**
 
 **Found by** a test of deploys from outside.
 
@@ -8,7 +8,9 @@
 
 **Cause** The comparison of schemas passed over a task that was gone. So a build could also remove or rename one in silence, and strand its runs.
 
-**Fix** A task cannot become an update. `tern check` and `tern upgrade` refuse a build that lacks a task, until every region says that it has no unfinished run.
+**Fix** A task cannot become an update, even after builds that had neither: `SchemaHistory` keeps the names of removed tasks, also through a restore. One that `77c1a9ed` had already removed is in no record. `tern check` and `tern upgrade` refuse a build that lacks a task, until every region says that it has no unfinished run.
 A node cannot ask that, and a caller may still start one during the rollout. Such a run is listed as stuck. To demand `@Dropped` was built, and undone: it refused builds and backups that have no such run.
 
-**Test** `TaskAcrossBuildsTest#aBuildMayRemoveItButNotMakeItAnUpdate` and `StuckTasksIT`. `#norMayALaterOne` is expected to fail.
+**Cost** The name of a removed task can never be that of an update. The topology holds each such name.
+
+**Test** `TaskAcrossBuildsTest#aBuildMayRemoveItButNotMakeItAnUpdate`, `#norMayALaterOne` and `StuckTasksIT`.

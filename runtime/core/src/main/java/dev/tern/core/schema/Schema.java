@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * All of one build that stored bytes depend on, under the names that it is stored by: each type's
@@ -93,6 +95,20 @@ public final class Schema {
   /** The tasks that a later build lacks, each as {@code Type.method} by stored names. */
   public List<String> tasksRemovedBy(Schema build) {
     return SchemaComparison.between(this, build).removedTasks();
+  }
+
+  /** Each as {@code Type.method}, by stored names. */
+  Stream<String> taskNames() {
+    return names(StoredType::tasks);
+  }
+
+  Stream<String> updateNames() {
+    return names(StoredType::updates);
+  }
+
+  private Stream<String> names(Function<StoredType, List<StoredMethod>> methods) {
+    return types().stream()
+        .flatMap(type -> methods.apply(type).stream().map(it -> type.name + "." + it.name));
   }
 
   private static StoredType stored(ActorType<?> type) {

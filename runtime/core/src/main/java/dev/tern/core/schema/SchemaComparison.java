@@ -153,14 +153,20 @@ final class SchemaComparison {
       if (same.isPresent()) {
         compareParameters(path, "a task", task.parameters(), same.get().parameters());
       } else if (named(now.updates(), StoredMethod::name, task.name()).isPresent()) {
-        stranded(
-            "This build makes the task %s an update, so the retry of a run that is half done would be applied on top of it"
-                .formatted(path),
-            "Give the update another name");
+        conflicts.add(taskMadeUpdate(path));
       } else {
         removedTasks.add(path);
       }
     }
+  }
+
+  static Conflict taskMadeUpdate(String path) {
+    return new Conflict(
+        "This build makes the task %s an update, so the retry of a run that is half done would be applied on top of it"
+            .formatted(path),
+        "Give the update another name",
+        false,
+        false);
   }
 
   /** Arguments are bare values in a row, so not even a number among them can be widened. */

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  *     only nodes and backups hold it.
  * @param upToDate the regions all of whose hosts were last known to run the last of the builds
  * @param addedFields those that stored values may lack, and what each is then read as
+ * @param removedTasks those that earlier builds had, whose keys a caller may still repeat
  */
 public record SchemaHistory(
     Schema latest,
@@ -31,9 +32,11 @@ public record SchemaHistory(
     List<Build> builds,
     long secret,
     List<Integer> upToDate,
-    AddedFields addedFields) {
+    AddedFields addedFields,
+    List<String> removedTasks) {
   public static final SchemaHistory NONE =
-      new SchemaHistory(Schema.EMPTY, List.of(), false, List.of(), 0, List.of(), AddedFields.NONE);
+      new SchemaHistory(
+          Schema.EMPTY, List.of(), false, List.of(), 0, List.of(), AddedFields.NONE, List.of());
 
   /** One build: the fingerprint of its schema, and the digest of its code. */
   public record Build(long fingerprint, long digest) {}
@@ -51,6 +54,9 @@ public record SchemaHistory(
 
   /** Disks of format 5 and backups of format 4 name those fields, and lack their values. */
   private static final int HAS_ADDED_FIELDS = 16;
+
+  /** Disks of format 6 and backups of format 5 name no task that was removed. */
+  private static final int HAS_REMOVED_TASKS = 32;
 
   /** How many changes of the schema a cluster can go back, and how many builds it remembers. */
   private static final int MOST_REMEMBERED = 256;
@@ -87,6 +93,10 @@ public record SchemaHistory(
     String found =
         Stream.of(
                 conflicts(build),
+                build
+                    .updateNames()
+                    .filter(removedTasks::contains)
+                    .map(SchemaComparison::taskMadeUpdate),
                 addedFields.following(latest, build).conflictsIn(build),
                 addedFields.unrecordedIn(latest, build))
             .flatMap(it -> it)
@@ -135,7 +145,8 @@ public record SchemaHistory(
     Stream<Integer> others = upToDate.stream().filter(it -> it != region);
     List<Integer> next =
         (runsLast ? Stream.concat(others, Stream.of(region)) : others).sorted().toList();
-    return new SchemaHistory(latest, deployed, hadEffects, builds, secret, next, addedFields);
+    return new SchemaHistory(
+        latest, deployed, hadEffects, builds, secret, next, addedFields, removedTasks);
   }
 
   /** What would lie unused under a build that there is no objection to. */
@@ -190,7 +201,8 @@ public record SchemaHistory(
   }
 
   private SchemaHistory with(AddedFields added) {
-    return new SchemaHistory(latest, deployed, hadEffects, builds, secret, upToDate, added);
+    return new SchemaHistory(
+        latest, deployed, hadEffects, builds, secret, upToDate, added, removedTasks);
   }
 
   /** This history, once a build that there is no objection to has been admitted. */
@@ -206,7 +218,8 @@ public record SchemaHistory(
         builds,
         secret,
         upToDate,
-        addedFields.following(latest, build));
+        addedFields.following(latest, build),
+        removedTasksWith(Stream.of(), build));
   }
 
   /** The same, with the build's code on record too, and with a secret if there was none. */
@@ -220,13 +233,21 @@ public record SchemaHistory(
         all,
         secret == 0 ? random.nextLong() : secret,
         all.equals(builds) ? upToDate : List.of(),
-        next.addedFields);
+        next.addedFields,
+        next.removedTasks);
   }
 
   /** What may be shown to a client or an observer. */
   public SchemaHistory withoutSecret() {
     return new SchemaHistory(
-        latest, deployed, hadEffects, builds, 0, upToDate, addedFields.withoutValues());
+        latest,
+        deployed,
+        hadEffects,
+        builds,
+        0,
+        upToDate,
+        addedFields.withoutValues(),
+        removedTasks);
   }
 
   /** Why the last build of this cluster must not serve a backup's data, or nothing. */
@@ -276,7 +297,14 @@ public record SchemaHistory(
     List<Build> joined = join(backup.builds, builds);
     if (deployed.containsAll(backup.deployed) && joined.equals(builds)) {
       return new SchemaHistory(
-          latest, deployed, hadEffects, builds, secret, upToDate, addedFieldsWith(backup, latest));
+          latest,
+          deployed,
+          hadEffects,
+          builds,
+          secret,
+          upToDate,
+          addedFieldsWith(backup, latest),
+          removedTasksWith(backup.everyTask(), latest));
     }
     Schema last = backup.includes(latest) ? backup.latest : latest;
     return new SchemaHistory(
@@ -286,7 +314,21 @@ public record SchemaHistory(
         joined,
         secret,
         joined.equals(builds) ? upToDate : List.of(),
-        addedFieldsWith(backup, last));
+        addedFieldsWith(backup, last),
+        removedTasksWith(backup.everyTask(), last));
+  }
+
+  private Stream<String> everyTask() {
+    return Stream.concat(removedTasks.stream(), latest.taskNames());
+  }
+
+  /** An update that was admitted before any such record stays admitted. */
+  private List<String> removedTasksWith(Stream<String> others, Schema last) {
+    List<String> present = Stream.concat(last.taskNames(), last.updateNames()).toList();
+    return Stream.concat(everyTask(), others)
+        .filter(it -> !present.contains(it))
+        .distinct()
+        .toList();
   }
 
   private AddedFields addedFieldsWith(SchemaHistory backup, Schema last) {
@@ -340,7 +382,8 @@ public record SchemaHistory(
         hasBuilds ? in.readList(_ -> new Build(in.readLong(), in.readLong())) : List.of(),
         hasBuilds ? in.readLong() : 0,
         (flags & HAS_REGIONS) != 0 ? in.readList(Input::readVarInt) : List.of(),
-        readAddedFields(flags, latest, in));
+        readAddedFields(flags, latest, in),
+        (flags & HAS_REMOVED_TASKS) != 0 ? in.readList(Input::readString) : List.of());
   }
 
   private static AddedFields readAddedFields(int flags, Schema latest, Input in) {
@@ -358,7 +401,8 @@ public record SchemaHistory(
             (hadEffects ? HAD_EFFECTS : 0)
                 | (hasBuilds ? HAS_BUILDS : 0)
                 | (upToDate.isEmpty() ? 0 : HAS_REGIONS)
-                | (addedFields.isEmpty() ? 0 : HAS_ADDED_FIELDS));
+                | (addedFields.isEmpty() ? 0 : HAS_ADDED_FIELDS)
+                | (removedTasks.isEmpty() ? 0 : HAS_REMOVED_TASKS));
     if (hasBuilds) {
       out.writeList(builds, (it, _) -> out.writeLong(it.fingerprint()).writeLong(it.digest()))
           .writeLong(secret);
@@ -368,6 +412,9 @@ public record SchemaHistory(
     }
     if (!addedFields.isEmpty()) {
       addedFields.write(out);
+    }
+    if (!removedTasks.isEmpty()) {
+      out.writeList(removedTasks, (name, _) -> out.writeString(name));
     }
   }
 }

@@ -203,13 +203,19 @@ final class TaskAcrossBuildsTest {
   }
 
   @Test
-  @ExpectedToFail("U2003")
   void norMayALaterOne() {
     String without = FIRST.substring(0, FIRST.indexOf("@Task"));
     SchemaHistory history =
         SchemaHistory.NONE.with(build(FIRST).schema()).with(build(without).schema());
+    Output stored = new Output();
+    history.with(build(without + "@Update void more() {}").schema()).write(stored);
+    SchemaHistory later = SchemaHistory.read(new Input(stored.toBytes()));
 
-    assertThat(history.objection(build(without + "@Update void ship() {}").schema())).isNotEmpty();
+    assertThat(
+            later.objection(
+                build(without + "@Update void more() {} @Update void ship() {}").schema()))
+        .contains("makes the task Trader.ship an update");
+    assertThat(later.objection(build(FIRST + "@Update void more() {}").schema())).isEmpty();
   }
 
   private Answer endUnder(String pattern, String replacement) {
