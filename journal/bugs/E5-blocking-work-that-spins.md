@@ -1,20 +1,22 @@
 # E5. Blocking work that spun stopped all other blocking work on its node, and every busy sequencer
 
-Partly fixed. Five runs for each core that spin inside the JDK still hold it up.
-`BlockingRunTest#fiveSuchRunsForEachCoreLeaveOtherWorkACarrier` is marked as expected to fail. It counts carriers, and starts no such runs.
+**Partly fixed.** Six runs for each core that spin inside the JDK still hold it up, if they are of several kinds of work, or had all begun before they spun.
+`BlockingRunTest#soDoTenThatHaveBegunTogether` is marked as expected to fail. It counts carriers, and starts no such runs.
 
 **Showed** As many tasks as there were cores computed for ever in `context.blocking`. Trivial blocking work of another actor then ended in doubt, and a lobby with a backlog confirmed nothing.
 
 **Cause** Such work and stints ran on virtual threads, which are never preempted. Nothing ended work whose task was over.
 
 **Fix** Stints have [their own thread](E4-a-spin-in-a-stint-was-never-stopped.md). `BlockingRun` has work that computes give way every 50 ms, at the checks that are woven into the game's code, and interrupts and stops it after three minutes.
-Work that spins inside the JDK meets no check, so `SpareCarriers` adds a carrier for it, up to four a core. Half a minute after its limit the stop is thrown into it by force, as into a run on a loop. No stop comes where it could [break what the work shares](E92-force-breaks-a-shared-list.md).
+Work that spins inside the JDK meets no check, so `SpareCarriers` adds a carrier for it, up to six a core. While the runs of one lambda keep five a core, its further runs wait to begin. Half a minute after its limit the stop is thrown into it by force, as into a run on a loop. No stop comes where it could [break what the work shares](E92-force-breaks-a-shared-list.md).
 Platform threads were not used, because a thousand that spin would take the cores from the event loops.
 
-**Test** `BlockingRunTest`. `workThatSpinsWhereNoCheckIsWovenHoldsUpNoOtherWork` failed before the spare carriers, and `workThatSpinsPastItsLimitWhereNoCheckIsWovenIsStopped` before the force. No real node was tried with either.
+A spare carrier could stay asleep while work waited: the JDK's pool wakes a thread only when a task enters an empty queue. Each tick now puts one there.
+
+**Test** `BlockingRunTest`. `workThatSpinsWhereNoCheckIsWovenHoldsUpNoOtherWork` failed before the spare carriers, and `workThatSpinsPastItsLimitWhereNoCheckIsWovenIsStopped` before the force, and `aFloodOfSuchWorkHoldsUpOnlyItsOwnKind` before that wait. No real node was tried with either.
 
 **Cost** Work that would have ended after more than three minutes is cut short; its task had ended by then. Work that spins where it cannot be stopped goes on until its node restarts.
-No caller has a share, so hundreds of spinning tasks slow all other blocking work until they are stopped, and five for each core that spin inside the JDK hold it up.
+No caller has a share, so hundreds of spinning tasks slow all other blocking work until they are stopped.
 While any blocking work computes, each woven check on the node may cost a lookup of a thread-local. Spare carriers take their share of the cores from the event loops, and a program that embeds a node sees them too.
 
 **Attacked** Its tests were run on busy cores, which found [E52](E52-work-that-gives-way-starves-new-work.md).

@@ -2,7 +2,9 @@ package dev.tern.server.guard;
 
 import dev.tern.api.spi.RunStopped;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +32,9 @@ final class BlockingRun {
   /** How many runs are past their limit, and computing where they cannot be stopped. */
   private static final AtomicInteger SLOWED = new AtomicInteger();
 
+  /** By the class of the work, how many carriers it kept at the last tick. */
+  private static volatile Map<Class<?>, Integer> keptByKind = Map.of();
+
   static {
     Thread.ofPlatform().name("tern-blocking-watch").daemon().start(BlockingRun::tickAll);
   }
@@ -37,6 +42,7 @@ final class BlockingRun {
   private final Thread thread = Thread.currentThread();
   private final RunMemory memory = new RunMemory(new CarrierAllocation(thread));
   private final @Nullable RunningMethod task;
+  private final Class<?> kind;
   private final SafeStops stops;
   private final long graceMs;
   private long leftMs;
@@ -50,7 +56,8 @@ final class BlockingRun {
   private @Nullable Force force;
 
   private BlockingRun(
-      @Nullable RunningMethod task, ClassLoader loader, long limitMs, long graceMs) {
+      Class<?> kind, @Nullable RunningMethod task, ClassLoader loader, long limitMs, long graceMs) {
+    this.kind = kind;
     this.task = task;
     this.stops = new SafeStops(loader);
     this.leftMs = limitMs;
@@ -71,11 +78,14 @@ final class BlockingRun {
       long limitMs,
       long graceMs)
       throws Exception {
-    BlockingRun run = new BlockingRun(task, loader, limitMs, graceMs);
+    BlockingRun run = new BlockingRun(work.getClass(), task, loader, limitMs, graceMs);
     CURRENT.set(run);
     try {
-      run.judgeMemory();
       ALL.add(run);
+      while (keptByKind.getOrDefault(run.kind, 0) >= SpareCarriers.MOST_OF_A_KIND) {
+        Thread.sleep(TURN_MS);
+      }
+      run.judgeMemory();
       return perform(work);
     } finally {
       CURRENT.remove();
@@ -204,14 +214,21 @@ final class BlockingRun {
     while (true) {
       LockSupport.parkNanos(TURN_MS * 1_000_000);
       try {
-        int kept = 0;
+        Map<Class<?>, Integer> byKind = new HashMap<>();
         for (BlockingRun run : ALL) {
           run.judgeMemory();
-          kept += run.tick() ? 1 : 0;
+          if (run.tick()) {
+            byKind.merge(run.kind, 1, Integer::sum);
+          }
         }
+        keptByKind = byKind;
+        int kept = byKind.values().stream().mapToInt(it -> it).sum();
         if (kept != keptCarriers) {
           SpareCarriers.countKept(kept - keptCarriers);
           keptCarriers = kept;
+        }
+        if (kept > 0) {
+          SpareCarriers.wakeOne();
         }
       } catch (OutOfMemoryError _) {
         // The next tick may have the memory to stop whatever took it.

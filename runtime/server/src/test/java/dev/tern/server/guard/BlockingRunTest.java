@@ -84,10 +84,29 @@ final class BlockingRunTest {
 
   /** The runs are only counted, as each is once it has kept its carrier for a turn. */
   @Test
-  @ExpectedToFail("E5")
   void fiveSuchRunsForEachCoreLeaveOtherWorkACarrier() {
+    assertACarrierIsLeft(5);
+  }
+
+  /** Runs that first wait have all begun by the time that any spins. */
+  @Test
+  @ExpectedToFail("E5")
+  void soDoTenThatHaveBegunTogether() {
+    assertACarrierIsLeft(10);
+  }
+
+  @Test
+  void aFloodOfSuchWorkHoldsUpOnlyItsOwnKind() {
+    for (int i = 0; i < 20 * Runtime.getRuntime().availableProcessors(); i++) {
+      var _ = start(this::spinUnchecked, NO_LIMIT_MS);
+    }
+
+    assertThat(start(() -> "done", NO_LIMIT_MS)).succeedsWithin(PATIENCE);
+  }
+
+  private static void assertACarrierIsLeft(int runsForEachCore) {
     var scheduler = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
-    int runs = 5 * Runtime.getRuntime().availableProcessors();
+    int runs = runsForEachCore * Runtime.getRuntime().availableProcessors();
 
     SpareCarriers.countKept(runs);
     int carriers = scheduler.getParallelism();
