@@ -111,8 +111,7 @@ public final class RunChecks {
    * one of the task's own in its place, which shows the handlers that are chained to it.
    */
   public static <T> CompletableFuture<T> madeByJdk(CompletableFuture<T> made) {
-    if (!(ActorThread.current() instanceof ActorThread thread
-        && thread.task() instanceof TaskContext task)) {
+    if (!(currentTask() instanceof TaskContext task)) {
       return made;
     }
     CompletableFuture<T> own = task.newFuture();
@@ -123,6 +122,15 @@ public final class RunChecks {
     // A callback for each would overflow the stack if joins of joins end together.
     own.complete(null);
     return own.thenCompose(_ -> made);
+  }
+
+  /** The same for {@code new CompletableFuture}, which the code itself will complete. */
+  public static <T> CompletableFuture<T> constructed(CompletableFuture<T> made) {
+    return currentTask() instanceof TaskContext task ? task.newFuture() : made;
+  }
+
+  private static @Nullable TaskContext currentTask() {
+    return ActorThread.current() instanceof ActorThread thread ? thread.task() : null;
   }
 
   /** Stands in for {@link CompletableFuture#join}, which an interrupt does not end. */

@@ -35,7 +35,8 @@ final class JdkFuturesTest {
           all,
           CompletableFuture.anyOf(first),
           CompletableFuture.completedFuture("done"),
-          CompletableFuture.failedFuture(new IllegalStateException("failed")));
+          CompletableFuture.failedFuture(new IllegalStateException("failed")),
+          new CompletableFuture<>());
     }
   }
 
@@ -59,6 +60,7 @@ final class JdkFuturesTest {
     assertThat(made.get(1).resultNow()).isEqualTo("first");
     assertThat(made.get(2).resultNow()).isEqualTo("done");
     assertThat(made.get(3).exceptionNow()).hasMessage("failed");
+    assertThat(made.get(4)).isNotDone();
     assertThat(joins.apply(first)).noneMatch(OfTask.class::isInstance);
   }
 

@@ -76,6 +76,7 @@ final class TaskShapesTest {
     failEverywhere(Plan.of(OBSERVE, Plan.of(ALL_BY_JDK, WORK, Plan.of(OBSERVE, WORK))));
     failEverywhere(Plan.of(OBSERVE, Plan.of(QUERY_LEG)));
     failEverywhere(Plan.of(Form.OBSERVE_IN_CHAIN, WORK));
+    failEverywhere(Plan.of(Form.COUNT_THEN_LOOK, WORK));
 
     assertThat(problems(false)).isEmpty();
   }
@@ -94,6 +95,7 @@ final class TaskShapesTest {
   void aRefundThatTheTaskDoesNotAwaitIsSentWithinSeconds() {
     failEverywhere(Plan.of(REFUND_UNAWAITED, WORK));
     failEverywhere(Plan.of(REFUND_AND_THROW, WORK));
+    failEverywhere(Plan.of(Form.REFUND_BY_FUTURE, WORK));
     failEverywhere(Plan.of(REFUND_UNAWAITED, Plan.of(ALL_BY_JDK, WORK)));
     failEverywhere(Plan.of(REFUND_UNAWAITED, Plan.of(Form.LETTER_LEG)));
     failEverywhere(Plan.of(REFUND_UNAWAITED, Plan.of(Form.CALLBACK_LEG)));
@@ -103,6 +105,18 @@ final class TaskShapesTest {
 
     assertThat(scenario.taskMarks()).isZero();
     assertThat(trials).allMatch(it -> notesOf(it).getLast().equals("refund p"));
+  }
+
+  /** Such a refund has the very code of a count. */
+  @Test
+  @ExpectedToFail("E1102")
+  void evenIfItGoesToAnActorThatTheTaskHasNotChanged() {
+    failEverywhere(Plan.of(COUNT_FAILURE, WORK));
+
+    beginOutage();
+    scenario.world.runForMs(20_000);
+
+    assertThat(scenario.taskMarks()).isZero();
   }
 
   @Test

@@ -36,6 +36,10 @@ public class Courier {
     OBSERVE_IN_CHAIN,
     COUNT_FAILURE,
     REFUND_UNAWAITED,
+    /** Learns of the failure from the future, and not from a parameter. */
+    REFUND_BY_FUTURE,
+    /** Counts in any case, and only then looks at the failure. */
+    COUNT_THEN_LOOK,
     /** Has another actor take by a letter, and then does work. */
     LETTER_LEG,
     /** Takes from a {@code whenComplete}, and then does work. */
@@ -152,6 +156,25 @@ public class Courier {
                   (_, _) -> {
                     var _ =
                         CompletableFuture.completedFuture("count " + name).thenCompose(self::note);
+                  });
+      case REFUND_BY_FUTURE -> {
+        CompletableFuture<Void> part = parts.getFirst();
+        yield part.whenComplete(
+            (_, _) -> {
+              if (part.isCompletedExceptionally()) {
+                var _ = self.note("refund " + name);
+              }
+            });
+      }
+      case COUNT_THEN_LOOK ->
+          parts
+              .getFirst()
+              .whenComplete(
+                  (_, failure) -> {
+                    var _ = self.note("count " + name);
+                    if (failure != null) {
+                      throw new IllegalStateException(name);
+                    }
                   });
       case COUNT_FAILURE, REFUND_UNAWAITED ->
           parts
