@@ -126,6 +126,29 @@ internal static class ConnectionTests
         }
     }
 
+    public static void AWatcherGivesUpTheThirdFrozenNodeAsSoonAsTheFirst()
+    {
+        using var script = new Script();
+        using Watch watch = script.Single.Watching().Entries(_ => { });
+
+        for (int freezes = 1; freezes <= 3; freezes++)
+        {
+            ScriptedSocket socket = script.Asked();
+            for (int values = 0, pongs = 0; values < 50; values++)
+            {
+                socket.Answer(Value(1));
+                for (; pongs < socket.Pings; pongs++)
+                {
+                    socket.TellTime(Script.LongAgoMs + script.SteadyMs);
+                }
+                script.RunFor(100);
+            }
+            script.RunFor(5000);
+
+            Holds(socket.Closed, $"it still waits for node {freezes}");
+        }
+    }
+
     public static void AWatcherGivesUpAFrozenNodeInSeconds()
     {
         using var script = new Script();

@@ -120,6 +120,9 @@ export class Connection {
   private turn = 0;
   private failures = 0;
   private patience = 1;
+  /** What a message has lately been seen to need. Any more is a guess, which a ping puts to the test. */
+  private neededPatience = 1;
+  private askedAtMs = 0;
   private patientUntilMs = 0;
   private heardAtMs = 0;
   /** The region's time as it was last told. The device's own may be anything. */
@@ -200,6 +203,7 @@ export class Connection {
       return this.deny("the token names another subject, or none; use a client for each subject");
     }
     this.subject = subject;
+    this.askedAtMs = performance.now();
     this.unanswered.push(new Asking());
     socket.send(own({ op: "hello", token, heartbeat: HEARTBEAT_ID, finalDoubts: true }));
   }
@@ -221,7 +225,11 @@ export class Connection {
     if (this.current) {
       this.failures = 0;
       if (reply.id === RENEWAL_ID) this.renewInTime(reply);
-      else if (reply.id !== OWN_ID) this.events.received(reply);
+      else if (reply.id === OWN_ID) this.patience = this.neededPatience;
+      else {
+        this.testPatience();
+        this.events.received(reply);
+      }
     } else if (reply.region && this.region && reply.region !== this.region) {
       // Another region knows nothing of this one's receipts, and its view lacks their updates.
       const more = this.turn % this.options.nodes.length !== 0;
@@ -267,7 +275,13 @@ export class Connection {
     if (this.time && asked && (asked.agoMs() > TIME_EVERY_MS || asked.leaptSince())) this.ping();
   }
 
+  /** The answer comes behind all that was asked for again, so no large message can still be due. */
+  private testPatience(): void {
+    if (this.patience > this.neededPatience && this.heardAtMs - this.askedAtMs > this.silenceMs()) this.ping();
+  }
+
   private ping(): void {
+    this.askedAtMs = performance.now();
     if (this.current) this.unanswered.push(new Asking());
     this.send(own({ op: "ping" }));
   }
@@ -276,8 +290,9 @@ export class Connection {
     const nowMs = performance.now();
     if (this.current && nowMs - this.heardAtMs > 2 * this.silenceMs()) {
       this.patientUntilMs = nowMs + PATIENT_FOR_MS;
+      this.neededPatience = this.patience;
     } else if (nowMs > this.patientUntilMs) {
-      this.patience = 1;
+      this.patience = this.neededPatience = 1;
     }
     this.heardAtMs = nowMs;
     this.expectLife();

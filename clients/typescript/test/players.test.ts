@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { InDoubt } from "tern-client";
 import { MultiLog, SingleLog } from "../game/actors.js";
 import { eventually } from "./support/cluster.js";
@@ -92,6 +93,25 @@ describe("a player's client", { timeout: 60_000 }, () => {
     const answeredMs = Date.now();
     await eventually("the socket to be given up", () => socket.closed);
     assert.ok(Date.now() - answeredMs < 40_000, "it waited as long as an idle client does");
+  });
+
+  test("gives up the third node that freezes as soon as the first", async (t) => {
+    const script = new Script(t, { silenceMs: 1000 });
+    const timers = t.mock.method(globalThis, "setTimeout");
+    script.client.actor(SingleLog, "k").watching().entries(() => {});
+
+    for (let freezes = 0; freezes < 3; freezes++) {
+      const socket = await script.asked();
+      for (let values = 0, pongs = 0; values < 120; values++) {
+        socket.answer(`"mark":"m",${CONFIRMED}`);
+        for (; pongs < socket.pings; pongs++) socket.emit("message", '{"id":0,"status":"ok"}');
+        await sleep(10);
+      }
+      await eventually("the socket to be given up", () => socket.closed);
+    }
+
+    const waitsMs = timers.mock.calls.map((it) => it.arguments[1]);
+    assert.ok(waitsMs.includes(1000) && !waitsMs.includes(4000), "it waited four times as long");
   });
 
   test("gives up a node that froze while nothing was awaited", async (t) => {

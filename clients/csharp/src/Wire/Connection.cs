@@ -55,6 +55,10 @@ namespace Tern.Wire
         private int _turn = -1;
         private int _failures;
         private int _patience = 1;
+
+        /// <summary>What a message has lately been seen to need. Any more is a guess, which a ping puts to the test.</summary>
+        private int _neededPatience = 1;
+        private long _askedAtMs;
         private long _patientUntilMs;
         private long _heardAtMs;
         private bool _doubted;
@@ -139,11 +143,13 @@ namespace Tern.Wire
             IsStopping |= reply.NodeIsStopping;
             if (reply.Id == OwnId)
             {
+                _patience = _neededPatience;
                 _listener.TimeTold();
             }
             else if (reply.Id != HeartbeatId)
             {
                 RefreshTime();
+                TestPatience();
                 _listener.Received(reply);
             }
         }
@@ -251,8 +257,18 @@ namespace Tern.Wire
             }
         }
 
+        /// <summary>The answer comes behind all that was asked for again, so no large message can still be due.</summary>
+        private void TestPatience()
+        {
+            if (_patience > _neededPatience && _heardAtMs - _askedAtMs > SilenceMs)
+            {
+                SendOwn("ping");
+            }
+        }
+
         private void SendOwn(string op, string? token = null)
         {
+            _askedAtMs = _platform.SteadyMs;
             _time.Asked(new Moment(_platform));
             JsonWriter frame = new JsonWriter().Member("op", op).Member("token", token).Member("heartbeat", op == "hello" ? HeartbeatId : null);
             if (op == "hello")
@@ -268,11 +284,11 @@ namespace Tern.Wire
             long nowMs = _platform.SteadyMs;
             if (_doubted && nowMs - _heardAtMs > 2 * SilenceMs && _listener.AwaitsAnswer)
             {
-                _patientUntilMs = nowMs + PatientForMs;
+                (_neededPatience, _patientUntilMs) = (_patience, nowMs + PatientForMs);
             }
             else if (nowMs > _patientUntilMs)
             {
-                _patience = 1;
+                _patience = _neededPatience = 1;
             }
             _heardAtMs = nowMs;
             if (_doubted)
