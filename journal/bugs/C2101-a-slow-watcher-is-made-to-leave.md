@@ -1,6 +1,6 @@
 # C2101. A slow watcher was made to leave and join again
 
-**Partly fixed.** A client that makes a call while the node's send buffer for it is full is not read until that buffer drains. If that takes over 4 to 8 s, it can still leave and join again. So can one that reads less than 16 KiB and fewer than 16 messages in that time, or needs as long for one value.
+**Partly fixed.** A client that sends nothing can still leave and join again if it reads less than 16 KiB and fewer than 16 messages in 4 to 8 s, or needs as long for one value. So can one that leaves 256 KiB of answers unread behind a full send buffer.
 
 **Found by** A test of recent fixes from outside.
 
@@ -8,10 +8,10 @@
 
 **Cause** A regression of the fix of C902. The one ping that was under way waited behind the values in the kernel's buffers, and its pong was dated by when the ping was sent. Once those buffers were full, the node did not read pongs at all.
 
-**Fix** In an application with presence, `SocketPulse` also writes a ping with a payload after every 16 messages or 16 KiB. Its pong shows life as any message does, and is not charged to the player's quota. `SocketThrottle` reads a client that is behind until it sends something other than a pong.
+**Fix** In an application with presence, `SocketPulse` also writes a ping with a payload after every 16 messages or 16 KiB. Its pong shows life as any message does, and is not charged to the player's quota. `SocketThrottle` reads a client that is behind until 256 KiB more wait for it.
 
 Dating a pong by its arrival was rejected: the backlog can outlast a lease. So was a smaller send buffer, which does not bound what a proxy or the client's kernel holds.
 
 **Cost** 3 bytes out and 7 back for each such ping.
 
-**Test** `SocketPulseTest#aClientThatFallsEverFurtherBehindShowsLifeUntilItStopsReading` and `SocketThrottleTest`, whose `itsPongsAreReadAfterACallToo` is expected to fail.
+**Test** `SocketPulseTest#aClientThatFallsEverFurtherBehindShowsLifeUntilItStopsReading` and `SocketThrottleTest`.

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  * anything parses it. Only the pongs to the markers of {@link SocketPulse} are free.
  */
 final class SocketThrottle extends ChannelInboundHandlerAdapter {
+  /**
+   * A client that is behind is still read, for its pongs show life, until it has asked for this.
+   */
+  private static final int MOST_UNREAD_ANSWER_BYTES = 256 << 10;
+
   private final Channel channel;
   private final @Nullable ClientThrottle throttle;
   private final Runnable pace = this::pace;
@@ -22,8 +27,10 @@ final class SocketThrottle extends ChannelInboundHandlerAdapter {
   private Runnable findCaller = () -> {};
   private long freePongs;
 
-  /** Pongs need no answer, so a client that is behind is read until it sends something else. */
-  private boolean askedWhileBehind;
+  /** The least by which it has been found behind since it last caught up. */
+  private long leastBehindBytes = Long.MAX_VALUE;
+
+  private boolean askedTooMuch;
 
   /** With no throttle, only a client that does not read is paused. */
   SocketThrottle(Channel channel, @Nullable ClientThrottle throttle) {
@@ -62,7 +69,9 @@ final class SocketThrottle extends ChannelInboundHandlerAdapter {
     } else {
       context.fireChannelRead(message);
       if (!(message instanceof PongWebSocketFrame) && !channel.isWritable()) {
-        askedWhileBehind = true;
+        long behindBytes = channel.bytesBeforeWritable();
+        leastBehindBytes = Math.min(leastBehindBytes, behindBytes);
+        askedTooMuch = behindBytes - leastBehindBytes > MOST_UNREAD_ANSWER_BYTES;
         pace();
       }
     }
@@ -84,7 +93,10 @@ final class SocketThrottle extends ChannelInboundHandlerAdapter {
   }
 
   private void pace() {
-    askedWhileBehind &= !channel.isWritable();
-    channel.config().setAutoRead(!askedWhileBehind && (throttle == null || !throttle.paused()));
+    if (channel.isWritable()) {
+      askedTooMuch = false;
+      leastBehindBytes = Long.MAX_VALUE;
+    }
+    channel.config().setAutoRead(!askedTooMuch && (throttle == null || !throttle.paused()));
   }
 }

@@ -2,11 +2,11 @@ package dev.tern.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whether a socket is read while its client is behind. */
 final class SocketThrottleTest {
@@ -25,16 +25,18 @@ final class SocketThrottleTest {
   }
 
   @Test
-  void itsCallsWaitUntilItHasCaughtUp() {
+  void onceItsAnswersPileUpItsCallsWaitUntilItHasCaughtUp() {
+    channel.writeInbound(new TextWebSocketFrame("{}"));
+    var _ = channel.write(Unpooled.wrappedBuffer(new byte[512 << 10]));
     channel.writeInbound(new TextWebSocketFrame("{}"));
     assertThat(channel.config().isAutoRead()).isFalse();
 
+    channel.flush();
     setWritable(true);
     assertThat(channel.config().isAutoRead()).isTrue();
   }
 
   @Test
-  @ExpectedToFail("C2101")
   void itsPongsAreReadAfterACallToo() {
     channel.writeInbound(new TextWebSocketFrame("{}"));
 
